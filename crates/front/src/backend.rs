@@ -1,6 +1,6 @@
 //! What a session needs from the cluster behind it.
 
-use std::{num::NonZeroU64, str::FromStr, sync::Arc};
+use std::{num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
@@ -27,6 +27,8 @@ pub struct Terms {
     /// The role may not write this database, so it has no right to keep those who do waiting.
     pub may_only_read: bool,
     pub reads: Reads,
+    /// The past moment that it reads, in microseconds since 1970. Its answer is then no part of its transaction.
+    pub as_of: Option<i64>,
 }
 
 /// `bucketbound.reads`: how an owner knows that it had not been replaced when it read.
@@ -110,6 +112,41 @@ pub trait Backend: Send + 'static {
         async { Ok(None) }
     }
 
+    /// The clock that writes are stamped by, in microseconds since 1970. `None` if there is only the machine's.
+    fn now(&self) -> Option<i64> {
+        None
+    }
+
+    /// The same, once every node that answers has agreed that this moment is the present.
+    fn agree_on_time(&mut self) -> impl Future<Output = Option<i64>> + Send {
+        async { None }
+    }
+
+    /// Refuses a moment that is too old to read, or in the future.
+    fn check_range(&mut self, _moment: i64, _: &Cancel) -> impl Future<Output = Result<(), SqlError>> + Send {
+        async { Err(no_past()) }
+    }
+
+    /// Which of these databases existed at a moment, or with `None` which did at all.
+    fn databases_as_of(
+        &mut self,
+        _moment: i64,
+        _among: Option<Vec<Arc<str>>>,
+        _: &Cancel,
+    ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send {
+        async { Err(no_past()) }
+    }
+
+    /// How long the past is kept.
+    fn retention(&mut self, _: &Cancel) -> impl Future<Output = Result<Duration, SqlError>> + Send {
+        async { Ok(Duration::ZERO) }
+    }
+
+    /// For the whole cluster. `None` stands for the default.
+    fn set_retention(&mut self, _: Option<Duration>) -> impl Future<Output = Result<(), SqlError>> + Send {
+        async { Err(no_past()) }
+    }
+
     /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer
     /// such a node is out for nearly everyone.
     fn is_in_touch(&self) -> bool {
@@ -121,6 +158,10 @@ pub trait Backend: Send + 'static {
     fn ask_peers(&mut self, _: &Inquiry) -> impl Future<Output = Vec<Option<Report>>> + Send {
         async { Vec::new() }
     }
+}
+
+fn no_past() -> SqlError {
+    SqlError::unsupported("keeping the past", "This backend has only the present.")
 }
 
 /// An interactive transaction. Dropping it rolls it back.

@@ -31,6 +31,9 @@ enum Kind {
 }
 
 pub const READS: &str = "bucketbound.reads";
+pub const AS_OF: &str = "bucketbound.as_of";
+/// It is the cluster's, and no session holds it.
+pub const RETENTION: &str = "bucketbound.retention";
 
 const ON: &[&str] = &["on", "true", "yes", "1", "t"];
 const OFF: &[&str] = &["off", "false", "no", "0", "f"];
@@ -51,6 +54,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("standard_conforming_strings", "on", Kind::Only(ON)),
     ("TimeZone", "UTC", Kind::Special),
     ("array_nulls", "on", Kind::Only(ON)),
+    (AS_OF, "", Kind::Special),
     (READS, "confirmed", Kind::Special),
     ("backslash_quote", "safe_encoding", Kind::Only(&["safe_encoding"])),
     ("block_size", "4096", Kind::Fixed),
@@ -171,6 +175,8 @@ pub struct Settings {
     pub limits: Amounts,
     pub read_only: bool,
     pub reads: Reads,
+    /// The moment that statements read, in microseconds since 1970.
+    pub as_of: Option<i64>,
     pub tracks_statements: bool,
     pub for_statements: Option<Arc<sql::Settings>>,
 }
@@ -191,6 +197,7 @@ impl Settings {
             read_only: false,
             tracks_statements: false,
             reads: Reads::default(),
+            as_of: None,
             for_statements: (!is_administrator)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
         }
@@ -272,6 +279,13 @@ impl Settings {
             return Ok(());
         }
         let value = match known(name) {
+            None if name == RETENTION => {
+                let error = SqlError::new(
+                    SqlState::FIXED_SETTING,
+                    format!("parameter \"{name}\" cannot be changed now"),
+                );
+                return Err(error.with_hint("It is the whole cluster's. Use ALTER SYSTEM SET."));
+            }
             None if !name.contains('.') && !TUNING.iter().any(|family| name.starts_with(family)) => {
                 return Err(unrecognized(name));
             }
@@ -295,6 +309,16 @@ impl Settings {
         }
         Arc::make_mut(&mut self.values).insert(name, value);
         Ok(())
+    }
+
+    /// A value for [`AS_OF`], read in the session's time zone. An empty one stands for the present.
+    pub fn read_moment(&self, text: &str, now: i64) -> Result<Option<i64>> {
+        if text.is_empty() {
+            return Ok(None);
+        }
+        let hint = "Give a timestamp with time zone, such as an earlier now().";
+        let moment = Zone::named(&self.get("timezone")?)?.read_moment(text, now);
+        moment.map(Some).ok_or_else(|| invalid(AS_OF, text).with_hint(hint))
     }
 
     /// For SET CONSTRAINTS ALL, which lasts as SET LOCAL does.
@@ -339,6 +363,10 @@ impl Settings {
             "default_transaction_read_only" => {
                 self.read_only = boolean(name, value)?;
                 on_or_off(self.read_only).into()
+            }
+            AS_OF => {
+                self.as_of = self.read_moment(value, 0)?;
+                self.as_of.map(|moment| Zone::UTC.spell_moment(moment)).unwrap_or_default()
             }
             READS => {
                 self.reads = value.parse().map_err(|hint: &str| invalid(name, value).with_hint(hint))?;
@@ -453,7 +481,7 @@ pub fn on_or_off(on: bool) -> &'static str {
     if on { "on" } else { "off" }
 }
 
-fn invalid(name: &str, value: &str) -> SqlError {
+pub fn invalid(name: &str, value: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER, format!("invalid value for parameter \"{name}\": \"{value}\""))
 }
 

@@ -3,7 +3,7 @@
 use front::Cancel;
 use futures::future::BoxFuture;
 use host::Stage;
-use protocol::ShardId;
+use protocol::{ShardId, Timestamp};
 
 use crate::{
     incarnation::Incarnation,
@@ -11,6 +11,7 @@ use crate::{
         message::{Handler, Notice, Reply, Request, Response, Task},
         refusal::{Cause, Refusal},
     },
+    txn::past::Question,
 };
 
 impl Handler for Incarnation {
@@ -33,6 +34,10 @@ impl Handler for Incarnation {
                 Box::pin(async move { plain(Ok(Reply::Unlisted(self.sequencing.sequencer.unlisted(txns)))) })
             }
             Request::Echo => Box::pin(std::future::ready(plain(Ok(Reply::Done)))),
+            Request::Time => {
+                self.shared.clock.now();
+                Box::pin(std::future::ready(plain(Ok(Reply::Done))))
+            }
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }
@@ -135,6 +140,22 @@ impl Incarnation {
             }
             Task::Reserve(part, shortage) => {
                 Box::pin(self.sequences.reserve(&shard, &part, &shortage, cancel)).await
+            }
+            Task::ReadPast(part, moment) => {
+                Box::pin(
+                    self.health
+                        .unless_canceled(cancel, self.past.answer(&shard, moment, Question::Run(&part))),
+                )
+                .await
+            }
+            Task::Existed(moment) => {
+                Box::pin(self.health.unless_canceled(cancel, self.past.existed(&shard, moment))).await
+            }
+            Task::Describe { statement, terms, .. } if let Some(micros) = terms.as_of => {
+                let (moment, question) =
+                    (Timestamp::from_micros(micros), Question::Describe(&statement, &terms));
+                Box::pin(self.health.unless_canceled(cancel, self.past.answer(&shard, moment, question)))
+                    .await
             }
             Task::Describe { statement, terms, pin, early } => {
                 Box::pin(

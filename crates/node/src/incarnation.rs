@@ -17,6 +17,7 @@ use crate::{
         isolation::{CUT_OFF, Isolation},
         recovery::Recovery,
         routes::Router,
+        time::Timekeeper,
         watchdog::Watchdog,
     },
     health::Health,
@@ -37,6 +38,7 @@ use crate::{
         local::LocalTransactions,
         overlay::Overlays,
         participant::Participant,
+        past::Past,
         sequences::Sequences,
         sequencing::{PeerSequencers, Sequencing},
     },
@@ -58,6 +60,7 @@ pub struct Incarnation {
     pub watchdog: Arc<Watchdog>,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
+    pub timekeeper: Arc<Timekeeper>,
     pub cleanup: Arc<Cleanup>,
     pub turns: Arc<Turns>,
     pub pins: Arc<Pins>,
@@ -72,6 +75,7 @@ pub struct Incarnation {
     pub participant: Arc<Participant>,
     pub coordinator: Arc<Coordinator>,
     pub joint_snapshots: Arc<JointSnapshots>,
+    pub past: Arc<Past>,
     pub views: Arc<Views>,
 }
 
@@ -112,6 +116,7 @@ impl Incarnation {
             &peers,
             LogRecovery::new(host, bucket, &shared.clock, cx.me, &resolver),
         );
+        let timekeeper = Timekeeper::new(cx, &health, &peers, &recovery);
         let cleanup = Cleanup::new(cx, &router, &recovery);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
@@ -147,6 +152,7 @@ impl Incarnation {
         );
         let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
         let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner, &joint_snapshots);
+        let past = Past::new(cx, &health, &prover, &timekeeper, &runner);
         let views = Views::new(cx, &peers);
         Self {
             shared: shared.clone(),
@@ -164,6 +170,7 @@ impl Incarnation {
             watchdog,
             router,
             recovery,
+            timekeeper,
             cleanup,
             turns,
             pins,
@@ -178,6 +185,7 @@ impl Incarnation {
             participant,
             coordinator,
             joint_snapshots,
+            past,
             views,
         }
     }
@@ -224,6 +232,7 @@ impl Incarnation {
             // These are in no hurry, and take longer.
             if round % 5 == 0 {
                 isolation.check(now);
+                self.past.lapse(now);
             }
             if round % 10 == 0 {
                 self.shared.metrics.log_events(&self.resolver);

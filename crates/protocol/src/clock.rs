@@ -67,6 +67,11 @@ impl Clock {
         Timestamp(after(self.latest.update(SeqCst, SeqCst, after)))
     }
 
+    /// Whether another node's clock may have reached `moment`, though ours has not.
+    pub fn may_be_behind(&self, moment: Timestamp) -> bool {
+        moment > self.now() && moment <= self.wall().plus(MOST_LEAD * 3 / 2)
+    }
+
     /// A time that the bucket's clock has passed. No node's clock can move it, so retention goes by this.
     pub fn bucket_time(&self) -> Timestamp {
         Timestamp(self.bucket_time.load(Relaxed))

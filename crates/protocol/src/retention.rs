@@ -80,10 +80,11 @@ impl Retention {
 
     /// What was in force about a second ago, or since.
     pub async fn recent(&self) -> Result<Policy, Corrupt> {
-        let mut checked_at = self.checked_at.lock().await;
-        if checked_at.is_none_or(|at| self.host.now() - at >= FRESH_FOR) {
+        let (asked_at, mut checked_at) = (self.host.now(), self.checked_at.lock().await);
+        if checked_at.is_none_or(|at| asked_at - at >= FRESH_FOR) {
+            let began = self.host.now();
             self.newest().await?;
-            *checked_at = Some(self.host.now());
+            *checked_at = Some(began);
         }
         Ok(self.known())
     }
@@ -132,10 +133,13 @@ impl Retention {
     }
 
     /// `None` stands for the default. What has passed the horizon does not come back.
+    /// It returns once every node's readers go by the new period too.
     pub async fn set_period(&self, period: Option<Duration>) -> Result<(), Corrupt> {
         // What we know may say so already, and be out of date.
         self.newest().await?;
-        self.change(|record| Record { period, ..record }).await.map(drop)
+        self.change(|record| Record { period, ..record }).await?;
+        self.host.sleep(FRESH_FOR).await;
+        Ok(())
     }
 
     /// Fixes which names had a history at `moment`. If a listing that begins afterwards shows no lease for a name,

@@ -174,6 +174,7 @@ impl<'a> Access<'a> {
             write_rate: limit(Limit::WriteRate).filter(|&rate| rate != UNLIMITED).and_then(NonZeroU64::new),
             may_only_read: self.right(database) == Some(Right::Read),
             reads: Reads::Confirmed,
+            as_of: None,
         }
     }
 

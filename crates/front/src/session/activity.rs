@@ -32,7 +32,7 @@ impl<B: Backend> Session<'_, B> {
         if is_control && !self.pending.is_empty() {
             return;
         }
-        let now = *self.block.received.get_or_insert_with(|| self.front.host.wall_micros());
+        let now = self.received_at();
         let mut activity = self.seat.line.activity.lock();
         (activity.state, activity.state_changed) = (SessionState::Active, now);
         activity.query_started = Some(now);
@@ -49,7 +49,7 @@ impl<B: Backend> Session<'_, B> {
             _ if self.block.is_begun() => SessionState::InTransaction,
             _ => SessionState::Idle,
         };
-        activity.state_changed = self.front.host.wall_micros();
+        activity.state_changed = self.now();
         activity.transaction_started.take_if(|_| !self.block.is_begun());
         let application = self.settings.current.application_name();
         if activity.application != application {

@@ -42,12 +42,14 @@ impl<B: Backend> Session<'_, B> {
         }
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
+        self.date(&mut routed)?;
         Ok(routed)
     }
 
-    /// Lets a statement see the session's temporary tables.
+    /// Lets a statement see the session's temporary tables, which have no past.
     pub(super) fn show_temporary(&self, database: &str, statement: &mut Statement) {
-        if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own) {
+        if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own && self.as_of().is_none())
+        {
             Arc::make_mut(statement.settings.get_or_insert_default()).temporary = Some(hold);
         }
     }

@@ -41,7 +41,8 @@ impl<B: Backend> Session<'_, B> {
         };
         // A database that the role may not read is passed over just like one that is not there.
         let is_visible = database == current
-            || (self.access.check_reading(&database).is_ok() && self.is_there(&database, &current).await?);
+            || (self.access.check_reading(&database).is_ok()
+                && self.is_there(&database, &current, self.as_of()).await?);
         self.catalog_in_use = is_visible.then_some(name);
         if !is_visible {
             return Ok(current);
@@ -94,9 +95,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// For a database that the caller goes on to read if it is there. A transaction that has seen nothing yet
     /// will find that out for itself, so only its absence needs vouching for.
-    async fn is_there(&mut self, name: &Arc<str>, otherwise: &Arc<str>) -> Result<bool> {
-        Ok((self.block.interactive.is_none() && self.backend.exists(name).await?)
-            || !self.databases(Some(vec![name.clone()]), otherwise).await?.is_empty())
+    async fn is_there(&mut self, name: &Arc<str>, otherwise: &Arc<str>, as_of: Option<i64>) -> Result<bool> {
+        Ok((self.block.interactive.is_none() && as_of.is_none() && self.backend.exists(name).await?)
+            || !self.databases(Some(vec![name.clone()]), otherwise, as_of).await?.is_empty())
     }
 
     /// Asks for the whole list only if neither the query nor the role narrows it.
@@ -114,7 +115,7 @@ impl<B: Backend> Session<'_, B> {
                 return Ok(among.iter().map(ToString::to_string).collect());
             }
         }
-        let mut names = self.databases(among, beside).await?;
+        let mut names = self.databases(among, beside, self.as_of()).await?;
         if self.access.only_databases().is_some() {
             // A name that is in the list may be another merchant's by now. If so, its grant has gone.
             self.access.confirm().await?;
@@ -124,9 +125,18 @@ impl<B: Backend> Session<'_, B> {
         Ok(names)
     }
 
-    async fn databases(&mut self, among: Option<Vec<Arc<str>>>, beside: &Arc<str>) -> Result<Vec<String>> {
+    async fn databases(
+        &mut self,
+        among: Option<Vec<Arc<str>>>,
+        beside: &Arc<str>,
+        as_of: Option<i64>,
+    ) -> Result<Vec<String>> {
         self.run_pending_in_passing().await?;
         let limit = self.block.sent_time.and(self.time_limit()).limit();
+        if let Some(moment) = as_of {
+            let existed = pin!(self.backend.databases_as_of(moment, among, &self.cancel));
+            return self.watch.limit(limit, &self.cancel, existed).await;
+        }
         let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
         self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
     }
@@ -135,7 +145,7 @@ impl<B: Backend> Session<'_, B> {
     async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<(String, bool, i32)>> {
         if let Some(own) = self.access.only_visible_role() {
             return Ok(vec![own]);
-        } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside).await? {
+        } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {
             return Ok(Vec::new());
         }
         self.run_pending_in_passing().await?;

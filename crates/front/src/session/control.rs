@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Backend, Ending, UNCOUNTED_BYTES,
     limits::Limit,
-    settings::{self, Settings},
+    settings::{self, AS_OF, RETENTION, Settings},
 };
 
 /// A reply that the session makes itself is not counted first, so it must be small.
@@ -79,7 +79,12 @@ impl<B: Backend> Session<'_, B> {
                 self.reset(name, *local).map(|()| "SET")?
             }
             Control::Set { name, values, local } => {
-                self.set(name, &values[0], *local, |settings| settings.set(name, values)).map(|()| "SET")?
+                let as_of = self.as_of();
+                self.set(name, &values[0], *local, |settings| settings.set(name, values))?;
+                if self.as_of() != as_of {
+                    self.check_moment().boxed().await?;
+                }
+                "SET"
             }
             Control::SetTransaction(modes) => {
                 self.warn_outside_block("SET TRANSACTION");
@@ -123,6 +128,9 @@ impl<B: Backend> Session<'_, B> {
             Control::Execute { name, arguments } => {
                 return Box::pin(self.execute_named(name, arguments, reply)).await;
             }
+            Control::AlterSystem { name, values } => {
+                self.alter_system(name.as_deref(), values).boxed().await.map(|()| "ALTER SYSTEM")?
+            }
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes, says_schema } => {
                 if *says_schema {
@@ -151,6 +159,7 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         match name {
             ISOLATION | READ_ONLY | DEFERRABLE => self.set_mode(name, value),
+            AS_OF => self.set_moment(value, local),
             _ => {
                 self.access.check_setting(name, value, self.current_database())?;
                 self.settings.change(local, change)
@@ -223,6 +232,9 @@ impl<B: Backend> Session<'_, B> {
         reply: Reply,
     ) -> Result<()> {
         let (command, fields) = match (control, &reply) {
+            (Control::Show(name), _) if name == RETENTION => {
+                (Command::Show, vec![Some(self.show_retention().boxed().await?.into_bytes())])
+            }
             (Control::Show(name), _) => (Command::Show, vec![Some(self.show(name)?.into_bytes())]),
             (Control::Select(calls), Reply::Rows { formats, .. }) => {
                 let (mut fields, mut bytes) = (Vec::with_capacity(calls.len()), 0);
@@ -231,7 +243,14 @@ impl<B: Backend> Session<'_, B> {
                     if call.function == SessionFunction::AdvisoryUnlockAll {
                         self.release_session_locks().boxed().await?;
                     }
-                    let field = self.call(call, arguments, formats.of(column))?;
+                    let as_of = self.as_of();
+                    let field = match asks_for_retention(call, arguments) {
+                        true => Some(self.show_retention().boxed().await?.into_bytes()),
+                        false => self.call(call, arguments, formats.of(column))?,
+                    };
+                    if self.as_of() != as_of {
+                        self.check_moment().boxed().await?;
+                    }
                     bytes += field.as_ref().map_or(0, Vec::len);
                     if bytes > MAX_ROW_BYTES {
                         fail!(LIMIT_EXCEEDED, "one query may show at most {MAX_ROW_BYTES} bytes of settings");
@@ -281,6 +300,11 @@ impl<B: Backend> Session<'_, B> {
         };
         Ok(Some(text.into_bytes()))
     }
+}
+
+fn asks_for_retention(call: &Call, arguments: &Arguments) -> bool {
+    call.function == SessionFunction::CurrentSetting
+        && operand(&call.operands[0], arguments).is_ok_and(|name| name.eq_ignore_ascii_case(RETENTION))
 }
 
 pub fn operand<'a>(operand: &'a Operand, arguments: &'a Arguments) -> Result<&'a str> {

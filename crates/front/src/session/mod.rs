@@ -25,6 +25,7 @@ mod memory;
 mod modes;
 mod named;
 mod naming;
+mod past;
 mod pending;
 mod portal;
 mod prepared;
@@ -453,7 +454,7 @@ impl<'a, B: Backend> Session<'a, B> {
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
         statement.naming = self.naming(query);
-        (statement.now, statement.elapsed) = self.block.start(&self.front.host);
+        (statement.now, statement.elapsed) = self.start_time();
         (statement.seed, statement.secret) = (self.front.host.random(), self.front.host.secret());
         statement.settings = self.settings.current.for_statements.clone();
         statement.read_only = self.is_read_only();
@@ -508,7 +509,12 @@ impl<'a, B: Backend> Session<'a, B> {
             None if query.names.concern_only_sessions() => {
                 Box::pin(self.consult_sessions(statement, query, reply)).await
             }
-            None => Box::pin(self.run_locally(statement, reply)).await,
+            None => {
+                if query.tells_time() {
+                    self.agree_on_time(&mut statement).boxed().await;
+                }
+                Box::pin(self.run_locally(statement, reply)).await
+            }
         }?;
         if query.cursor.is_some() || self.block.analyzing_since.is_some() {
             Box::pin(self.run_pending_in_passing()).await?;

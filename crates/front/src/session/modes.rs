@@ -40,8 +40,12 @@ pub fn plans_on_snapshot(statement: Option<&Scanned>) -> bool {
 }
 
 impl<B: Backend> Session<'_, B> {
-    /// The defaults count as they were when the transaction began.
     pub(super) fn is_read_only(&self) -> bool {
+        self.has_read_only_mode() || self.as_of().is_some()
+    }
+
+    /// The defaults count as they were when the transaction began.
+    pub(super) fn has_read_only_mode(&self) -> bool {
         self.block.modes.read_only.unwrap_or(self.settings.at_start().read_only)
     }
 
@@ -60,7 +64,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn all_modes(&self) -> Result<Modes> {
         Ok(Modes {
             isolation: Some(settings::isolation(ISOLATION, &self.show_mode(ISOLATION)?)?),
-            read_only: Some(self.is_read_only()),
+            read_only: Some(self.has_read_only_mode()),
             deferrable: Some(settings::boolean(DEFERRABLE, &self.show_mode(DEFERRABLE)?)?),
         })
     }
@@ -69,7 +73,7 @@ impl<B: Backend> Session<'_, B> {
         if self.block.has_snapshot || self.block.savepoint.is_some() {
             let refused = match (isolation, read_only, deferrable) {
                 (Some(level), ..) if level != self.show_mode(ISOLATION)? => Some("the isolation level"),
-                (_, Some(false), _) if self.is_read_only() => Some("transaction read-write mode"),
+                (_, Some(false), _) if self.has_read_only_mode() => Some("transaction read-write mode"),
                 (.., Some(_)) => Some("[NOT] DEFERRABLE"),
                 _ => None,
             };

@@ -13,7 +13,6 @@ use std::{
 };
 
 use futures::FutureExt;
-use host::Host;
 use sql::scan::{Control, Modes, Scanned};
 use values::{Result, SqlError, SqlState, fail};
 
@@ -56,6 +55,8 @@ pub struct Block<T> {
     pub is_implicit: bool,
     /// How many it has begun.
     pub statements: usize,
+    /// How many of those run on its snapshot, and so may have seen its `now()`.
+    pub queries: usize,
     pub has_written: bool,
     /// When the EXPLAIN ANALYZE that is running began. The time is no part of its answer, which a replay must repeat.
     pub analyzing_since: Option<host::Instant>,
@@ -90,6 +91,7 @@ impl<T> Default for Block<T> {
             reads: None,
             is_implicit: false,
             statements: 0,
+            queries: 0,
             has_written: false,
             analyzing_since: None,
             interactive: None,
@@ -111,15 +113,29 @@ impl<T> Block<T> {
         !matches!(self.status, Status::Idle) || self.interactive.is_some()
     }
 
-    /// The transaction's `now()`, and how much later `statement_timestamp()` is.
-    pub fn start(&mut self, host: &Host) -> (i64, i64) {
-        let received = *self.received.get_or_insert_with(|| host.wall_micros());
-        let started = *self.started.get_or_insert(received);
-        (started, received - started)
+    /// Gives it another `now()`. Nobody must have seen the one that it had.
+    pub fn start_at(&mut self, time: i64) {
+        (self.started, self.received) = (Some(time), Some(time));
     }
 }
 
 impl<B: Backend> Session<'_, B> {
+    pub(super) fn now(&self) -> i64 {
+        self.backend.now().unwrap_or_else(|| self.front.host.wall_micros())
+    }
+
+    pub(super) fn received_at(&mut self) -> i64 {
+        let received = self.block.received.unwrap_or_else(|| self.now());
+        *self.block.received.insert(received)
+    }
+
+    /// The transaction's `now()`, and how much later `statement_timestamp()` is.
+    pub(super) fn start_time(&mut self) -> (i64, i64) {
+        let received = self.received_at();
+        let started = *self.block.started.get_or_insert(received);
+        (started, received - started)
+    }
+
     /// Gets the pending statements' answers and leaves the transaction open.
     pub(super) async fn run_pending(&mut self) -> Result<()> {
         // Outside a block, a client takes a count to mean that the write is committed.
@@ -382,7 +398,9 @@ impl<B: Backend> Session<'_, B> {
     /// Counts a statement that is about to run, or to be refused by the scanner.
     pub(super) fn begin_statement(&mut self, statement: Option<&Scanned>, is_implicit: bool) -> Result<()> {
         self.check_not_failed(statement)?;
-        self.block.has_snapshot |= statement.is_some_and(modes::runs_on_snapshot);
+        let is_query = statement.is_some_and(modes::runs_on_snapshot);
+        self.block.has_snapshot |= is_query;
+        self.block.queries += usize::from(is_query);
         self.block.is_implicit = is_implicit;
         self.block.statements += 1;
         Ok(())
@@ -394,7 +412,7 @@ impl<B: Backend> Session<'_, B> {
         }
         self.set_modes(modes)?;
         (self.block.status, self.opens_block) = (Status::Open, true);
-        self.block.start(&self.front.host);
+        self.start_time();
         Ok(())
     }
 

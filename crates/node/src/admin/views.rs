@@ -80,6 +80,10 @@ impl Views {
             }
             // What earlier statements were told is not checked again: it would never be the same.
             Task::Run(part, ..) | Task::Step { part, .. } => part,
+            Task::ReadPast(..) => {
+                let error = SqlError::unsupported("the past of pg_cluster", "RESET bucketbound.as_of first.");
+                return Err(Refusal::Failed(Box::new(error)));
+            }
             _ => {
                 let hint = "Query pg_cluster in a transaction of its own.";
                 let error = SqlError::unsupported("reading pg_cluster together with another database", hint);

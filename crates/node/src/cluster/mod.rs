@@ -7,4 +7,5 @@ pub mod cleanup;
 pub mod isolation;
 pub mod recovery;
 pub mod routes;
+pub mod time;
 pub mod watchdog;

@@ -119,7 +119,9 @@ impl Router {
                     CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
                     CallError::Lost => Refusal::Retry(Cause::Lost),
                     CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
-                    CallError::NoRoom if matches!(task, Task::Run(..) | Task::Coordinate(..)) => {
+                    CallError::NoRoom
+                        if matches!(task, Task::Run(..) | Task::Coordinate(..) | Task::ReadPast(..)) =>
+                    {
                         Refusal::Failed(Box::new(no_room(&self.shared.front.transit)))
                     }
                     CallError::NoRoom => Refusal::Retry(Cause::Overloaded),

@@ -41,25 +41,36 @@ impl Client {
     ) -> Result<Census, Refusal> {
         let shards: Vec<ShardId> = match among {
             Some(among) => among.iter().cloned().collect(),
-            None => {
-                let folders = stream::iter(keys::shard_folders()).map(|folder| self.shards_in(folder));
-                folders.buffered(AT_ONCE).try_concat().await?
-            }
+            None => self.all_shards().await?,
         };
-        if first && shards.len() > AT_ONCE {
-            let open = |shard: ShardId| async move {
-                match self.ask(&shard, Task::Open, false, cancel).await {
-                    Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
-                    Err(refusal) => Err(refusal),
-                }
-            };
-            stream::iter(shards.clone()).map(open).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        if first {
+            self.open_all(&shards, cancel).await?;
         }
         let ask = |shard| async move { self.existence(&shard, cancel).await.map(|found| (shard, found)) };
         let mut census: Census =
             stream::iter(shards).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
         census.retain(|_, existence| *existence != Existence::default());
         Ok(census)
+    }
+
+    /// Opens those that are idle, at a pace that the bucket can take, unless they are few anyway.
+    pub(super) async fn open_all(&self, shards: &[ShardId], cancel: &Cancel) -> Result<(), Refusal> {
+        if shards.len() <= AT_ONCE {
+            return Ok(());
+        }
+        let open = |shard: ShardId| async move {
+            match self.ask(&shard, Task::Open, false, cancel).await {
+                Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
+                Err(refusal) => Err(refusal),
+            }
+        };
+        stream::iter(shards.to_vec()).map(open).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    /// Every name that has had a lease.
+    pub(super) async fn all_shards(&self) -> Result<Vec<ShardId>, Refusal> {
+        let folders = stream::iter(keys::shard_folders()).map(|folder| self.shards_in(folder));
+        folders.buffered(AT_ONCE).try_concat().await
     }
 
     async fn shards_in(&self, folder: String) -> Result<Vec<ShardId>, Refusal> {

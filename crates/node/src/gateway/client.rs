@@ -3,15 +3,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed};
+use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
 use host::Stage;
 use pages::Image;
 use parking_lot::Mutex;
-use protocol::ShardId;
+use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, RunOptions};
 use values::SqlError;
 
-use super::interactive::Interactive;
+use super::{interactive::Interactive, past::moment_of};
 use crate::{
     admin::views::is_for_views,
     health::ANSWER_DEADLINE,
@@ -271,10 +271,16 @@ impl Client {
         cancel: &Cancel,
     ) -> Result<Description, SqlError> {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
+        let (moment, creates) = (moment_of(&routed.terms), *shard.0 == *ALWAYS_THERE);
         let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
-        match self.ask(&shard, task, *shard.0 == *ALWAYS_THERE, cancel).await {
+        let reply = match moment {
+            Some(moment) => Box::pin(self.ask_as_of(moment, &shard, task, creates, cancel)).await,
+            None => self.ask(&shard, task, creates, cancel).await,
+        };
+        match reply {
             Ok(Reply::Described(described)) => {
-                described.into_inner().map(|it| Description { may_be_outdated: pin.is_some(), ..it })
+                let may_be_outdated = pin.is_some() || moment.is_some();
+                described.into_inner().map(|it| Description { may_be_outdated, ..it })
             }
             Ok(Reply::Forecast(description)) if early => {
                 Ok(Description { may_be_outdated: true, ..description })
@@ -294,6 +300,12 @@ impl Backend for Client {
     type Transaction = Interactive;
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
+        if statements.iter().any(|routed| routed.terms.as_of.is_some()) {
+            return match ending {
+                Ending::Commit => Box::pin(self.begin().commit(statements, cancel)).await,
+                Ending::Rollback => Box::pin(self.begin().run(statements, false, cancel)).await,
+            };
+        }
         let mut draft = Draft::default();
         draft.add(statements);
         let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
@@ -328,6 +340,45 @@ impl Backend for Client {
             Err(Refusal::NoSuchShard(_)) => Ok(Some(u128::MAX)),
             Err(refusal) => Err(refusal.into_error()),
         }
+    }
+
+    fn now(&self) -> Option<i64> {
+        Some(self.node.shared.clock.now().micros())
+    }
+
+    async fn agree_on_time(&mut self) -> Option<i64> {
+        Some(self.node.current().timekeeper.agree().await.micros())
+    }
+
+    async fn check_range(&mut self, moment: i64, cancel: &Cancel) -> Result<(), SqlError> {
+        self.check_moment(Timestamp::from_micros(moment), cancel).await.map_err(Refusal::into_error)
+    }
+
+    async fn databases_as_of(
+        &mut self,
+        moment: i64,
+        among: Option<Vec<Arc<str>>>,
+        cancel: &Cancel,
+    ) -> Result<Vec<String>, SqlError> {
+        let among = among.map(|names| names.into_iter().map(ShardId).collect());
+        let found = self.existed(Timestamp::from_micros(moment), among, cancel).await;
+        Ok(found.map_err(Refusal::into_error)?.iter().map(ShardId::to_string).collect())
+    }
+
+    async fn retention(&mut self, cancel: &Cancel) -> Result<Duration, SqlError> {
+        let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
+        let policy = incarnation.timekeeper.consult(retention.recent());
+        let policy = incarnation.health.unless_canceled(cancel, policy).await;
+        policy.map(|policy| policy.period).map_err(Refusal::into_error)
+    }
+
+    async fn set_retention(&mut self, period: Option<Duration>) -> Result<(), SqlError> {
+        let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
+        incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(|refusal| match refusal {
+            // The new record may yet land.
+            Refusal::Retry(cause) => Refusal::Unknown(cause).into_error(),
+            refusal => refusal.into_error(),
+        })
     }
 
     fn is_in_touch(&self) -> bool {

@@ -17,7 +17,10 @@ use protocol::ShardId;
 use sql::{Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
-use super::client::{Client, Draft, new_part, outcome};
+use super::{
+    client::{Client, Draft, new_part, outcome},
+    past::moment_of,
+};
 use crate::rpc::{
     message::{Footing, Notice, Reply, Reveal, Task},
     plan::{Goal, Part, Results, Step, Token, digests},
@@ -132,6 +135,20 @@ impl Interactive {
 
     fn has_written(&self) -> bool {
         self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write())
+    }
+
+    async fn run_group(
+        &mut self,
+        shard: ShardId,
+        statements: Vec<Statement>,
+        terms: Terms,
+        early_counts: bool,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        let index = self.touch(&shard);
+        self.touched[index].terms = terms;
+        self.keep_listing(&shard, statements.iter().any(Statement::may_write), cancel).await?;
+        self.run_on(shard, statements, early_counts, cancel).await
     }
 
     /// Runs statements on one shard, and keeps them with their answers.
@@ -364,6 +381,26 @@ impl Interactive {
         }
     }
 
+    async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        match statements.iter().find(|routed| routed.statement.may_write()) {
+            // All its answers are true of one moment, so it commits there.
+            None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
+                return self.run(statements, false, cancel).await;
+            }
+            None => {}
+            Some(write) => {
+                if let Err(refusal) = self.keep_listing(&ShardId(write.database.clone()), true, cancel).await
+                {
+                    return outcome(Err(refusal));
+                }
+            }
+        }
+        let mut draft =
+            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
+        draft.add(statements);
+        outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
+    }
+
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
         if touched.footing != Footing::Tip {
             let incarnation = self.client.node.current();
@@ -384,17 +421,18 @@ impl Transaction for Interactive {
         let (mut statements, mut all) = (statements.into_iter().peekable(), Results::default());
         while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
             let mut group = vec![first.statement];
-            while let Some(next) = statements.next_if(|next| next.database == first.database) {
+            let is_alike =
+                |next: &Routed| next.database == first.database && next.terms.as_of == first.terms.as_of;
+            while let Some(next) = statements.next_if(is_alike) {
                 group.push(next.statement);
             }
             let shard = ShardId(first.database);
-            let index = self.touch(&shard);
-            self.touched[index].terms = first.terms;
-            let results =
-                match self.keep_listing(&shard, group.iter().any(Statement::may_write), cancel).await {
-                    Ok(()) => self.run_on(shard, group, early_counts, cancel).await,
-                    Err(refusal) => Err(refusal),
-                };
+            let results = match moment_of(&first.terms) {
+                Some(moment) => Box::pin(self.client.read_past(moment, shard, group, first.terms, cancel))
+                    .await
+                    .map(perhaps_outdated),
+                None => self.run_group(shard, group, first.terms, early_counts, cancel).await,
+            };
             match results {
                 Ok(Results { answers, error, .. }) => {
                     all.answers.extend(answers);
@@ -408,6 +446,9 @@ impl Transaction for Interactive {
     }
 
     async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
+        if routed.terms.as_of.is_some() {
+            return self.client.describe_on(routed, None, false, cancel).await;
+        }
         let has_written = |touched: &Touched| {
             touched.standing.iter().any(|&step| touched.steps[step].statement.may_write())
         };
@@ -447,24 +488,23 @@ impl Transaction for Interactive {
         }
     }
 
-    async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
-        match statements.iter().find(|routed| routed.statement.may_write()) {
-            // All its answers are true of one moment, so it commits there.
-            None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
-                return self.run(statements, false, cancel).await;
-            }
-            None => {}
-            Some(write) => {
-                if let Err(refusal) = self.keep_listing(&ShardId(write.database.clone()), true, cancel).await
-                {
-                    return outcome(Err(refusal));
-                }
-            }
+    /// A read of the past cannot go with the commit, so it runs first, and so does whatever comes before it.
+    async fn commit(mut self, mut statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        let Some(last) = statements.iter().rposition(|routed| routed.terms.as_of.is_some()) else {
+            return self.commit_in_present(statements, cancel).await;
+        };
+        let rest = statements.split_off(last + 1);
+        let mut earlier = Box::pin(self.run(statements, false, cancel)).await;
+        if earlier.error.is_some() {
+            return earlier;
         }
-        let mut draft =
-            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
-        draft.add(statements);
-        outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
+        let later = Box::pin(self.commit_in_present(rest, cancel)).await;
+        let voids_answers = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
+        if later.error.as_ref().is_some_and(|error| voids_answers.contains(&error.state)) {
+            return later;
+        }
+        earlier.answers.extend(later.answers);
+        Outcome { error: later.error, ..earlier }
     }
 }
 

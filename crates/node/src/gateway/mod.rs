@@ -4,3 +4,4 @@
 pub mod census;
 pub mod client;
 pub mod interactive;
+pub mod past;

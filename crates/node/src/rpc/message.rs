@@ -97,6 +97,9 @@ pub enum Task {
         early: bool,
     },
     Exists,
+    /// Run the part as of this moment, and keep nothing.
+    ReadPast(Arc<Part>, Timestamp),
+    Existed(Timestamp),
     /// For [`front::Backend::revision`].
     Revision,
     /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
@@ -112,7 +115,9 @@ impl Task {
     /// begun is worth finishing.
     pub fn begins(&self) -> Option<&Terms> {
         match self {
-            Self::Run(part, ..) | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
+            Self::Run(part, ..)
+            | Self::ReadPast(part, _)
+            | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
             Self::Coordinate(plan, _) => Some(&plan.parts.first()?.terms),
             _ => None,
         }
@@ -191,6 +196,8 @@ pub enum Request {
     Sessions(front::Inquiry),
     /// Show that we reach each other.
     Echo,
+    /// Bring your clock up to date. The reply carries it, as every frame does.
+    Time,
     /// Show that you reach the bucket.
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
@@ -205,7 +212,7 @@ impl Request {
             Task::Run(part, ..) | Task::Lock(Bid { part, .. }, _) | Task::Rehearse(Bid { part, .. }) => {
                 Some(part.tenant())
             }
-            Task::Step { part, .. } | Task::Reserve(part, _) => Some(part.tenant()),
+            Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
             Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,

@@ -6,11 +6,11 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use front::count_answers;
+use front::{Terms, count_answers};
 use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
-use sql::{Drawn, Engine, Progress, Run, RunOptions, Stop};
+use sql::{Description, Drawn, Engine, Progress, Run, RunOptions, Statement, Stop};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -84,6 +84,20 @@ pub struct Effort {
     pub missed: Option<Miss>,
     /// For its next attempt on a thread.
     pub spill: Option<Box<Spill>>,
+    /// An object of the past may have expired, which is no damage. So its loss is left here for the caller to judge.
+    is_on_the_past: bool,
+    pub lost: Option<Box<PageError>>,
+}
+
+impl Effort {
+    pub fn on_the_past() -> Self {
+        Self { is_on_the_past: true, ..Self::default() }
+    }
+
+    pub fn lose(&mut self, error: PageError) -> Refusal {
+        self.lost = Some(Box::new(error));
+        Cause::PinLost.into()
+    }
 }
 
 enum Halt {
@@ -196,6 +210,39 @@ impl Runner {
         self.conclude(shard, part, performed, effort).await
     }
 
+    /// Finds a statement's types, fetching pages and moving to a thread as needed.
+    pub async fn describe(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        statement: &Arc<Statement>,
+        terms: &Terms,
+        effort: &mut Effort,
+    ) -> Result<Result<Description, SqlError>, Refusal> {
+        let (tenant, limits) = (terms.tenant_or(&shard.id.0), terms.limits);
+        loop {
+            let (described, statement) = (image.clone(), statement.clone());
+            let describe = move |engine: &Engine, options: RunOptions| {
+                engine.describe(&described, &statement, &RunOptions { limits, ..options })
+            };
+            let described = match effort.long {
+                false => self.briefly(tenant, inline(shard, Goal::Pin), |options| {
+                    describe(&self.shared.engine, options)
+                }),
+                true => self.at_length(None, shard, tenant, image, Goal::Pin, describe).await?,
+            };
+            match described {
+                Ok(described) => return Ok(described),
+                Err(Stop::OverBudget) if !effort.long => effort.long = true,
+                Err(Stop::Miss(miss)) => self.fetch(shard, image, miss, effort).await?,
+                Err(Stop::Unreadable(error)) if effort.is_on_the_past => return Err(effort.lose(error)),
+                Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
+                Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
+                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
+            }
+        }
+    }
+
     pub async fn await_thread(&self, tenant: &Arc<str>) -> Thread {
         self.shared.front.threads.reserve(tenant).await
     }
@@ -215,6 +262,7 @@ impl Runner {
         effort.long |= effort.misses > INLINE_MISSES || effort.held.is_full();
         match self.health.within_deadline(image.fetch(miss, &mut effort.held)).await? {
             Ok(()) => Ok(()),
+            Err(error) if effort.is_on_the_past => Err(effort.lose(error)),
             Err(error) => Err(self.blame(shard, error).await),
         }
     }
@@ -251,6 +299,7 @@ impl Runner {
         match stop {
             Stop::OverBudget => effort.long = true,
             Stop::Miss(miss) => effort.missed = Some(miss),
+            Stop::Unreadable(error) if effort.is_on_the_past => return Err(effort.lose(error)),
             Stop::Unreadable(error) => return Err(Box::pin(self.blame(shard, error)).await),
             Stop::Canceled => return Err(Refusal::Canceled),
             Stop::OverLimit(error) => return Err(Refusal::Failed(error)),

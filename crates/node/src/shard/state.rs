@@ -25,6 +25,7 @@ use crate::rpc::{
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
 const LONGEST_QUEUE: usize = 4096;
+const REBUILDS_AT_ONCE: usize = 4;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
@@ -52,6 +53,8 @@ pub struct Shard {
     lock: Arc<Lock>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
     pub guests: tokio::sync::Mutex<()>,
+    /// One permit for each past image that may be in the making.
+    pub rebuilds: tokio::sync::Semaphore,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
 }
@@ -67,6 +70,8 @@ pub struct State {
     pub changed_since: Instant,
     /// Versions that have created or dropped the database, rewound or not.
     pub changes_of_existence: u64,
+    /// No version after this moment has done so.
+    pub existence_changed_at: Timestamp,
     /// What this shard has added to the node's total of changes that no snapshot holds.
     pub dirty_bytes: usize,
     /// Whether those bytes are counted as a bulk load's.
@@ -100,6 +105,7 @@ impl Shard {
         now: Instant,
     ) -> Self {
         let state = State {
+            existence_changed_at: history.settled().stamp,
             history,
             tenure: Tenure::Serving,
             traffic: Traffic { since: now, ..Traffic::default() },
@@ -125,6 +131,7 @@ impl Shard {
             debt: Debt::default(),
             lock: Arc::default(),
             guests: Default::default(),
+            rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
             rewinds: AtomicU64::new(0),
         }
     }
@@ -214,12 +221,9 @@ impl Shard {
         }
     }
 
-    /// The version that was in effect at `moment`, or will have been once it settles. `None` if that is older than the
-    /// settled one. Our clock must have reached the moment, so that no later write can be stamped within it.
-    #[allow(dead_code)]
-    pub async fn as_of(&self, host: &Host, moment: Timestamp) -> Result<Option<Tip<Image>>, Cause> {
+    /// See [`Lock::stamped_through`].
+    pub async fn stamped_through(&self, moment: Timestamp) {
         self.lock.stamped_through(moment).await;
-        self.serve(host.now(), |state| state.history.as_of(moment))
     }
 
     pub fn is_held_slowly(&self) -> bool {

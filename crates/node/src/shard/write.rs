@@ -46,7 +46,7 @@ impl Writer {
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
-        state.changes_of_existence += u64::from(image.is_empty() != base.state.is_empty());
+        let changes_existence = image.is_empty() != base.state.is_empty();
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let is_large = self.shared.pages.should_stage(delta.len());
         // A large change that has not been uploaded yet gets a deferred entry, and is uploaded after the lock.
@@ -57,6 +57,10 @@ impl Writer {
         };
         let ticket =
             state.history.append(&self.log, base, image, logged, prepare).map_err(|_| Cause::Rewound)?;
+        if changes_existence {
+            state.changes_of_existence += 1;
+            state.existence_changed_at = state.history.tip().stamp;
+        }
         if is_large {
             state.staged = Some(state.history.newest());
         }

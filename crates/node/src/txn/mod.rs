@@ -4,6 +4,7 @@
 //! - [`coordinator`] takes one across shards, with the locks that [`locking`] gets, a [`participant`] at each
 //!   owner and a sequencer that [`sequencing`] has chosen.
 //! - [`joint_snapshot`] runs one that only reads several shards.
+//! - [`past`] reads a shard as of an earlier moment.
 //! - [`overlay`] and [`sequences`] serve one that arrives a statement at a time, until its COMMIT takes
 //!   one of the two paths above.
 
@@ -14,5 +15,6 @@ pub mod local;
 pub mod locking;
 pub mod overlay;
 pub mod participant;
+pub mod past;
 pub mod sequences;
 pub mod sequencing;

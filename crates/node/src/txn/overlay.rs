@@ -9,7 +9,7 @@ use front::{Cancel, Reads, Terms};
 use futures::FutureExt;
 use host::Host;
 use protocol::{Cut, IncarnationId};
-use sql::{Engine, RunOptions, Statement, Stop, schema_fingerprint};
+use sql::{Statement, schema_fingerprint};
 
 use super::joint_snapshot::JointSnapshots;
 use crate::{
@@ -22,7 +22,7 @@ use crate::{
     },
     shard::{
         pins::{Basis, Pin, Pins},
-        run::{Effort, Runner, inline},
+        run::{Effort, Runner},
         state::Shard,
         turns::Turns,
     },
@@ -174,28 +174,7 @@ impl Overlays {
             pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));
         let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay);
 
-        let mut effort = Effort::default();
-        let described = loop {
-            let (tenant, limits) = (terms.tenant_or(&shard.id.0), terms.limits);
-            let (described, statement) = (image.clone(), statement.clone());
-            let describe = move |engine: &Engine, options: RunOptions| {
-                engine.describe(&described, &statement, &RunOptions { limits, ..options })
-            };
-            let described = match effort.long {
-                false => self.runner.briefly(tenant, inline(shard, Goal::Pin), |options| {
-                    describe(&self.shared.engine, options)
-                }),
-                true => self.runner.at_length(None, shard, tenant, image, Goal::Pin, describe).await?,
-            };
-            match described {
-                Ok(described) => break described,
-                Err(Stop::OverBudget) if !effort.long => effort.long = true,
-                Err(Stop::Miss(miss)) => self.runner.fetch(shard, image, miss, &mut effort).await?,
-                Err(Stop::Unreadable(error)) => return Err(self.runner.blame(shard, error).await),
-                Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
-                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
-            }
-        };
+        let described = self.runner.describe(shard, image, statement, terms, &mut Effort::default()).await?;
         let is_settled = || schema_fingerprint(image) == schema_fingerprint(&shard.settled().state);
         let proof = match (&own_schema, described.as_ref()) {
             (Some(pin), _) => self.proof_of(pin).await?,

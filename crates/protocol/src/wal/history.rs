@@ -202,10 +202,10 @@ impl<S: Clone> History<S> {
         self.unsettled.range(..durable).next_back().map_or(&self.settled, |last| &last.tip).current()
     }
 
-    /// The last version at or before `moment`, durable or not. `None` if that is older than the settled one.
-    pub fn as_of(&self, moment: Timestamp) -> Option<Tip<S>> {
-        let mut newest_first = self.unsettled.iter().rev().map(|it| &it.tip).chain([&self.settled]);
-        newest_first.find(|version| version.stamp <= moment).map(Tip::current)
+    /// The last version at or before `moment`, durable or not, or the settled one if that is later.
+    pub fn as_of(&self, moment: Timestamp) -> Tip<S> {
+        let within = self.unsettled.iter().rfind(|version| version.tip.stamp <= moment);
+        within.map_or(&self.settled, |version| &version.tip).current()
     }
 
     pub fn frontier(&self) -> Frontier {

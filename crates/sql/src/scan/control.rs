@@ -46,6 +46,11 @@ pub enum Control {
         returns_rows: bool,
     },
     Show(String),
+    /// No name stands for RESET ALL, and no values for DEFAULT or RESET.
+    AlterSystem {
+        name: Option<String>,
+        values: Vec<String>,
+    },
     DiscardAll,
     DiscardSequences,
     DiscardTemporary,
@@ -163,6 +168,8 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
         prepare::prepare(cursor)?
     } else if cursor.eat("execute") {
         prepare::execute(cursor)?
+    } else if cursor.eat("alter system") {
+        alter_system(cursor)?
     } else if cursor.eat("checkpoint") {
         Control::Nothing("CHECKPOINT")
     } else if let Some(tag) = role::changes_nothing(cursor, sees_schemas) {
@@ -273,6 +280,17 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
     let values =
         if cursor.eat_any(&["default", "local"]) { Vec::new() } else { cursor.list(Cursor::value)? };
     Ok(Control::Set { name, values, local })
+}
+
+fn alter_system(cursor: &mut Cursor) -> Result<Control> {
+    if cursor.eat("reset") {
+        return Ok(Control::AlterSystem { name: all_or(cursor, setting_name)?, values: Vec::new() });
+    }
+    cursor.expect(&["set"])?;
+    let name = Some(setting_name(cursor)?);
+    cursor.expect(&["=", "to"])?;
+    let values = if cursor.eat("default") { Vec::new() } else { cursor.list(Cursor::value)? };
+    Ok(Control::AlterSystem { name, values })
 }
 
 /// PostgreSQL's name for the zone that is `+05:30` ahead of UTC: `<+05:30>-05:30`.

@@ -78,6 +78,14 @@ impl Query {
         ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
     }
 
+    /// Whether it may call `now()` or its like, as far as its words tell.
+    pub fn tells_time(&self) -> bool {
+        const CLOCKS: [&str; 5] =
+            ["now", "current_timestamp", "localtimestamp", "transaction_timestamp", "statement_timestamp"];
+        let mut words = self.template.split(|it: char| !it.is_alphanumeric() && it != '_');
+        words.any(|word| CLOCKS.iter().any(|clock| word.eq_ignore_ascii_case(clock)))
+    }
+
     pub fn reads_only_catalog(&self) -> bool {
         let Names { catalog, qualifier, public, unqualified, .. } = &self.names;
         *catalog && self.effect == Effect::Read && qualifier.is_none() && !public && !unqualified

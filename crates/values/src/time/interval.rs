@@ -30,7 +30,7 @@ impl Interval {
     }
 
     /// What intervals are compared by: microseconds, at 30 days to the month.
-    pub(crate) fn span(self) -> i128 {
+    pub fn span(self) -> i128 {
         let [months, days, micros] = self.parts();
         (months * 30 + days) * i128::from(DAY) + micros
     }

@@ -62,6 +62,19 @@ pub(crate) fn now(env: &Env) -> i64 {
     env.transaction_time + UNIX_EPOCH
 }
 
+impl Zone {
+    /// Reads a `timestamptz` as microseconds since 1970, where `now` is the time. `None` for one that has no such count.
+    pub fn read_moment(self, text: &str, now: i64) -> Option<i64> {
+        let moment = input::parse(Type::Timestamptz, text, &Env::new(now, self, 0)).ok()?;
+        moment.checked_sub(UNIX_EPOCH).filter(|_| is_finite(moment))
+    }
+
+    /// The reverse of [`Zone::read_moment`].
+    pub fn spell_moment(&self, micros: i64) -> String {
+        output::text(Type::Timestamptz, micros.saturating_add(UNIX_EPOCH), self)
+    }
+}
+
 /// The zone in which a value of this type is read off the clock.
 pub(crate) fn zone_of(ty: Type, env: &Env) -> &Zone {
     if ty == Type::Timestamptz { &env.zone } else { &Zone::UTC }

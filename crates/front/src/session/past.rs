@@ -1,0 +1,138 @@
+//! `bucketbound.as_of`, which has statements read a past moment, and the retention, which says how far back.
+//!
+//! Each statement takes the moment that is set when it runs. So one transaction may read rows from the past, reset the
+//! moment, and write them back. Rights are always those of the present.
+
+use std::{pin::pin, time::Duration};
+
+use sql::{ALWAYS_THERE, DatabaseId, Statement, scan::Placement};
+use values::{Interval, Result, SqlError, SqlState, Zone, fail};
+
+use super::{Session, transaction::Status};
+use crate::{
+    Backend, Routed,
+    audit::Change,
+    settings::{AS_OF, RETENTION, invalid},
+};
+
+const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 366 * 86_400);
+
+impl<B: Backend> Session<'_, B> {
+    /// In microseconds since 1970. `None` while the session reads the present.
+    pub(super) fn as_of(&self) -> Option<i64> {
+        self.settings.current.as_of
+    }
+
+    /// A value such as `yesterday` is given its meaning once, here.
+    pub(super) fn set_moment(&mut self, value: &str, local: bool) -> Result<()> {
+        let (now, _) = self.start_time();
+        let moment = self.settings.current.read_moment(value, now)?;
+        let text = moment.map(|moment| Zone::UTC.spell_moment(moment)).unwrap_or_default();
+        self.settings.change(local, |settings| settings.set_from_text(AS_OF, &text))
+    }
+
+    /// Refuses a moment that is out of range as soon as it is set. Each read checks again, as the range moves on.
+    pub(super) async fn check_moment(&mut self) -> Result<()> {
+        let Some(moment) = self.as_of() else { return Ok(()) };
+        let limit = self.time_limit();
+        self.watch.limit(limit, &self.cancel, pin!(self.backend.check_range(moment, &self.cancel))).await
+    }
+
+    /// Has a statement that is confined to its grant read the past, if a moment is set.
+    pub(super) fn date(&self, Routed { database, statement, terms }: &mut Routed) -> Result<()> {
+        // Advisory locks are the session's own, and it is in the present.
+        terms.as_of = self.as_of().filter(|_| !statement.is_for_locks());
+        // The grant still waits for its database. It is not for any that had the name before.
+        if terms.as_of.is_some()
+            && statement.confined_to == Some(DatabaseId::NONE)
+            && **database != *ALWAYS_THERE
+        {
+            fail!(UNKNOWN_DATABASE, "database \"{database}\" does not exist");
+        }
+        Ok(())
+    }
+
+    /// For a statement that tells the time and touches no database, as `SELECT now()` does. Its client may use the
+    /// answer as a moment, after writes through other nodes and before more, so the nodes agree on it first.
+    pub(super) async fn agree_on_time(&mut self, statement: &mut Statement) {
+        let Some(agreed) = self.backend.agree_on_time().await else { return };
+        // The time of a BEGIN stands unless this machine's clock has turned out to be behind.
+        let is_provisional =
+            matches!(self.block.status, Status::Idle) || agreed > self.front.host.wall_micros();
+        if is_provisional && self.block.queries == 1 {
+            self.block.start_at(agreed);
+            (statement.now, statement.elapsed) = (agreed, 0);
+        }
+    }
+
+    pub(super) async fn show_retention(&mut self) -> Result<String> {
+        let limit = self.time_limit();
+        self.watch.limit(limit, &self.cancel, pin!(self.backend.retention(&self.cancel))).await.map(spell)
+    }
+
+    /// ALTER SYSTEM. No name stands for RESET ALL, and no values for the default.
+    pub(super) async fn alter_system(&mut self, name: Option<&str>, values: &[String]) -> Result<()> {
+        const TAG: &str = "ALTER SYSTEM";
+        self.check_placement(Placement::Alone(TAG))?;
+        if !self.access.is_administrator() {
+            self.front.audit.denied(&self.seat.line, TAG);
+            fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to execute {TAG} command");
+        } else if self.is_read_only() {
+            fail!(READ_ONLY_TRANSACTION, "cannot execute {TAG} in a read-only transaction");
+        } else if let Some(name) = name.filter(|name| *name != RETENTION) {
+            let hint = format!("It sets only {RETENTION}. Use ALTER ROLE ALL SET for other settings.");
+            return Err(SqlError::unsupported(format_args!("{TAG} for {name}"), hint));
+        }
+        let period = (!values.is_empty()).then(|| read_period(&values.join(", "))).transpose()?;
+        let outcome = self.backend.set_retention(period).await;
+        if outcome.as_ref().err().is_none_or(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+            let detail = Some(format!("{RETENTION} = {}", period.map_or("default".into(), spell)));
+            let change = Change { action: "alter system", role: None, database: None, detail };
+            let ending = if outcome.is_ok() { "committed" } else { "unknown" };
+            self.front.audit.change(&self.seat.line, &change, ending);
+        }
+        outcome
+    }
+}
+
+fn read_period(text: &str) -> Result<Duration> {
+    let micros = Interval::parse(text).ok().and_then(|interval| u64::try_from(interval.span()).ok());
+    let period = micros.map(Duration::from_micros).filter(|&period| period <= LONGEST_RETENTION);
+    period.ok_or_else(|| {
+        invalid(RETENTION, text).with_hint("Give an interval of up to 100 years, such as '7 days'.")
+    })
+}
+
+/// In the largest unit that divides it, except that one day is `24 hours`.
+fn spell(period: Duration) -> String {
+    const SECOND: u128 = 1_000_000;
+    let micros = period.as_micros();
+    let days = (micros > 86_400 * SECOND).then_some((86_400 * SECOND, "day"));
+    let others =
+        [(3600 * SECOND, "hour"), (60 * SECOND, "minute"), (SECOND, "second"), (1000, "millisecond")];
+    let (size, unit) = days
+        .into_iter()
+        .chain(others)
+        .find(|(size, _)| micros.is_multiple_of(*size))
+        .unwrap_or((1, "microsecond"));
+    match micros / size {
+        0 => "0".into(),
+        1 => format!("1 {unit}"),
+        count => format!("{count} {unit}s"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_is_shown_as_it_may_be_written() {
+        for text in ["0", "1 second", "1500 milliseconds", "90 minutes", "24 hours", "36 hours", "7 days"] {
+            assert_eq!(read_period(text).map(spell), Ok(text.into()));
+        }
+        for text in ["-1 day", "a week or so", "101 years", ""] {
+            assert_eq!(read_period(text).unwrap_err().state, SqlState::INVALID_PARAMETER, "{text}");
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What time it is in the cluster, and which moments may be read.
+//!
+//! Our own clock is past every write that was acknowledged through us, which is enough for a client that stays here.
+//! One that uses a pool may write through one node and ask another for the time. So we can ask every peer for its
+//! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer is left out, and the
+//! time is then as good as that peer's clock. What a moment holds never depends on any of this.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use bucket::envelope::Corrupt;
+use futures::future::join_all;
+use protocol::{Clock, Members, Policy, Retention, Timestamp};
+use values::{SqlState, Zone};
+
+use super::recovery::Recovery;
+use crate::{
+    health::Health,
+    rpc::{
+        message::Request,
+        peers::Peers,
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// One call to each peer. Like any other, it carries our clock there and brings theirs back.
+#[derive(Default)]
+struct Wave {
+    number: u64,
+    reached_all: bool,
+}
+
+pub struct Timekeeper {
+    clock: Arc<Clock>,
+    retention: Arc<Retention>,
+    members: Arc<Members>,
+    health: Arc<Health>,
+    peers: Arc<Peers>,
+    recovery: Arc<Recovery>,
+    waves_begun: AtomicU64,
+    /// The last that has ended. The lock is held during the next, so that concurrent askers share one.
+    last_wave: tokio::sync::Mutex<Wave>,
+}
+
+impl Timekeeper {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        peers: &Arc<Peers>,
+        recovery: &Arc<Recovery>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            clock: cx.shared.clock.clone(),
+            retention: cx.shared.retention.clone(),
+            members: cx.members.clone(),
+            health: health.clone(),
+            peers: peers.clone(),
+            recovery: recovery.clone(),
+            waves_begun: AtomicU64::new(0),
+            last_wave: Default::default(),
+        })
+    }
+
+    /// A moment that holds every write acknowledged before this call, and none that begins after it.
+    pub async fn agree(&self) -> Timestamp {
+        self.exchange_clocks().await;
+        let now = self.clock.now();
+        self.exchange_clocks().await;
+        now
+    }
+
+    /// Returns whether every peer answered.
+    async fn exchange_clocks(&self) -> bool {
+        let asked_after = self.waves_begun.load(SeqCst);
+        let mut last = self.last_wave.lock().await;
+        if last.number <= asked_after {
+            let (number, roster) = (self.waves_begun.fetch_add(1, SeqCst) + 1, self.members.roster());
+            let calls = roster.live.keys().map(|&node| self.peers.ask_promptly(node, Request::Time));
+            *last = Wave { number, reached_all: join_all(calls).await.iter().all(Option::is_some) };
+        }
+        last.reached_all
+    }
+
+    /// Refuses a moment that is too old, or in the future. Otherwise our clock has reached it, so no client can
+    /// push a clock ahead.
+    pub async fn check(&self, moment: Timestamp) -> Result<(), Refusal> {
+        let is_in_range = |policy| (self.retention.oldest(policy)..=self.clock.now()).contains(&moment);
+        if is_in_range(self.consult(self.retention.recent()).await?) {
+            return Ok(());
+        }
+        let policy = self.consult(self.retention.newest()).await?;
+        if moment > self.clock.now() {
+            self.catch_up(moment).await?;
+        }
+        if is_in_range(policy) { Ok(()) } else { Err(self.out_of_range(moment, policy)) }
+    }
+
+    /// A moment that has been read must not turn into the future because the node with the fastest clock has died.
+    /// Some node's log has passed it, so we hear from the living, and read what the dead have left.
+    async fn catch_up(&self, moment: Timestamp) -> Result<(), Refusal> {
+        let reached_all = self.exchange_clocks().await;
+        if !self.clock.may_be_behind(moment) {
+            return Ok(());
+        }
+        for &dead in &self.members.roster().gone {
+            self.consult(self.recovery.logs.recover(dead, &*self.recovery)).await?;
+        }
+        if reached_all || moment <= self.clock.now() { Ok(()) } else { Err(Cause::Unreachable.into()) }
+    }
+
+    /// For one who has missed an object of that moment. Deletion follows the horizon, so this reads the newest.
+    pub async fn check_horizon(&self, moment: Timestamp) -> Result<(), Refusal> {
+        let policy = self.consult(self.retention.newest()).await?;
+        if moment < policy.horizon { Err(self.out_of_range(moment, policy)) } else { Ok(()) }
+    }
+
+    /// Waits for the bucket for as long as any answer does.
+    pub async fn consult<T>(&self, read: impl Future<Output = Result<T, Corrupt>>) -> Result<T, Refusal> {
+        self.health
+            .within_deadline(read)
+            .await?
+            .map_err(|corrupt| Refusal::failed(SqlState::CORRUPT, corrupt))
+    }
+
+    fn out_of_range(&self, moment: Timestamp, policy: Policy) -> Refusal {
+        let (oldest, now) = (self.retention.oldest(policy), self.clock.now());
+        let problem = if moment > now { "in the future" } else { "too old" };
+        let [moment, oldest, now] = [moment, oldest, now].map(|it| Zone::UTC.spell_moment(it.micros()));
+        let message =
+            format!("the moment {moment} is {problem}: the readable range is from {oldest} to {now}");
+        Refusal::failed(SqlState::INVALID_PARAMETER, message)
+    }
+}

@@ -1,0 +1,227 @@
+//! Reading one of our shards as of a past moment.
+//!
+//! A moment holds the entries that are stamped at or before it. A transaction has one stamp, which is above all that
+//! it ran on, so every moment holds whole transactions and all that they depended on. What is left is to *fix* the
+//! moment, so that no entry can join it after we have answered:
+//!
+//! 1. Our clock goes up to it. No write that we stamp from now on is within it.
+//! 2. We wait for a coordinator that took the lock earlier, since its stamp may be within it.
+//! 3. We wait for the entries within it to settle.
+//! 4. We wait until our log has stored a clock that has reached it. No successor's write is within it either.
+//!
+//! For a moment that is more than a round trip old, none of these waits at all. No lock is taken and no entry is
+//! written, and each shard is fixed alone: 40,000 that are read at one moment need no coordination.
+//! `models/timestamps.py` checks these rules.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use front::Terms;
+use host::{Host, Instant};
+use pages::{Image, PageError};
+use parking_lot::Mutex;
+use protocol::{Epoch, Log, ShardId, Timestamp, Tip};
+use sql::{Reservation, Statement};
+
+use crate::{
+    cluster::time::Timekeeper,
+    health::Health,
+    proof::{Proof, Prover},
+    rpc::{
+        message::{Existence, Reply},
+        plan::{Goal, Part},
+        refusal::Refusal,
+    },
+    shard::{
+        run::{Effort, Runner},
+        state::Shard,
+    },
+    shared::{Context, Shared},
+};
+
+/// A session reads one moment many times over, as `pg_dump` does, so an image that had to be rebuilt is kept a little.
+const KEEP_FOR: Duration = Duration::from_secs(2);
+const MOST_KEPT: usize = 64;
+
+/// A shard's content at a moment.
+pub struct Recalled {
+    pub image: Image,
+    /// For the changes that were replayed to make it.
+    _reservation: Option<Reservation>,
+}
+
+struct Kept {
+    of: (ShardId, Epoch, Timestamp),
+    recalled: Arc<Recalled>,
+    used_at: Instant,
+}
+
+/// What is asked of a past image.
+#[derive(Clone, Copy)]
+pub enum Question<'a> {
+    Run(&'a Arc<Part>),
+    Describe(&'a Arc<Statement>, &'a Terms),
+}
+
+/// Answers for our shards as of past moments.
+pub struct Past {
+    shared: Arc<Shared>,
+    host: Host,
+    log: Arc<Log>,
+    health: Arc<Health>,
+    prover: Arc<Prover>,
+    timekeeper: Arc<Timekeeper>,
+    runner: Arc<Runner>,
+    /// At most one for each shard, least recently used first.
+    kept: Mutex<VecDeque<Kept>>,
+}
+
+impl Past {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        timekeeper: &Arc<Timekeeper>,
+        runner: &Arc<Runner>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            log: cx.log.clone(),
+            health: health.clone(),
+            prover: prover.clone(),
+            timekeeper: timekeeper.clone(),
+            runner: runner.clone(),
+            kept: Mutex::default(),
+        })
+    }
+
+    /// The four steps. Also returns the moment's version, or if that is no longer in memory a later one.
+    pub async fn fix(&self, shard: &Shard, moment: Timestamp) -> Result<(Proof, Tip<Image>), Refusal> {
+        self.shared.clock.observe(moment);
+        shard.stamped_through(moment).await;
+        let version = shard.serve(self.host.now(), |state| state.history.as_of(moment))?;
+        let proof = self.prover.settle(version.read_as_of(&self.log, moment), false).await?;
+        Ok((proof, version))
+    }
+
+    pub async fn answer(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        question: Question<'_>,
+    ) -> Result<Reply, Refusal> {
+        let mut has_lost_before = false;
+        loop {
+            let mut effort = Effort::on_the_past();
+            let reply = self.attempt(shard, moment, question, &mut effort).await;
+            let Some(error) = effort.lost else { return reply };
+            // Expiry spares nothing for a reader. If the moment is still in range, a newer snapshot has replaced the
+            // one that we began with, which can happen only once.
+            self.forget(&shard.id);
+            self.timekeeper.check_horizon(moment).await?;
+            if std::mem::replace(&mut has_lost_before, true) {
+                return Err(self.runner.blame(shard, *error).await);
+            }
+        }
+    }
+
+    async fn attempt(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        question: Question<'_>,
+        effort: &mut Effort,
+    ) -> Result<Reply, Refusal> {
+        let (proof, version) = self.fix(shard, moment).await?;
+        let tenant = match question {
+            Question::Run(part) => part.tenant(),
+            Question::Describe(_, terms) => terms.tenant_or(&shard.id.0),
+        };
+        let recalled = match version.stamp <= moment {
+            true => Arc::new(Recalled { image: version.state, _reservation: None }),
+            false => {
+                drop(version);
+                self.rebuild(shard, moment, tenant).await?.map_err(|error| effort.lose(error))?
+            }
+        };
+        Ok(match question {
+            Question::Run(part) => {
+                let ran =
+                    self.runner.run_unlocked(shard, &recalled.image, part, Goal::Rollback, effort).await?;
+                Reply::Results(proof.covers(ran.results))
+            }
+            Question::Describe(statement, terms) => {
+                let described =
+                    self.runner.describe(shard, &recalled.image, statement, terms, effort).await?;
+                Reply::Described(proof.covers(described))
+            }
+        })
+    }
+
+    /// Whether the shard held a database. That seldom changes, so its image need seldom be rebuilt to tell.
+    pub async fn existed(&self, shard: &Shard, moment: Timestamp) -> Result<Reply, Refusal> {
+        let (proof, version) = self.fix(shard, moment).await?;
+        let exists = if version.stamp <= moment || shard.state.lock().existence_changed_at <= moment {
+            !version.state.is_empty()
+        } else {
+            let probe =
+                Arc::new(Part { statements: vec![Statement::probe()], ..Part::new(shard.id.clone()) });
+            match self.answer(shard, moment, Question::Run(&probe)).await? {
+                Reply::Results(results) => results.into_inner().answers.iter().any(|it| it.count == 1),
+                reply => return Err(Refusal::unexpected(reply)),
+            }
+        };
+        Ok(Reply::Exists(proof.covers(Existence { exists, ..Existence::default() })))
+    }
+
+    /// Makes the image of a moment that is fixed from the shard's history, at the tenant's expense.
+    async fn rebuild(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        tenant: &str,
+    ) -> Result<Result<Arc<Recalled>, PageError>, Refusal> {
+        let of = (shard.id.clone(), shard.epoch, moment);
+        // What an image takes is known only once it has been made, so few are made at once.
+        let _turn = shard.rebuilds.acquire().await.expect("it is never closed");
+        let recalled = match self.forget(&shard.id).filter(|kept| kept.of == of) {
+            Some(kept) => kept.recalled,
+            None => {
+                let image = match self.health.within_deadline(image_at(shard, moment)).await? {
+                    Ok(image) => image,
+                    Err(error) => return Ok(Err(error)),
+                };
+                let mut _reservation = None;
+                let covered = self.shared.engine.pool().cover(&mut _reservation, tenant, image.dirty_bytes());
+                covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))?;
+                Arc::new(Recalled { image, _reservation })
+            }
+        };
+        self.keep(Kept { of, recalled: recalled.clone(), used_at: self.host.now() });
+        Ok(Ok(recalled))
+    }
+
+    fn keep(&self, newest: Kept) {
+        let _replaced = self.forget(&newest.of.0);
+        let mut kept = self.kept.lock();
+        kept.push_back(newest);
+        if kept.len() > MOST_KEPT {
+            kept.pop_front();
+        }
+    }
+
+    fn forget(&self, shard: &ShardId) -> Option<Kept> {
+        let mut kept = self.kept.lock();
+        let index = kept.iter().position(|it| it.of.0 == *shard)?;
+        kept.remove(index)
+    }
+
+    pub fn lapse(&self, now: Instant) {
+        self.kept.lock().retain(|it| now - it.used_at < KEEP_FOR);
+    }
+}
+
+/// Stands in until shards keep their history.
+async fn image_at(shard: &Shard, _: Timestamp) -> Result<Image, PageError> {
+    Err(PageError::Missing(format!("the history of {}", shard.id)))
+}
