@@ -159,6 +159,18 @@ impl Bucket {
         found
     }
 
+    /// The first key that starts with `prefix` and `is_wanted`. That is one short LIST, unless strays come before it.
+    pub async fn first(&self, prefix: &str, is_wanted: impl Fn(&str) -> bool) -> Option<Listed> {
+        let (mut after, mut limit) = (None::<String>, 1);
+        loop {
+            let page = self.list_page(prefix, after.as_deref(), limit).await;
+            if let Some(wanted) = page.iter().find(|listed| is_wanted(&listed.key)) {
+                return Some(wanted.clone());
+            }
+            (after, limit) = (Some(page.get(limit - 1)?.key.clone()), KEYS_PER_REQUEST);
+        }
+    }
+
     /// How long a small request takes before it counts as overdue: about 90 ms at 20-80 ms.
     pub fn round_trip(&self) -> Duration {
         self.scheduler.state().timing.round_trip

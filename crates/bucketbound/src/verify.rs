@@ -133,10 +133,8 @@ async fn room(budget: &Semaphore, bytes: u64) -> tokio::sync::SemaphorePermit<'_
 
 fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
     let mut snapshots: Map<ShardId, SnapshotId> = Map::default();
-    for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "db") {
-        if let Some((shard, SnapshotName { epoch, count })) =
-            keys::shard_of(key).zip(SnapshotName::from_key(key))
-        {
+    for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "history") {
+        if let Some((shard, SnapshotName { epoch, count })) = shard_of(key).zip(SnapshotName::from_key(key)) {
             let id = SnapshotId { epoch: Epoch(epoch), count };
             snapshots.entry(shard).and_modify(|newest| *newest = id.max(*newest)).or_insert(id);
         }
@@ -145,8 +143,12 @@ fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
 }
 
 fn shards_with_pages<'a>(listed: impl Iterator<Item = &'a Listed>) -> BTreeSet<ShardId> {
-    let shard = |object: &Listed| keys::shard_of(object.key.split_once("/pages/")?.1);
-    listed.filter(|object| kind(object) == "pages").filter_map(shard).collect()
+    listed.filter(|object| kind(object) == "pages").filter_map(|object| shard_of(&object.key)).collect()
+}
+
+/// The page store's keys have a hash and a kind, and then the shard's own prefix.
+fn shard_of(key: &str) -> Option<ShardId> {
+    keys::shard_of(key.splitn(3, '/').nth(2)?)
 }
 
 struct ObjectChecker {

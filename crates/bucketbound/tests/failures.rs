@@ -389,7 +389,8 @@ async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> R
     insist(&mut client, "CREATE DATABASE unlucky").await?;
     insist(&mut client, "CREATE TABLE unlucky.t (id BIGINT); INSERT INTO unlucky.t VALUES (1)").await?;
 
-    let (store, folder) = (rig.cluster.store()?, format!("{}/db/unlucky/image/", bucket::spread("unlucky")));
+    let (store, folder) =
+        (rig.cluster.store()?, protocol::keys::snapshots(&protocol::ShardId("unlucky".into())));
     while store.list(&folder, None, 1).await?.is_empty() {
         sleep(SECOND / 5).await;
     }

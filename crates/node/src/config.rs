@@ -32,6 +32,8 @@ pub struct Tuning {
     /// Or as soon as its bytes in the log, times the seconds that it has waited, come to this. That bounds what
     /// its successor replays.
     pub snapshot_bytes: usize,
+    /// How often a node looks whether some of its shards have history to expire.
+    pub expire_every: Duration,
     /// How long a dead node's sealed log is left before we clean it up, so that clients' takeovers go first.
     pub clean_up_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
@@ -48,6 +50,7 @@ impl Default for Tuning {
             protocol: protocol::Tuning::default(),
             snapshot_after: Duration::from_secs(150),
             snapshot_bytes: 8 << 20,
+            expire_every: Duration::from_secs(10),
             clean_up_after: Duration::from_secs(30),
             inline_steps: 100_000,
             threads_may_block: true,
@@ -63,6 +66,7 @@ impl Tuning {
         Self {
             protocol: protocol::Tuning::eager(),
             snapshot_after: soon,
+            expire_every: soon / 5,
             clean_up_after: soon,
             ..Self::default()
         }

@@ -28,8 +28,9 @@ use crate::{
         server::Server,
     },
     shard::{
-        backpressure::Backpressure, locker::Locker, open::Shards, pins::Pins, placement::Placement,
-        run::Runner, snapshots::Snapshotter, turns::Turns, uploads::Uploads, write::Writer,
+        backpressure::Backpressure, expiry::Expirer, locker::Locker, open::Shards, pins::Pins,
+        placement::Placement, run::Runner, snapshots::Snapshotter, turns::Turns, uploads::Uploads,
+        write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -197,6 +198,7 @@ impl Incarnation {
         host.duty(self.clone().follow_roster());
         host.duty(self.watchdog.clone().run(handicap.stall));
         host.duty(self.snapshotter.clone().keep_snapshots());
+        host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards).go_round());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));
         host.duty(self.clone().balance_memory());

@@ -59,14 +59,15 @@ impl Bench {
     }
 
     async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> (Archive, Image) {
-        let listed = self.objects.listing(PREFIX);
-        let (archive, image, _) = node.open(PREFIX, &listed, epoch).await.unwrap();
+        let newest = self.objects.listing("").into_iter().find(|listed| listed.key.contains("/image/"));
+        let (archive, image, _) = node.open(PREFIX, newest.as_ref(), epoch).await.unwrap();
         (archive, image)
     }
 
     async fn publish(&self, archive: &mut Archive, tip: &mut Image) {
-        *tip = archive.publish(tip, "".into()).await.unwrap().rebase(tip);
-        for key in archive.garbage().await {
+        *tip = archive.publish(tip, &archive.past(), "".into()).await.unwrap().rebase(tip);
+        let base = archive.expiry().unwrap().base(u64::MAX).await.unwrap();
+        for key in base.garbage(&[]).await.unwrap().keys {
             self.objects.objects().remove(&key);
         }
     }

@@ -53,7 +53,7 @@ fn on_images(
     let connection = Connection::open().unwrap();
     let open = |_| {
         let prefix = format!("{:x}/", rand::random::<u64>());
-        let (archive, image, _) = runtime.block_on(store.open(&prefix, &[], 1)).unwrap();
+        let (archive, image, _) = runtime.block_on(store.open(&prefix, None, 1)).unwrap();
         connection.attach(&image, OnMiss::Stop);
         let sqlite = connection.sqlite();
         sqlite.execute_batch(billing::SCHEMA).and_then(|()| billing::load(sqlite, 0..accounts)).unwrap();
@@ -64,7 +64,7 @@ fn on_images(
         (StdRng::seed_from_u64(1), f64::MAX, 0, shards.len());
     for _ in 0..ROUNDS {
         for (archive, tip) in &mut shards {
-            *tip = runtime.block_on(archive.publish(tip, "".into())).unwrap().rebase(tip);
+            *tip = runtime.block_on(archive.publish(tip, &archive.past(), "".into())).unwrap().rebase(tip);
         }
         let run = |draw: u64| {
             let tip = &mut shards[(draw >> 20) as usize % count].1;
@@ -83,12 +83,12 @@ fn on_images(
 fn rebase_and_replay(store: &Arc<PageStore>, runtime: &Handle) {
     const ACCOUNTS: u64 = 50_000;
     let (connection, mut random) = (Connection::open().unwrap(), StdRng::seed_from_u64(1));
-    let (mut archive, empty, _) = runtime.block_on(store.open("busy/", &[], 1)).unwrap();
+    let (mut archive, empty, _) = runtime.block_on(store.open("busy/", None, 1)).unwrap();
     connection.attach(&empty, OnMiss::Stop);
     let sqlite = connection.sqlite();
     sqlite.execute_batch(billing::SCHEMA).and_then(|()| billing::load(sqlite, 0..ACCOUNTS)).unwrap();
     let loaded = connection.detach().unwrap();
-    let first = runtime.block_on(archive.publish(&loaded, "".into())).unwrap();
+    let first = runtime.block_on(archive.publish(&loaded, &archive.past(), "".into())).unwrap();
     let (mut versions, mut deltas) = (vec![first.rebase(&loaded)], Vec::new());
     for index in 0..TRANSACTIONS {
         connection.attach(&versions[index], OnMiss::Stop);
@@ -98,13 +98,13 @@ fn rebase_and_replay(store: &Arc<PageStore>, runtime: &Handle) {
     }
 
     let listed = bucket::Listed { key: first.name().key("busy/"), ..Default::default() };
-    let (_, mut recovered, _) = runtime.block_on(store.open("busy/", &[listed], 2)).unwrap();
+    let (_, mut recovered, _) = runtime.block_on(store.open("busy/", Some(&listed), 2)).unwrap();
     let start = Instant::now();
     deltas.iter().for_each(|delta| recovered.apply(delta).unwrap());
     println!("replaying a delta on a cold shard: {:.1?}", start.elapsed() / TRANSACTIONS as u32);
 
     let unsettled = &versions[TRANSACTIONS - 2000..];
-    let published = runtime.block_on(archive.publish(&unsettled[0], "".into())).unwrap();
+    let published = runtime.block_on(archive.publish(&unsettled[0], &archive.past(), "".into())).unwrap();
     let start = Instant::now();
     let rebased: Vec<_> = unsettled.iter().map(|image| published.rebase(image)).collect();
     println!("rebasing {} versions: {:.1?}", rebased.len(), start.elapsed());

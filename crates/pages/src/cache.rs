@@ -55,6 +55,7 @@ impl Weighter<(u64, Key), Cached> for BySize {
                 let objects = root.objects.len() + 2 * root.sections.len();
                 size_of_val(&root.inline[..])
                     + size_of_val(root.recent.extents())
+                    + size_of_val(&root.ancestors[..])
                     + objects * size_of::<Object>()
             }
         };

@@ -10,7 +10,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
     Image, PageError, frame,
-    manifest::{self, Manifest, Place, Section},
+    manifest::{self, Manifest, Place, Section, SnapshotName, Tail},
     page::{HEADER_SIZE, PageNumber},
 };
 
@@ -24,17 +24,28 @@ fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
 
 /// Checks a whole manifest, section or page object by itself. `Ok(false)` if the key is not of one.
 pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
-    // The two kinds of name look alike.
-    let Some((_, nonce)) = key.rsplit('/').next().and_then(manifest::parse_object) else { return Ok(false) };
-    if key.split('/').nth(1) != Some("pages") {
-        Manifest::decode(key, body)?;
-    } else if !envelope::unwrap::<Section>(key, body).is_ok_and(|section| section.nonce == nonce) {
+    if key.split('/').nth(1) == Some("history") && SnapshotName::from_key(key).is_some() {
+        return check_manifest(key, body).map(|()| true);
+    }
+    let name = key.rsplit('/').next().filter(|_| key.split('/').nth(1) == Some("pages"));
+    let Some([.., nonce]) = name.and_then(manifest::parse_object) else { return Ok(false) };
+    if !envelope::unwrap::<Section>(key, body).is_ok_and(|section| section.nonce == nonce) {
         let pages = frame::unpack(nonce, 0, body).map_err(|problem| Corrupt::new(key, problem))?;
         if pages.is_empty() {
             return Err(Corrupt::new(key, "it is empty"));
         }
     }
     Ok(true)
+}
+
+fn check_manifest(key: &str, body: &[u8]) -> Result<(), Corrupt> {
+    let (head, tail) = body.split_at(manifest::head_bytes(body).unwrap_or_default().min(body.len()));
+    let Manifest { nonce, era, .. } = Manifest::decode(key, head)?;
+    match tail.len() as u64 {
+        length if length != era.tail_bytes => Err(Corrupt::new(key, "its changes have the wrong length")),
+        0 => Ok(()),
+        _ => Tail::decode(key, nonce, tail).map(drop),
+    }
 }
 
 impl Image {

@@ -13,16 +13,22 @@
 //!                     └── page objects: frames of compressed pages, read by ranged GETs
 //! ```
 //!
+//! Each manifest also names the one before, and ends with the changes between the two. That is how a [`Past`]
+//! gives the image of any earlier moment, until an [`Expiry`] finds that nothing needs it.
+//!
 //! Nothing in the bucket is ever overwritten, and the caches are keyed by where a page is stored,
 //! so no cache needs invalidating. Nothing here knows of leases, logs or SQL text.
 
 mod archive;
 mod btree;
 mod cache;
+mod chain;
+mod changes;
 mod compact;
 mod delta;
 mod dirty;
 mod disk;
+mod expiry;
 mod export;
 mod fetch;
 mod frame;
@@ -30,6 +36,7 @@ mod image;
 mod index;
 mod manifest;
 mod page;
+mod past;
 mod prefetch;
 mod publish;
 mod snapshot;
@@ -42,13 +49,16 @@ mod upload;
 mod vfs;
 mod warm;
 
-pub use archive::{Archive, Published};
+pub use archive::{Archive, Published, newest_manifest};
 use bucket::envelope::Corrupt;
+pub use changes::Stamp;
+pub use expiry::{Base, Expiry, Garbage};
 pub use export::check_object;
 pub use fetch::Held;
 pub use image::Image;
 pub use manifest::{SnapshotName, implies_commit};
 pub use page::PAGE_SIZE;
+pub use past::{Past, Replay};
 pub use staging::{Staging, is_staged};
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
@@ -57,7 +67,7 @@ pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, ReadFailure, Spill, heap};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {
-    /// A later owner has collected it, or the bucket has lost it.
+    /// It has expired, or the bucket has lost it.
     #[error("object {0} is missing")]
     Missing(String),
     #[error(transparent)]

@@ -1,34 +1,43 @@
 //! What a snapshot is in the bucket, and under which keys.
 //!
 //! ```text
-//! <prefix>image/<epoch>-<count>                 a manifest, created only if absent
-//! <hash>/pages/<prefix><epoch>-<nonce>          a page object or a section of the index
-//! <hash>/pages/<prefix><epoch>-<nonce>.first    the same, staged before the database had committed
+//! <hash>/history/<prefix>image/<epoch>-<count>           a manifest, created only if absent; newest first
+//! <hash>/pages/<prefix><epoch>-<number>-<nonce>          a page object or a section of the index
+//! <hash>/pages/<prefix><epoch>-<number>-<nonce>.first    the same, staged before the database had committed
+//!
+//! manifest = length of the head: u32, head, tail
 //! ```
+//!
+//! The head is the snapshot, and is all that a takeover reads. The tail has the changes since the snapshot before.
 //!
 //! A page is looked for among the manifest's inline pages, then in its recent extents, then in its
 //! section. The first answer is the true one; those behind it may name objects long deleted.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    chain::Link,
+    changes::{self, Stamp},
     frame::{FRAME_BYTES, Span},
     index::Index,
     page::{HEADER_SIZE, PAGE_SIZE, PageNumber},
 };
 
-/// How many key prefixes a wide database uses: 44,000 reads a second, and as many LISTs a sweep.
+/// How many key prefixes a wide database uses: 44,000 reads a second, and as many LISTs an expiry.
 pub const LANES: u8 = 8;
 
 /// Ends the key of an object whose origin is [`Origin::FirstTransaction`].
 const FIRST: &str = ".first";
 
+/// The length of a head, which is what a manifest begins with.
+pub const LENGTH_BYTES: usize = 4;
+
 /// Counts a shard's objects and manifests in the order that they were made. It names an object in
-/// the index and in memory. Rival owners reuse numbers, so keys have a random nonce instead.
+/// the index and in memory. Rival owners reuse numbers, so keys also have an epoch and a random nonce.
 pub type ObjectNumber = u64;
 
 /// Orders a shard's snapshots: by their writer's epoch, then by its own count.
@@ -39,27 +48,47 @@ pub struct SnapshotName {
 }
 
 impl SnapshotName {
-    /// Reads the name from a manifest's key, `<shard prefix>image/<name>`. `None` for other keys.
+    /// Reads the name from a manifest's key. `None` for other keys.
     pub fn from_key(key: &str) -> Option<Self> {
-        let (epoch, count) = parse_pair(key.rsplit_once("image/")?.1)?;
-        Some(Self { epoch, count })
+        let [epoch, count] = parse_numbers(key.rsplit_once("image/")?.1)?;
+        Some(Self { epoch: !epoch, count: !count })
     }
 
+    /// The same, if it is a manifest of the shard under `prefix`.
+    pub(crate) fn under(prefix: &str, key: &str) -> Option<Self> {
+        Self::from_key(key).filter(|name| name.key(prefix) == key)
+    }
+
+    /// The numbers are inverted, so that a listing begins with the newest.
     pub fn key(&self, prefix: &str) -> String {
-        format!("{prefix}image/{:016x}-{:016x}", self.epoch, self.count)
+        format!("{}{:016x}-{:016x}", folder(prefix), !self.epoch, !self.count)
     }
 }
 
-/// Stands for a manifest's nonce on the disk, since a node that restarts knows only what a listing shows. Two
-/// manifests can have the same key and size, so what is found under this name must be checked.
+/// Where a shard's manifests are listed. There are hundreds, so they are kept out of the way of whoever lists shards.
+pub fn folder(prefix: &str) -> String {
+    format!("{}/history/{prefix}image/", bucket::spread(prefix))
+}
+
+/// How much to read first of a manifest that was listed with this size. That is the whole head of most databases.
+pub fn guess_head(size: u64) -> u64 {
+    size.min(64 << 10)
+}
+
+/// The length of the head of the manifest that begins with these bytes.
+pub fn head_bytes(start: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(*start.first_chunk::<LENGTH_BYTES>()?) as usize)
+}
+
+/// Stands for a manifest's nonce on the disk, since a node that restarts knows only its key and the size of
+/// its head. Two manifests can have both the same, so what is found under this name must be checked.
 pub fn disk_name(key: &str, size: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), size)
 }
 
-pub fn parse_pair(name: &str) -> Option<(u64, u64)> {
+fn parse_numbers<const COUNT: usize>(name: &str) -> Option<[u64; COUNT]> {
     let number = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
-    let (first, second) = name.split_once('-')?;
-    Some((number(first)?, number(second)?))
+    name.split('-').map(number).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 pub fn lane(nonce: u64, is_wide: bool) -> u8 {
@@ -71,9 +100,9 @@ pub fn lane_prefix(prefix: &str, lane: u8) -> String {
     format!("{}/pages/{prefix}", bucket::spread(format!("{prefix}{lane}")))
 }
 
-/// The epoch and the nonce in the last part of an object's key.
-pub fn parse_object(name: &str) -> Option<(u64, u64)> {
-    parse_pair(name.strip_suffix(FIRST).unwrap_or(name))
+/// The epoch, the number and the nonce in the last part of an object's key.
+pub fn parse_object(name: &str) -> Option<[u64; 3]> {
+    parse_numbers(name.strip_suffix(FIRST).unwrap_or(name))
 }
 
 /// Whether the page object at `key` could only have been uploaded once its database had committed.
@@ -81,9 +110,10 @@ pub fn implies_commit(key: &str) -> bool {
     !key.ends_with(FIRST)
 }
 
-/// The epoch of the owner that uploaded `key`, if it is an object directly under `lane_prefix`.
-pub fn uploader(lane_prefix: &str, key: &str) -> Option<u64> {
-    Some(parse_object(key.strip_prefix(lane_prefix)?)?.0)
+/// The epoch and the number of `key`, if it is an object directly under `lane_prefix`. Keys sort by them.
+pub fn upload_order(lane_prefix: &str, key: &str) -> Option<(u64, ObjectNumber)> {
+    let [epoch, number, _] = parse_object(key.strip_prefix(lane_prefix)?)?;
+    Some((epoch, number))
 }
 
 /// A page object, or a section, which has no pages.
@@ -114,7 +144,8 @@ pub enum Origin {
 impl Object {
     pub fn key(&self, prefix: &str) -> String {
         let suffix = if self.origin == Origin::FirstTransaction { FIRST } else { "" };
-        format!("{}{:016x}-{:016x}{suffix}", lane_prefix(prefix, self.lane), self.epoch, self.nonce)
+        let Self { epoch, number, nonce, .. } = self;
+        format!("{}{epoch:016x}-{number:016x}-{nonce:016x}{suffix}", lane_prefix(prefix, self.lane))
     }
 
     /// The bytes of these frames, as far as the object goes.
@@ -143,6 +174,8 @@ pub struct Root {
     pub objects: Vec<Object>,
     /// Whether the shard has ever used more than its first lane.
     pub wide: bool,
+    /// Some of the earlier snapshots, ending with the last. They are here so that they leave memory with the rest.
+    pub ancestors: Vec<Link>,
 }
 
 /// Where a page is stored.
@@ -160,8 +193,8 @@ impl Place {
 
 impl Root {
     pub fn empty(section_pages: u32, wide: bool) -> Self {
-        let (inline, recent, sections, objects) = Default::default();
-        Self { inline, warm_bytes: 0, recent, section_pages, sections, objects, wide }
+        let (inline, recent, sections, objects, ancestors) = Default::default();
+        Self { inline, warm_bytes: 0, recent, section_pages, sections, objects, wide, ancestors }
     }
 
     /// `None` if only the page's section knows.
@@ -191,34 +224,83 @@ impl Root {
     }
 }
 
+/// A snapshot's place in its shard's history.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Era {
+    /// That of the last change that it holds.
+    pub stamp: Stamp,
+    /// How many snapshots it descends from.
+    pub height: u64,
+    /// An object of its epoch with a lower number, or of an earlier epoch, is needed after it only if it is by it.
+    pub floor: ObjectNumber,
+    pub tail_bytes: u64,
+    /// All the bytes that the present has ever ceased to need.
+    pub retired_bytes: u64,
+    /// How many of those are known to have been deleted.
+    pub expired_bytes: u64,
+}
+
+/// A manifest's head.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub name: SnapshotName,
     pub nonce: u64,
     /// Above that of every object that it names.
     pub number: ObjectNumber,
+    pub era: Era,
     pub note: Bytes,
     pub page_count: u32,
     pub header: Bytes,
-    pub root: Root,
+    pub root: Arc<Root>,
     /// The inline pages, end to end.
     pub pages: Bytes,
 }
 
 impl Manifest {
-    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
-        let manifest: Self = envelope::unwrap(key, bytes)?;
-        let root = &manifest.root;
+    pub fn encode(&self) -> Bytes {
+        let wrapped = envelope::wrap_tightly(self);
+        [&((LENGTH_BYTES + wrapped.len()) as u32).to_le_bytes(), &wrapped[..]].concat().into()
+    }
+
+    pub fn decode(key: &str, head: &[u8]) -> Result<Self, Corrupt> {
+        if head_bytes(head) != Some(head.len()) {
+            return Err(Corrupt::new(key, "its head has the wrong length"));
+        }
+        let manifest: Self = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
+        let (root, era) = (&manifest.root, manifest.era);
         let sound = SnapshotName::from_key(key) == Some(manifest.name)
             && manifest.header.len() == HEADER_SIZE
             && manifest.pages.len() == root.inline.len() * PAGE_SIZE
-            && manifest.number.max(manifest.name.count) < u64::MAX / 2
+            && manifest.number.max(manifest.name.count).max(era.height).max(era.retired_bytes) < u64::MAX / 2
+            && era.floor <= manifest.number
+            && root.ancestors.last().map(|previous| previous.height) == era.height.checked_sub(1)
+            && root.ancestors.iter().all(|link| link.height < era.height && link.stamp <= era.stamp)
             && root.section_pages > 0
             && root.inline.first() != Some(&0)
             && root.inline.is_sorted_by(|earlier, later| earlier < later)
             && root.objects.is_sorted_by(|earlier, later| earlier.number < later.number)
             && root.needs().all(|object| object.number < manifest.number && object.live <= object.pages);
         if sound { Ok(manifest) } else { Err(Corrupt::new(key, "it contradicts itself or its key")) }
+    }
+}
+
+/// The end of a manifest. One with no changes has none.
+#[derive(Serialize, Deserialize)]
+pub struct Tail {
+    nonce: u64,
+    changes: Bytes,
+}
+
+impl Tail {
+    /// Few tails are ever read, so they get the faster compression.
+    pub fn encode(nonce: u64, changes: Bytes) -> Bytes {
+        if changes.is_empty() { changes } else { envelope::wrap(&Self { nonce, changes }) }
+    }
+
+    pub fn decode(key: &str, nonce: u64, bytes: &[u8]) -> Result<Vec<(Stamp, Bytes)>, Corrupt> {
+        let tail = Some(envelope::unwrap::<Self>(key, bytes)?).filter(|tail| tail.nonce == nonce);
+        let changes = tail.and_then(|tail| changes::unpack(tail.changes));
+        changes.ok_or_else(|| Corrupt::new(key, "its changes are malformed, or another manifest's"))
     }
 }
 

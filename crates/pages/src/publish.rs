@@ -13,7 +13,7 @@ use bucket::envelope;
 use futures::{StreamExt, stream};
 
 use crate::{
-    Image, PageError, btree,
+    Image, PageError, Staging, btree,
     cache::{Cached, Key, Shelf},
     compact,
     frame::{self, Packed},
@@ -24,7 +24,7 @@ use crate::{
     snapshot::Snapshot,
     staging::{Staged, StagedPage},
     store::Urgency,
-    upload::{Uploader, Uploads},
+    upload::Uploader,
     warm,
 };
 
@@ -52,9 +52,7 @@ impl<'a> Draft<'a> {
         shelf: &'a Arc<Shelf>,
         image: &'a Image,
         previous: Option<Previous<'a>>,
-        staged: Vec<Staged>,
-        uploads: &mut Uploads,
-        epoch: u64,
+        staging: &Staging,
     ) -> Result<Self, PageError> {
         let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
         let changed: Vec<_> =
@@ -71,8 +69,8 @@ impl<'a> Draft<'a> {
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
         let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
         if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
-            let mut uploader = Uploader::new(shelf, uploads, epoch, wide, draft.root.section_pages);
-            inline = draft.spill(inline, staged, &mut uploader).await?;
+            let mut uploader = Uploader::new(shelf, staging, wide, draft.root.section_pages);
+            inline = draft.spill(inline, staging.through(image), &mut uploader).await?;
             uploader.finish().await;
         }
         draft.root.inline = inline.into_iter().collect();
@@ -129,6 +127,7 @@ impl<'a> Draft<'a> {
 
         let (objects, extents) = uploader.take_objects().await;
         self.root.objects.extend(objects);
+        self.root.objects.sort_by_key(|object| object.number);
         self.root.recent = self.root.recent.under(&Index::new(extents));
         self.flush_sections(uploader).await?;
         Ok(warm)

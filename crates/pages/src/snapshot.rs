@@ -13,13 +13,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    PageError,
+    Image, PageError,
     cache::{Cached, Key, Shelf},
+    chain::Link,
+    dirty::Dirty,
     frame::{self, Packed, Span},
-    image::Generation,
+    image::{Generation, Version},
     index::Index,
-    manifest::{self, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
-    page::{PAGE_SIZE, Page, PageNumber, copy_of},
+    manifest::{self, Era, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
+    page::{Header, PAGE_SIZE, Page, PageNumber, copy_of},
+    spare,
     store::{Request, Urgency},
 };
 
@@ -37,8 +40,11 @@ pub struct Snapshot {
     pub name: SnapshotName,
     pub nonce: u64,
     pub number: ObjectNumber,
+    /// Of its manifest's head.
     pub bytes: u32,
+    pub era: Era,
     pub page_count: u32,
+    header: Header,
     pub spare: Range<PageNumber>,
     /// That of the image that it holds.
     pub generation: Generation,
@@ -61,9 +67,10 @@ pub struct Contents {
     pub pages: Vec<Page>,
 }
 
-impl From<Manifest> for Contents {
-    fn from(manifest: Manifest) -> Self {
-        Self { root: Arc::new(manifest.root), pages: manifest.pages.chunks(PAGE_SIZE).map(copy_of).collect() }
+impl Contents {
+    pub fn take(manifest: &mut Manifest) -> Self {
+        let pages = std::mem::take(&mut manifest.pages);
+        Self { root: manifest.root.clone(), pages: pages.chunks(PAGE_SIZE).map(copy_of).collect() }
     }
 }
 
@@ -95,6 +102,51 @@ impl Run {
 }
 
 impl Snapshot {
+    pub fn new(shelf: &Arc<Shelf>, manifest: &Manifest, bytes: u32, generation: Generation) -> Arc<Self> {
+        let Manifest { name, nonce, number, era, page_count, .. } = *manifest;
+        let header = manifest.header[..].try_into().expect("checked in decoding");
+        let (shelf, spare, superseded) = (shelf.clone(), spare::pages(&header), OnceLock::new());
+        Arc::new(Self {
+            shelf,
+            name,
+            nonce,
+            number,
+            bytes,
+            era,
+            page_count,
+            header,
+            spare,
+            generation,
+            superseded,
+        })
+    }
+
+    /// The image that it holds.
+    pub fn image(self: &Arc<Self>) -> Image {
+        let (generation, page_count, header) = (self.generation, self.page_count, self.header);
+        Version { generation, page_count, header, dirty: Dirty::default(), base: Some(self.clone()) }.into()
+    }
+
+    pub fn link(&self) -> Link {
+        let Era { height, stamp, .. } = self.era;
+        Link { name: self.name, nonce: self.nonce, head_bytes: self.bytes, height, stamp }
+    }
+
+    /// Opens a snapshot that this one descends from, or this one. Numbers are unique along a chain, so the two
+    /// share what is cached.
+    pub async fn ancestor(self: &Arc<Self>, link: Link) -> Result<Arc<Self>, PageError> {
+        if link == self.link() {
+            return Ok(self.clone());
+        }
+        let (manifest, contents) = &*self.shelf.follow(link).await?;
+        let ancestor = Self::new(&self.shelf, manifest, link.head_bytes, Generation::next());
+        if ancestor.link() != link {
+            return Err(ancestor.corrupt("it is not what a later manifest says".into()));
+        }
+        ancestor.cache(contents);
+        Ok(ancestor)
+    }
+
     pub fn key(&self) -> String {
         self.name.key(&self.shelf.prefix)
     }
@@ -164,31 +216,16 @@ impl Snapshot {
         self.shelf.insert(Key::index(self.number), Cached::Root(contents.root.clone()));
     }
 
-    async fn reread(&self) -> Result<Arc<Contents>, PageError> {
-        let nonce = self.nonce;
-        let request = Request {
-            key: self.key(),
-            nonce: manifest::disk_name(&self.key(), self.bytes.into()),
-            range: 0..self.bytes.into(),
-            urgency: Urgency::Demand,
-        };
-        // Another nonce means that ours was collected, and an abandoned create of the same name landed afterwards.
-        let decode = move |key: &str, bytes: &Bytes| match Manifest::decode(key, bytes)? {
-            manifest if manifest.nonce == nonce => Ok((nonce, Arc::new(Contents::from(manifest)))),
-            _ => Err(PageError::Missing(key.to_owned())),
-        };
-        // The read may be shared with a snapshot that expects that other nonce.
-        let (found, contents) = &*self.shelf.store.read(request, decode).await?;
-        let contents =
-            (*found == nonce).then(|| contents.clone()).ok_or_else(|| PageError::Missing(self.key()))?;
-        self.cache(&contents);
-        Ok(contents)
+    async fn reread(&self) -> Result<Arc<(Manifest, Contents)>, PageError> {
+        let read = self.shelf.follow(self.link()).await?;
+        self.cache(&read.1);
+        Ok(read)
     }
 
     pub async fn root(&self) -> Result<Arc<Root>, PageError> {
         match self.cached_root() {
             Some(root) => Ok(root),
-            None => Ok(self.reread().await?.root.clone()),
+            None => Ok(self.reread().await?.1.root.clone()),
         }
     }
 
@@ -266,7 +303,7 @@ impl Snapshot {
         if numbers.is_empty() {
             return Ok(Vec::new());
         }
-        let contents = self.reread().await?;
+        let (_, contents) = &*self.reread().await?;
         let pages = contents.root.inline.iter().zip(&contents.pages);
         let wanted = pages.filter(|(number, _)| numbers.binary_search(number).is_ok());
         Ok(wanted.map(|(&number, page)| (Key(self.number, number), page.clone())).collect())
@@ -360,6 +397,30 @@ impl Snapshot {
 }
 
 impl Shelf {
+    async fn follow(
+        &self,
+        Link { name, nonce, head_bytes, .. }: Link,
+    ) -> Result<Arc<(Manifest, Contents)>, PageError> {
+        let key = name.key(&self.prefix);
+        let request = Request {
+            key: key.clone(),
+            nonce: manifest::disk_name(&key, head_bytes.into()),
+            range: 0..head_bytes.into(),
+            urgency: Urgency::Demand,
+        };
+        // Another nonce means that ours has expired, and an abandoned create of the same name landed afterwards.
+        let decode = move |key: &str, bytes: &Bytes| {
+            let mut manifest = Manifest::decode(key, bytes)?;
+            let contents = Contents::take(&mut manifest);
+            (manifest.nonce == nonce)
+                .then_some((manifest, contents))
+                .ok_or_else(|| PageError::Missing(key.to_owned()))
+        };
+        // The read may be shared with one that expects that other nonce.
+        let read = self.store.read(request, decode).await?;
+        if read.0.nonce == nonce { Ok(read) } else { Err(PageError::Missing(key)) }
+    }
+
     pub async fn read_frames(
         &self,
         object: &Object,

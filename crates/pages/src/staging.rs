@@ -6,10 +6,9 @@
 //! adopts those objects as they are, so each byte is sent once.
 //!
 //! - An entry is logged only after all that it names is stored.
-//! - A staged object is kept until our own snapshot is past its transaction. By then the snapshot
-//!   either names it, or holds what it held, or the transaction was rewound.
-//! - A successor that replays the entry copies the pages into its image. The objects are then orphans
-//!   like any other, which it collects once it has a snapshot of its own.
+//! - A staged object stays above our snapshots' floors until one is past its transaction. By then the
+//!   snapshot either names it, or holds what it held, or the transaction was rewound.
+//! - A successor that replays the entry copies the pages into its image. Only history then needs the objects.
 
 use std::sync::Arc;
 
@@ -26,7 +25,7 @@ use crate::{
     delta::{self, Delta, Encoder},
     frame::{self, Packed, Span},
     image::Generation,
-    manifest::{self, Object, Origin},
+    manifest::{self, Object, ObjectNumber, Origin},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
     store::{Urgency, Wanted},
 };
@@ -57,7 +56,6 @@ enum Rest {
 pub(crate) struct Staged {
     /// That of the transaction's image.
     generation: Generation,
-    /// It has no number until it is adopted.
     pub object: Object,
     /// In order of number. Empty until the object is stored.
     pub pages: Arc<[StagedPage]>,
@@ -71,17 +69,40 @@ pub(crate) struct StagedPage {
     pub written: Generation,
 }
 
-/// One owner's staged objects for one shard.
+/// One owner's staged objects for one shard, and the numbering of all that it uploads.
 #[derive(Clone)]
 pub struct Staging {
     shelf: Arc<Shelf>,
-    epoch: u64,
-    staged: Arc<Mutex<Vec<Staged>>>,
+    pub(crate) epoch: u64,
+    uploads: Arc<Mutex<Uploads>>,
+}
+
+#[derive(Default)]
+struct Uploads {
+    next_number: ObjectNumber,
+    /// In order of number.
+    staged: Vec<Staged>,
+}
+
+impl Uploads {
+    fn take_number(&mut self) -> ObjectNumber {
+        self.next_number += 1;
+        self.next_number - 1
+    }
 }
 
 impl Staging {
     pub(crate) fn new(shelf: &Arc<Shelf>, epoch: u64) -> Self {
-        Self { shelf: shelf.clone(), epoch, staged: Arc::default() }
+        Self { shelf: shelf.clone(), epoch, uploads: Arc::default() }
+    }
+
+    pub(crate) fn take_number(&self) -> ObjectNumber {
+        self.uploads.lock().take_number()
+    }
+
+    pub(crate) fn number_above(&self, taken: ObjectNumber) {
+        let mut uploads = self.uploads.lock();
+        uploads.next_number = uploads.next_number.max(taken + 1);
     }
 
     /// Uploads the bulk of `delta`, which gave `image`, and returns what to log in its place.
@@ -133,12 +154,17 @@ impl Staging {
         };
         let (body, spans) = store.compute(numbers.len() * PAGE_SIZE, pack).await;
 
-        // Orphans are looked for only in the lanes that a published snapshot has opened.
+        // Garbage is looked for only in the lanes that a published snapshot has opened.
         let is_wide = image.0.base.as_ref().is_some_and(|base| base.page_count > store.tuning.wide_pages);
         let (lane, bytes, pages) = (manifest::lane(nonce, is_wide), body.len() as u32, numbers.len() as u32);
-        let object = Object { number: 0, epoch: self.epoch, nonce, lane, bytes, pages, live: 0, origin };
-        // Noted before it can be listed, so that it is never taken for an orphan.
-        self.staged.lock().push(Staged { generation, object, pages: Arc::default() });
+        // It is noted as it takes its number, so that no snapshot's floor can pass it unawares.
+        let object = {
+            let mut uploads = self.uploads.lock();
+            let (number, epoch) = (uploads.take_number(), self.epoch);
+            let object = Object { number, epoch, nonce, lane, bytes, pages, live: 0, origin };
+            uploads.staged.push(Staged { generation, object, pages: Arc::default() });
+            object
+        };
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
         if are_pages {
             store.keep_on_disk(nonce, 0, body.clone());
@@ -148,7 +174,9 @@ impl Staging {
         let place =
             |(number, span)| Some(StagedPage { number, span, written: image.0.dirty.written(number)? });
         let pages = numbers.into_iter().zip(spans).filter(|_| are_pages).filter_map(place).collect();
-        if let Some(staged) = self.staged.lock().iter_mut().find(|staged| staged.object.nonce == nonce) {
+        if let Some(staged) =
+            self.uploads.lock().staged.iter_mut().find(|staged| staged.object.nonce == nonce)
+        {
             staged.pages = pages;
         }
         object
@@ -156,24 +184,36 @@ impl Staging {
 
     /// No transaction that has run on `image` can commit any more, so the next snapshot is past them too.
     pub fn abandon_after(&self, image: &Image) {
-        for staged in self.staged.lock().iter_mut().filter(|staged| staged.generation > image.0.generation) {
+        let staged = &mut self.uploads.lock().staged;
+        for staged in staged.iter_mut().filter(|staged| staged.generation > image.0.generation) {
             (staged.generation, staged.pages) = (Generation::default(), Arc::default());
         }
     }
 
     /// The objects of the transactions that a snapshot of `image` would be past.
     pub(crate) fn through(&self, image: &Image) -> Vec<Staged> {
-        self.staged.lock().iter().filter(|staged| staged.generation <= image.0.generation).cloned().collect()
+        self.uploads.lock().staged.iter().filter(|staged| staged.is_within(image)).cloned().collect()
     }
 
-    /// Forgets those same objects, now that the snapshot is published.
-    pub(crate) fn take_through(&self, image: &Image) -> Vec<Object> {
-        let is_passed = |staged: &mut Staged| staged.generation <= image.0.generation;
-        self.staged.lock().extract_if(.., is_passed).map(|staged| staged.object).collect()
+    /// The lowest number among the others.
+    pub(crate) fn first_after(&self, image: &Image) -> Option<ObjectNumber> {
+        self.uploads
+            .lock()
+            .staged
+            .iter()
+            .find(|staged| !staged.is_within(image))
+            .map(|staged| staged.object.number)
     }
 
-    pub(crate) fn keys(&self) -> Vec<String> {
-        self.staged.lock().iter().map(|staged| staged.object.key(&self.shelf.prefix)).collect()
+    /// Once a snapshot of `image` is published.
+    pub(crate) fn forget_through(&self, image: &Image) {
+        self.uploads.lock().staged.retain(|staged| !staged.is_within(image));
+    }
+}
+
+impl Staged {
+    fn is_within(&self, image: &Image) -> bool {
+        self.generation <= image.0.generation
     }
 }
 
@@ -206,19 +246,28 @@ impl PageStore {
 
     /// The delta that a log entry of the shard under `prefix` stands for.
     pub async fn unstage(&self, prefix: &str, logged: Bytes) -> Result<Bytes, PageError> {
+        self.unstage_for(prefix, logged, Urgency::Opening).await
+    }
+
+    pub(crate) async fn unstage_for(
+        &self,
+        prefix: &str,
+        logged: Bytes,
+        urgency: Urgency,
+    ) -> Result<Bytes, PageError> {
         let Some(pointer) = logged.strip_prefix(&MARK) else { return Ok(logged) };
         let Pointer { pages, rest } = envelope::unwrap(prefix, pointer)?;
         let rest = async {
             match rest {
                 Rest::Inline(rest) => Ok(rest),
                 Rest::Stored(length, objects) => {
-                    let pieces = self.fetch_staged(prefix, &objects).await?;
+                    let pieces = self.fetch_staged(prefix, &objects, urgency).await?;
                     let rest = pieces.iter().flat_map(|(_, piece)| piece.iter().copied());
                     Ok(rest.take(length).collect())
                 }
             }
         };
-        let (pages, rest) = futures::try_join!(self.fetch_staged(prefix, &pages), rest)?;
+        let (pages, rest) = futures::try_join!(self.fetch_staged(prefix, &pages, urgency), rest)?;
         let size = pages.len() * PAGE_SIZE + rest.len();
         let join = move || {
             let (pages, delta) = (Map::from_iter(pages), Delta::parse(&rest)?);
@@ -237,10 +286,11 @@ impl PageStore {
         &self,
         prefix: &str,
         objects: &[Object],
+        urgency: Urgency,
     ) -> Result<Vec<(PageNumber, Page)>, PageError> {
         let fetch = async |object: Object| {
             let key = object.key(prefix);
-            let body = self.download(&key, Wanted::Whole(object.bytes.into()), Urgency::Opening).await?;
+            let body = self.download(&key, Wanted::Whole(object.bytes.into()), urgency).await?;
             let inflate = move || {
                 let packed =
                     frame::unpack(object.nonce, 0, &body).map_err(|problem| Corrupt::new(&key, problem))?;

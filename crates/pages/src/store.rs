@@ -47,6 +47,8 @@ const MOST_DISK_BACKLOG: usize = 64 << 20;
 const OFFLOAD_BYTES: usize = 128 << 10;
 /// Up to this size, the time that a read takes is latency and not transfer.
 const SMALL_READ_BYTES: usize = 128 << 10;
+/// A manifest begins with the length of its head, and the head with its checksum.
+const CHECKED_BYTES: u64 = (manifest::LENGTH_BYTES + envelope::HEADER) as u64;
 
 pub struct CacheConfig {
     pub memory_bytes: usize,
@@ -289,24 +291,49 @@ impl PageStore {
         Some(bytes)
     }
 
-    /// Reads a manifest that was listed with this `size`. A copy on the disk is used if the bucket's manifest
-    /// begins with the same checksum, which costs the same round trip, but a dozen bytes.
-    pub(crate) async fn read_manifest(&self, key: &str, size: u64) -> Result<Bytes, PageError> {
-        let (name, whole) = (manifest::disk_name(key, size), 0..size);
-        if let Some(disk) = self.disk.clone().filter(|disk| size > 0 && disk.has(name, &whole)) {
-            let header = self.download(key, Wanted::Range(0..envelope::HEADER as u64), Urgency::Opening);
-            let (copy, header) = futures::join!(self.try_disk(move || disk.read(name, &whole)), header);
-            let header = header?;
-            if let Some(copy) =
-                copy.filter(|copy| envelope::is_intact(copy) && copy[..envelope::HEADER] == header)
-            {
+    /// Reads the head of a manifest, which is `expected` to be no longer than this.
+    pub(crate) async fn read_head(
+        &self,
+        key: &str,
+        expected: u64,
+        urgency: Urgency,
+    ) -> Result<Bytes, PageError> {
+        let mut start = self.read_start(key, expected.max(CHECKED_BYTES), urgency).await?;
+        let length = manifest::head_bytes(&start).unwrap_or_default();
+        if length > start.len() {
+            start = self.read_start(key, length as u64, urgency).await?;
+        }
+        start.truncate(length);
+        Ok(start)
+    }
+
+    /// Reads the first `length` bytes of a manifest. If the disk has a head of that length, it is used provided that the
+    /// bucket's begins with the same checksum. That costs the same round trip, but only a few bytes.
+    async fn read_start(&self, key: &str, length: u64, urgency: Urgency) -> Result<Bytes, PageError> {
+        let name = manifest::disk_name(key, length);
+        if let Some(disk) = self.disk.clone().filter(|disk| disk.has(name, &(0..length))) {
+            let checked = self.download(key, Wanted::Range(0..CHECKED_BYTES), urgency);
+            let (copy, checked) =
+                futures::join!(self.try_disk(move || disk.read(name, &(0..length))), checked);
+            let checked = checked?;
+            let is_same = |copy: &Bytes| {
+                copy[..CHECKED_BYTES as usize] == checked
+                    && envelope::is_intact(&copy[manifest::LENGTH_BYTES..])
+            };
+            if let Some(copy) = copy.filter(is_same) {
                 return Ok(copy);
             }
-            self.forget_on_disk(name, size as u32);
+            self.forget_on_disk(name, length as u32);
         }
-        let bytes = self.download(key, Wanted::Whole(size), Urgency::Opening).await?;
-        self.keep_on_disk(manifest::disk_name(key, bytes.len() as u64), 0, bytes.clone());
-        Ok(bytes)
+        let start = self.download(key, Wanted::Range(0..length), urgency).await?;
+        if let Some(head) = manifest::head_bytes(&start).filter(|head| (1..=start.len()).contains(head)) {
+            self.keep_on_disk(manifest::disk_name(key, head as u64), 0, start.slice(..head));
+        }
+        Ok(start)
+    }
+
+    pub(crate) fn background(&self) -> Bucket {
+        self.bucket.for_class(Class::Background)
     }
 
     /// Gives up on a disk that is slower than the bucket would be, and leaves it alone until that read ends.
@@ -343,7 +370,7 @@ impl PageStore {
             Urgency::Demand => self.bucket.for_class(Class::Read),
             Urgency::Again => self.bucket.for_task(Class::Read),
             Urgency::Bulk | Urgency::Guess => self.bucket.for_class(Class::Bulk),
-            Urgency::Ahead => self.bucket.for_class(Class::Background),
+            Urgency::Ahead => self.background(),
         };
         let began = self.host.now();
         let found = match wanted {

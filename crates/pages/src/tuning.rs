@@ -30,9 +30,6 @@ pub struct Tuning {
     pub read_ahead_pages: usize,
     /// The aligned range around a miss that is fetched for a transaction that keeps missing.
     pub neighbourhood_pages: u32,
-    /// An owner lists the bucket for orphans at its first snapshot, at this one, and then sixteen
-    /// times more rarely.
-    pub sweep_snapshots: u64,
 }
 
 impl Default for Tuning {
@@ -50,7 +47,6 @@ impl Default for Tuning {
             wide_pages: 16 << 10,
             read_ahead_pages: 8192,
             neighbourhood_pages: 1024,
-            sweep_snapshots: 16,
         }
     }
 }
@@ -71,7 +67,6 @@ impl Tuning {
             wide_pages: 8,
             read_ahead_pages: 8,
             neighbourhood_pages: 4,
-            sweep_snapshots: 2,
         }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 
 use crate::{
-    btree,
+    Staging, btree,
     cache::{Cached, Key, Shelf},
     frame::{self, Packed, Span},
     index::Extent,
@@ -16,25 +16,9 @@ use crate::{
 
 const PARALLEL_UPLOADS: usize = 8;
 
-/// What an archive remembers of its uploads, whether or not their snapshot is ever finished.
-#[derive(Default)]
-pub struct Uploads {
-    pub next_number: ObjectNumber,
-    /// The keys sent since the last snapshot was published.
-    pub unpublished: Vec<String>,
-}
-
-impl Uploads {
-    pub fn take_number(&mut self) -> ObjectNumber {
-        self.next_number += 1;
-        self.next_number - 1
-    }
-}
-
 pub struct Uploader<'a> {
     shelf: &'a Arc<Shelf>,
-    uploads: &'a mut Uploads,
-    epoch: u64,
+    staging: &'a Staging,
     wide: bool,
     section_pages: u32,
     /// Pages for the next object, each with its content if that should stay in the cache.
@@ -46,26 +30,9 @@ pub struct Uploader<'a> {
 }
 
 impl<'a> Uploader<'a> {
-    pub fn new(
-        shelf: &'a Arc<Shelf>,
-        uploads: &'a mut Uploads,
-        epoch: u64,
-        wide: bool,
-        section_pages: u32,
-    ) -> Self {
+    pub fn new(shelf: &'a Arc<Shelf>, staging: &'a Staging, wide: bool, section_pages: u32) -> Self {
         let (waiting, in_flight, objects, extents) = Default::default();
-        Self {
-            shelf,
-            uploads,
-            epoch,
-            wide,
-            section_pages,
-            waiting,
-            waiting_bytes: 0,
-            in_flight,
-            objects,
-            extents,
-        }
+        Self { shelf, staging, wide, section_pages, waiting, waiting_bytes: 0, in_flight, objects, extents }
     }
 
     pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
@@ -78,7 +45,7 @@ impl<'a> Uploader<'a> {
 
     /// Takes an object that is in the bucket already, for the sake of these pages in these frames.
     pub fn adopt(&mut self, object: Object, pages: Vec<(PageNumber, Span, Option<Page>)>) {
-        let object = Object { number: self.uploads.take_number(), live: pages.len() as u32, ..object };
+        let object = Object { live: pages.len() as u32, ..object };
         self.extents.extend(place(self.shelf, object.number, self.section_pages, pages));
         self.objects.push(object);
     }
@@ -95,7 +62,7 @@ impl<'a> Uploader<'a> {
         }
         let waiting = std::mem::take(&mut self.waiting);
         let bytes = std::mem::take(&mut self.waiting_bytes);
-        let (number, nonce) = (self.uploads.take_number(), self.shelf.store.host.random());
+        let (number, nonce) = (self.staging.take_number(), self.shelf.store.host.random());
         let (shelf, section_pages, pages) = (self.shelf.clone(), self.section_pages, waiting.len() as u32);
         let pack = move || pack(&shelf, number, nonce, section_pages, waiting);
         let (body, extents) = self.shelf.store.compute(bytes, pack).await;
@@ -105,18 +72,17 @@ impl<'a> Uploader<'a> {
     }
 
     pub async fn send_section(&mut self, nonce: u64, body: Bytes) -> Object {
-        let number = self.uploads.take_number();
+        let number = self.staging.take_number();
         self.send(number, nonce, body).await
     }
 
     /// Starts the PUT. Nobody else ever writes this key, so it needs no condition.
     async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
         self.drain_to(PARALLEL_UPLOADS - 1).await;
-        let (epoch, lane, bytes) = (self.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
+        let (epoch, lane, bytes) = (self.staging.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
         let object =
             Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, origin: Origin::Snapshot };
         let (key, store) = (object.key(&self.shelf.prefix), self.shelf.store.clone());
-        self.uploads.unpublished.push(key.clone());
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
         store.keep_on_disk(nonce, 0, body.clone());
         let (mut done, stored) = oneshot::channel();

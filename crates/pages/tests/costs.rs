@@ -212,7 +212,7 @@ async fn steady_updates_keep_bytes_and_objects_bounded() {
 async fn a_wide_database_uses_several_prefixes_and_keeps_only_manifests_under_its_own() {
     let world = loaded(2000, Tuning::tiny()).await;
     let (own, others): (Vec<_>, Vec<_>) = world.keys().into_iter().partition(|key| key.starts_with(PREFIX));
-    assert_eq!(own, [world.listed(PREFIX)[0].key(PREFIX)]);
+    assert_eq!(own, [world.manifests(PREFIX).remove(0).key]);
     assert!(others.iter().map(|key| &key[..2]).collect::<host::Set<_>>().len() >= 6);
 }
 
@@ -225,8 +225,8 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
     // On a task of its own, as in a node.
     let (mut archive, image) = (large.archive, large.tip);
     let publish = async move {
-        archive.publish(&image, "".into()).await.unwrap();
-        archive.garbage().await;
+        archive.publish(&image, &archive.past(), "".into()).await.unwrap();
+        archive.expiry().unwrap().base(0).await.unwrap().garbage(&[]).await.unwrap();
     };
     tokio::spawn(publish).await.unwrap();
     let mut warm = world.open_at(&node, "00/shard/warm/", 1).await.unwrap();

@@ -46,7 +46,7 @@ async fn any_damage_to_any_object_is_an_error_that_names_it() {
                 "{key}"
             );
         }
-        if !key.starts_with(PREFIX) {
+        if !key.contains("/image/") {
             world.objects.objects().remove(key);
             assert!(matches!(read_afresh(&world).await, Err(PageError::Missing(missing)) if missing == *key));
         }
@@ -119,14 +119,12 @@ async fn an_image_keeps_its_own_objects_from_collection_and_no_others() {
     for letter in ['a', 'b', 'c'] {
         rewrite(&mut owner, letter).await;
         owner.publish().await;
-        owner.collect().await;
-        assert!(owner.archive.has_spared_garbage());
+        assert!(owner.collect().await);
     }
     assert_eq!(exported(&pinned).await, expected);
     assert_eq!(world.keys(), needed_by(&[&pinned, &owner]).await);
     drop(pinned);
-    owner.collect().await;
-    assert!(!owner.archive.has_spared_garbage());
+    assert!(!owner.collect().await);
     assert_eq!(world.keys(), needed_by(&[&owner]).await);
 }
 
@@ -139,21 +137,16 @@ async fn needed_by(images: &[&Image]) -> Vec<String> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_sleeper_uploads_after_our_first_sweep_goes_in_a_later_one() {
+async fn what_a_sleeper_uploads_after_our_first_expiry_goes_in_a_later_one() {
     // Its cache lets it publish even once the snapshot that it stands on is gone.
     let world = World::new(1, Tuning::tiny());
     let mut sleeper = world.load(1 << 20, 300).await;
     let mut owner = world.open(&world.node(1 << 20), 2).await.unwrap();
     rewrite(&mut sleeper, 'z').await;
-    let mut lists = Vec::new();
-    for count in 1..=40 {
-        owner.publish().await;
-        lists.extend((world.cost(owner.collect()).await.1.list > 0).then_some(count));
-        if count == 5 {
-            assert!(world.cost(sleeper.publish()).await.1.put > 1);
-        }
-    }
-    assert_eq!(lists, [1, 2, 32]);
+    owner.publish().await;
+    owner.collect().await;
+    assert!(world.cost(sleeper.publish()).await.1.put > 1);
+    owner.collect().await;
     assert_eq!(world.keys(), needed_by(&[&owner]).await);
 }
 
@@ -184,29 +177,29 @@ async fn the_objects_of_an_abandoned_manifest_are_spared_since_it_may_have_lande
     let (world, mut owner) = published(1).await;
     rewrite(&mut owner, 'a').await;
     let landed = async {
-        while world.listed(PREFIX).len() < 2 {
+        while world.manifests(PREFIX).len() < 2 {
             world.host.sleep(Duration::from_micros(100)).await;
         }
     };
     tokio::select! {
         biased;
         () = landed => {}
-        _ = owner.archive.publish(&owner.tip, Bytes::new()) => panic!("it was answered as it landed"),
+        _ = owner.snapshot() => panic!("it was answered as it landed"),
     }
     owner.collect().await;
     assert!(read_afresh(&world).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_abandoned_snapshot_is_collected_after_the_next_without_a_sweep() {
+async fn an_abandoned_snapshot_is_collected_after_the_next() {
     for patience in (0..60).map(|step| step * ROUND_TRIP / 3) {
-        let world = World::new(1, Tuning { sweep_snapshots: 100, ..Tuning::tiny() });
+        let world = World::new(1, Tuning::tiny());
         let mut owner = world.load(1 << 20, 300).await;
         owner.collect().await;
         rewrite(&mut owner, 'a').await;
-        drop(world.host.timeout(patience, owner.archive.publish(&owner.tip, Bytes::new())).await);
+        drop(world.host.timeout(patience, owner.snapshot()).await);
         owner.publish().await;
-        assert_eq!(world.cost(owner.collect()).await.1.list, 0);
+        owner.collect().await;
         assert_eq!(world.keys(), needed_by(&[&owner]).await, "abandoned after {patience:?}");
     }
 }
@@ -219,7 +212,7 @@ async fn a_manifest_on_the_disk_is_not_taken_for_another_of_the_same_key_and_siz
         let mut owner = world.open(&world.node(0), 1).await.unwrap();
         owner.write(&format!("CREATE TABLE t (v); INSERT INTO t VALUES ('{value}')")).await;
         owner.publish().await;
-        sizes.extend(world.objects.listing(PREFIX).iter().map(|listed| listed.size));
+        sizes.extend(world.manifests(PREFIX).iter().map(|listed| listed.size));
 
         let node = world.node_with(CacheConfig { memory_bytes: 0, disk: Some((folder.path().into(), None)) });
         world.host.sleep(ROUND_TRIP).await;

@@ -1,8 +1,9 @@
 //! Random lives of one shard, checked against plain SQLite.
 //!
-//! Each life commits, stages, rewinds, forks, publishes, abandons uploads, collects, and changes owner with
+//! Each life commits, stages, rewinds, forks, publishes, abandons uploads, expires history, and changes owner with
 //! the old one still writing, under caches as small as nothing. Whatever happens, every image still
-//! held must answer as SQLite does, and a fresh node must recover the same bytes.
+//! held must answer as SQLite does, and a fresh node must recover the same bytes. So must every moment
+//! from the horizon on, and an earlier one either does or fails.
 
 mod common;
 
@@ -10,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use common::{Owner, PREFIX, World, ask, exported, rows, run, transaction};
-use pages::{CacheConfig, Connection, Image, PageStore, Tuning};
+use pages::{CacheConfig, Connection, Image, PageStore, Past, Tuning};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, k INTEGER, v TEXT CHECK (v <> 'bad'));
@@ -44,15 +45,27 @@ struct Life {
     /// Whether large deltas go round the log.
     stages: bool,
     owner: Owner,
-    zombie: Option<(Owner, usize)>,
+    /// The owner's. A change's stamp is its place in `log`, counting from 1.
+    past: Past,
+    zombie: Option<(Owner, Past, usize)>,
     connections: [Connection; 2],
     oracle: rusqlite::Connection,
     /// Every delta that can no longer be rewound. A snapshot's note is how many of them it holds.
     log: Vec<Bytes>,
+    /// A digest of the file at each moment.
+    digests: Vec<u64>,
+    horizon: usize,
+    /// How many changes the horizon stays behind.
+    retention: usize,
     /// The last settled version, then the unsettled ones.
     versions: Vec<Version>,
     /// Old versions and private forks, with what they must answer.
     pinned: Vec<(Image, String)>,
+}
+
+async fn digest(image: &Image) -> Result<u64, std::io::Error> {
+    let mut file = Vec::new();
+    image.export(&mut file).await.map(|()| xxhash_rust::xxh3::xxh3_64(&file))
 }
 
 fn note(settled: usize) -> Bytes {
@@ -85,6 +98,10 @@ impl Life {
         let connections = [Connection::open().unwrap(), Connection::open().unwrap()];
         let (oracle, versions, log, pinned) = (first.oracle(), vec![first], Vec::new(), Vec::new());
         Self {
+            past: owner.archive.past(),
+            digests: vec![digest(&owner).await.unwrap()],
+            horizon: 0,
+            retention: *[0, 0, 3, 15].choose(&mut random).unwrap(),
             random,
             world,
             folder,
@@ -173,9 +190,13 @@ impl Life {
         self.oracle = self.tip().oracle();
     }
 
-    fn settle(&mut self) {
+    async fn settle(&mut self) {
         let count = self.random.random_range(0..self.versions.len());
-        self.log.extend(self.versions[1..=count].iter().map(|version| version.delta.clone()));
+        for Version { delta, image, .. } in &self.versions[1..=count] {
+            self.log.push(delta.clone());
+            self.past.push(self.log.len() as u64, delta);
+            self.digests.push(digest(image).await.unwrap());
+        }
         self.versions.drain(..count);
     }
 
@@ -204,45 +225,66 @@ impl Life {
 
     /// Sometimes gives up part of the way, and rebases only some of the versions.
     async fn publish(&mut self) {
-        self.settle();
+        self.settle().await;
         let patience =
             if self.random.random_ratio(1, 5) { self.random.random_range(0..300) } else { 1 << 30 };
-        let publish = self.owner.archive.publish(&self.versions[0].image, note(self.log.len()));
+        let publish = self.owner.archive.publish(&self.versions[0].image, &self.past, note(self.log.len()));
         if let Some(published) = self.world.host.timeout(Duration::from_millis(patience), publish).await {
             let (published, all) = (published.unwrap(), self.random.random_bool(0.7));
+            self.past.rebase(&published);
             for version in self.versions.iter_mut().filter(|_| all || self.random.random()) {
                 version.image = published.rebase(&version.image);
             }
             published.rebase(&self.versions[0].image).audit().await.unwrap();
         }
         if self.random.random_bool(0.7) {
-            self.owner.collect().await;
+            self.expire().await;
+        }
+    }
+
+    async fn expire(&mut self) {
+        self.horizon = self.log.len().saturating_sub(self.retention);
+        self.owner.expire(self.horizon as u64).await;
+    }
+
+    /// Reads the horizon, a later moment, and any moment.
+    async fn check_past(&mut self, past: Past) {
+        let later = self.random.random_range(self.horizon..=self.log.len());
+        for moment in [self.horizon, later, self.random.random_range(0..=self.log.len())] {
+            let image = past.image_at(moment as u64).await.map_err(std::io::Error::other);
+            match async { digest(&image?).await }.await {
+                Ok(digest) => assert_eq!(digest, self.digests[moment], "moment {moment} has changed"),
+                Err(error) => assert!(moment < self.horizon, "moment {moment} is lost: {error}"),
+            }
         }
     }
 
     /// The deposed owner publishes what it had settled. It can no longer confirm, so it never deletes.
     async fn haunt(&mut self) {
-        if let Some((mut zombie, settled)) = self.zombie.take() {
-            let publish = zombie.archive.publish(&zombie.tip, note(settled));
-            let haunting =
-                self.world.host.timeout(Duration::from_millis(self.random.random_range(0..900)), publish);
-            futures::join!(haunting, self.owner.collect());
+        if let Some((mut zombie, past, settled)) = self.zombie.take() {
+            let publish = zombie.archive.publish(&zombie.tip, &past, note(settled));
+            let (host, patience) =
+                (self.world.host.clone(), Duration::from_millis(self.random.random_range(0..900)));
+            futures::join!(host.timeout(patience, publish), self.expire());
         }
     }
 
-    async fn recover(&mut self, epoch: u64) -> Owner {
+    async fn recover(&mut self, epoch: u64) -> (Owner, Past) {
         let node = node(&self.world, &mut self.random, &self.folder);
         let mut owner = self.world.open(&node, epoch).await.unwrap();
         let held = owner.note.as_ref().map_or(0, |note| str::from_utf8(note).unwrap().parse().unwrap());
-        for logged in &self.log[held..] {
+        let mut past = owner.archive.past();
+        for (stamp, logged) in (held as u64 + 1..).zip(&self.log[held..]) {
+            past.push(stamp, logged);
             owner.tip.apply(&node.unstage(PREFIX, logged.clone()).await.unwrap()).unwrap();
         }
         assert_eq!(owner.header(), self.versions[0].image.header());
-        owner
+        (owner, past)
     }
 
     async fn check_recovery(&mut self) {
-        let recovered = self.recover(u64::MAX).await;
+        let (recovered, past) = self.recover(u64::MAX).await;
+        self.check_past(past).await;
         assert!(
             exported(&recovered).await == exported(&self.versions[0].image).await,
             "recovered other bytes"
@@ -251,31 +293,29 @@ impl Life {
 
     /// To the next epoch, or to the same one, as when an idle shard is evicted and opened again.
     async fn change_owner(&mut self) {
-        self.settle();
+        self.settle().await;
         let deposed = self.random.random_bool(0.7);
         self.epoch += u64::from(deposed);
-        let successor = self.recover(self.epoch).await;
+        let (successor, past) = self.recover(self.epoch).await;
+        let old_past = std::mem::replace(&mut self.past, past);
         self.versions.truncate(1);
         let mut old = std::mem::replace(&mut self.owner, successor);
         let recovered = std::mem::replace(&mut self.owner.tip, Image::empty());
         old.tip = std::mem::replace(&mut self.versions[0].image, recovered);
-        self.zombie = deposed.then_some((old, self.log.len()));
+        self.zombie = deposed.then_some((old, old_past, self.log.len()));
         self.pinned.clear();
         self.oracle = self.tip().oracle();
     }
 
-    /// A new owner's first snapshot and sweep leave the bucket with only what that needs.
+    /// A new owner's first snapshot and expiry leave the bucket with only what that needs.
     async fn check_nothing_leaks(mut self) {
-        let mut owner = self.recover(self.epoch + 1).await;
+        let (mut owner, _) = self.recover(self.epoch + 1).await;
         for _ in 0..2 {
             owner.publish().await;
             owner.collect().await;
             let mut needed = owner.audit().await.unwrap();
             needed.sort();
-            // One that fits in its manifest puts off the sweep.
-            if needed.len() > 1 || owner.is_empty() {
-                assert_eq!(self.world.keys(), needed);
-            }
+            assert_eq!(self.world.keys(), needed);
             owner.tip = owner.truncated();
         }
     }
@@ -288,9 +328,10 @@ async fn live(seed: u64) {
         match life.random.random_range(0..100) {
             0..48 => life.commit().await,
             48..52 => life.rewind(),
-            52..57 => life.settle(),
+            52..57 => life.settle().await,
             57..61 => life.pin().await,
-            61..68 => life.check().await,
+            61..65 => life.check().await,
+            65..68 => life.check_past(life.past.clone()).await,
             68..88 => life.publish().await,
             88..92 => life.haunt().await,
             92..96 => life.check_recovery().await,

@@ -4,8 +4,8 @@
 //! cluster/format, cluster/key           written once, by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
-//! <hash>/db/<shard>/image/...           snapshots (written by the page store)
 //! <hash>/db/<shard>/lease/<epoch>       newest first
+//! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/truncation/<incarnation>/<number>   truncation points
@@ -93,14 +93,14 @@ pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
     Some((Term { sequencer, number: term }, Position(number(key)?)))
 }
 
-/// The folder that holds a shard's snapshots and leases. The snapshots sort first and the newest lease
-/// comes next, so one short LIST finds the newest of each.
+/// The folder that holds a shard's leases. The page store names the shard's other folders after it.
 pub fn shard(shard: &ShardId) -> String {
     format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))
 }
 
 pub fn snapshots(id: &ShardId) -> String {
-    shard(id) + "image/"
+    let prefix = shard(id);
+    format!("{}/history/{prefix}image/", spread(&prefix))
 }
 
 /// The prefixes under which all shards lie.

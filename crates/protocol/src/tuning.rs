@@ -43,6 +43,6 @@ impl Tuning {
     /// Settings for tests that delete objects very early, which is the hardest case for the protocol.
     pub fn eager() -> Self {
         let soon = Duration::from_millis(300);
-        Self { compact_every: soon, trim_every: soon, ..Self::default() }
+        Self { compact_every: soon, trim_every: soon, retention: Duration::ZERO, ..Self::default() }
     }
 }

@@ -79,6 +79,8 @@ fn tuning(dice: &Dice) -> node::Tuning {
         tuning.snapshot_after = dice.any_scale(millis(200), secs(10));
         tuning.snapshot_bytes = dice.pick(&[8 << 10, 8 << 20]);
         tuning.clean_up_after = soon();
+        (tuning.protocol.retention, tuning.expire_every) =
+            (Duration::ZERO, dice.any_scale(millis(20), millis(300)));
     }
     tuning
 }

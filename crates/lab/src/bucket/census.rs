@@ -15,7 +15,8 @@ pub(super) fn kind_of(path: &str, prefix_depth: usize) -> &'static str {
     let mut segments = path.split('/').skip(1 + prefix_depth);
     let word = match (segments.next(), segments.next()) {
         (Some("nodes"), _) => Some("nodes"),
-        (_, Some("db")) => segments.nth(1).filter(|word| !word.is_empty()).or(Some("lease")),
+        (_, Some("db")) => Some("lease"),
+        (_, Some("history")) => Some("image"),
         (_, word) => word,
     };
     KINDS.into_iter().find(|kind| word == Some(kind)).unwrap_or("other")

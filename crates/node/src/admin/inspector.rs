@@ -77,7 +77,7 @@ impl Inspector {
         {
             Ok(acquired) => {
                 let (_, mut image) = acquired.snapshot.state;
-                acquired.deltas.iter().try_for_each(|delta| image.apply(delta))?;
+                acquired.changes.iter().try_for_each(|change| image.apply(&change.delta))?;
                 Ok((image, acquired.version))
             }
             Err(NotAcquired::NoSuchShard) => Ok((Image::empty(), Version::default())),
@@ -92,7 +92,7 @@ impl Inspector {
     /// The newest snapshot, without what logs add to it.
     pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, pages::PageError> {
         let prefix = keys::shard(shard);
-        let listed = self.bucket.list(&keys::snapshots(shard), None).await;
-        Ok(self.pages.open(&prefix, &listed, u64::MAX).await?.1)
+        let newest = pages::newest_manifest(&self.bucket, &prefix).await;
+        Ok(self.pages.open(&prefix, newest.as_ref(), u64::MAX).await?.1)
     }
 }

@@ -1,9 +1,10 @@
 //! The shards that this node owns: opening them, running statements on them, appending to them,
-//! snapshotting them and handing them over. Nothing here knows what a transaction is for.
+//! snapshotting them, expiring their history and handing them over. Nothing here knows what a transaction is for.
 //!
 //! Start at [`state`], which is one shard in memory, and then read [`locker`], [`run`] and [`write`].
 
 pub mod backpressure;
+pub mod expiry;
 pub mod lock;
 pub mod locker;
 pub mod open;

@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::{Bucket, Class};
+use bucket::{Bucket, Class, envelope::Corrupt};
 use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
-use protocol::{Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover, Version};
+use protocol::{
+    Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover, Timestamp, Version,
+};
 use tokio::sync::SetOnce;
 
 use super::{snapshots::Snapshotter, state::Shard, storage::Snapshotted};
@@ -182,28 +184,28 @@ impl Shards {
         id: &ShardId,
         acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
-        let Acquired { epoch, lease, from, snapshot, deltas, version } = acquired;
+        let Acquired { epoch, lease, from, snapshot, changes, version } = acquired;
         if version == Version::default() {
             // Before our claim, a reader may have been told that there was no such name. The record moves our clock
             // past its moment.
             self.shared.retention.newest().await.map_err(|error| unreadable(id, error))?;
         }
-        let (entries, logged_bytes) = (deltas.len(), deltas.iter().map(|delta| delta.len()).sum::<usize>());
-        let (mut archive, mut image) = snapshot.state;
-        if deltas.iter().any(|delta| self.shared.pages.should_stage(delta.len())) {
-            archive.expect_orphans();
-        }
-        let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
-        let image = if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
-        let history = History::new(
-            id.clone(),
-            epoch,
-            version,
-            Default::default(),
-            image.map_err(|error| unreadable(id, error))?,
-        );
+        let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
+        let (archive, mut image) = snapshot.state;
+        let (mut past, snapshot_bytes) = (archive.past(), archive.head_bytes());
+        let replay = move || {
+            for change in changes {
+                image.apply(&change.delta)?;
+                past.push(change.stamp.0, &change.logged);
+            }
+            Ok::<_, Corrupt>((image, past))
+        };
+        let replayed =
+            if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
+        let (image, past) = replayed.map_err(|error| unreadable(id, error))?;
+        let history = History::new(id.clone(), epoch, version, Timestamp(past.stamp()), image);
         let shard =
-            Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, archive, self.host.now()));
+            Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, past, archive, self.host.now()));
 
         let cause = match (lease.handed_over_at, lease.for_load) {
             (Some(_), true) => "it was handed over to even out load",
@@ -213,7 +215,7 @@ impl Shards {
         };
         self.shared.metrics.took_over(id, cause, from);
         tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
-        self.snapshotter.note_snapshot(&shard, snapshot.id, snapshot.version);
+        self.snapshotter.note_snapshot(&shard, snapshot.id, snapshot_bytes, snapshot.version);
         let chain = epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0);
         if entries > 0 || chain >= LONG_CHAIN {
             self.snapshotter.note_change(&shard, &mut shard.state.lock(), logged_bytes);

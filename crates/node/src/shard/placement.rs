@@ -224,7 +224,7 @@ impl Placement {
 
         // Once the create is sent, it may land at any time, so there is no going back.
         {
-            let _not_collecting = shard.archive.lock().await;
+            let _not_publishing = shard.archive.lock().await;
             shard.state.lock().tenure = Tenure::Left;
         }
         // We have stopped serving, so no moment above this one has been read.

@@ -1,4 +1,4 @@
-//! When shards get snapshots, and the collection that follows each.
+//! When shards get snapshots.
 //!
 //! A snapshot costs a PUT or more, so it is put off: until the shard has much in the log, or has
 //! been waiting for minutes, or the node needs the memory. Unless it does, snapshots also give way on a full link.
@@ -13,11 +13,11 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, envelope};
+use bucket::envelope;
 use host::{Host, Instant, TICK};
 use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Version};
+use protocol::{Compactor, Holding, Log, ShardId, SnapshotId, Timestamp, Version};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -42,7 +42,7 @@ const SNAPSHOTS_AT_ONCE: usize = 32;
 const FEWEST_AT_ONCE: usize = 2;
 /// A snapshot is late, which is such a sign, once it has had a second and another for each this many bytes.
 const PROMPT_BYTES: f64 = 8e6;
-/// When to look again at garbage that a reader had pinned, or at a snapshot that failed.
+/// When to look again at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
 /// How long to wait for memory that a commit or a snapshot is about to free.
 const SETTLING: Duration = Duration::from_millis(20);
@@ -75,7 +75,11 @@ impl Backlog {
         }
     }
 
-    fn account(&self, state: &mut State, dirty_bytes: usize) {
+    fn account(&self, state: &mut State) {
+        let dirty_bytes = match state.tenure {
+            Tenure::Left => 0,
+            _ => state.history.tip_state().dirty_bytes() + state.past().memory_bytes(),
+        };
         let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
         self.dirty_bytes.fetch_add(dirty_bytes.wrapping_sub(before), Ordering::Relaxed);
         let was_loaded = std::mem::replace(&mut state.is_loaded, state.staged > state.covered);
@@ -87,11 +91,10 @@ impl Backlog {
     }
 }
 
-/// Publishes our shards' snapshots, and deletes what those replace.
+/// Publishes our shards' snapshots.
 pub struct Snapshotter {
     shared: Arc<Shared>,
     host: Host,
-    bucket: Bucket,
     log: Arc<Log>,
     prover: Arc<Prover>,
     runner: Arc<Runner>,
@@ -111,7 +114,6 @@ impl Snapshotter {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
-            bucket: cx.bucket.clone(),
             log: cx.log.clone(),
             prover: prover.clone(),
             runner: runner.clone(),
@@ -122,8 +124,14 @@ impl Snapshotter {
     }
 
     /// Lets the log drop what the shard's newest snapshot covers, and name that snapshot to a successor.
-    pub fn note_snapshot(&self, shard: &Shard, snapshot: Option<SnapshotId>, covered: Version) {
-        self.compactor.hold(&shard.id, Holding { epoch: shard.epoch, snapshot, covered });
+    pub fn note_snapshot(
+        &self,
+        shard: &Shard,
+        snapshot: Option<SnapshotId>,
+        snapshot_bytes: u32,
+        covered: Version,
+    ) {
+        self.compactor.hold(&shard.id, Holding { epoch: shard.epoch, snapshot, snapshot_bytes, covered });
     }
 
     pub fn snapshot_soon(&self, shard: &Arc<Shard>) {
@@ -132,7 +140,7 @@ impl Snapshotter {
 
     pub fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
         let (backlog, tuning) = (&self.backlog, &self.shared.config.tuning);
-        backlog.account(state, state.history.tip_state().dirty_bytes());
+        backlog.account(state);
         let now = self.host.now();
         state.logged_bytes += logged_bytes;
         if state.snapshot_due.is_none() {
@@ -240,7 +248,7 @@ impl Snapshotter {
         Ok(Reply::Snapshot(shard.epoch))
     }
 
-    /// Publishes the settled version, unless our newest snapshot holds it, and collects garbage.
+    /// Publishes the settled version, unless our newest snapshot holds it.
     /// A `scheduled` call stands for the shard's place in the backlog.
     pub async fn snapshot(
         self: &Arc<Self>,
@@ -249,19 +257,16 @@ impl Snapshotter {
     ) -> Result<SnapshotId, Refusal> {
         let mut archive = shard.archive.lock().await;
         let published = self.publish(shard, &mut archive).await;
-        if published.is_ok() {
-            self.collect(archive.garbage().await);
-        }
 
         let (backlog, mut state) = (&self.backlog, shard.state.lock());
         if scheduled {
             state.snapshot_due.take().and_then(|due| backlog.due.lock().remove(&(due, shard.id.clone())));
         }
         if state.tenure == Tenure::Left {
-            backlog.account(&mut state, 0);
+            backlog.account(&mut state);
         } else if published.is_ok() && state.covered < Some(state.history.newest()) {
             self.note_change(shard, &mut state, 0);
-        } else if published.is_err() || archive.has_spared_garbage() {
+        } else if published.is_err() {
             backlog.schedule(shard, &mut state, self.host.now() + LOOK_AGAIN);
         }
         published
@@ -270,7 +275,7 @@ impl Snapshotter {
     async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<SnapshotId, Refusal> {
         let released = shard.state.lock().history.advance_fully();
         drop(released);
-        let (settled, through, is_news) = {
+        let (settled, through, news) = {
             let mut state = shard.state.lock();
             if state.tenure == Tenure::Left {
                 return Err(Cause::Moving.into());
@@ -281,38 +286,38 @@ impl Snapshotter {
             if through == state.history.newest() && !state.unlogged_uploads.exist() {
                 shard.staging.abandon_after(&state.history.settled().state);
             }
-            (state.history.settled().clone(), through, state.covered < Some(through))
+            let news = (state.covered < Some(through)).then(|| state.past().clone());
+            (state.history.settled().clone(), through, news)
         };
-        if is_news {
-            let published = match archive.publish(&settled.state, envelope::wrap(&settled.version)).await {
-                Ok(published) => published,
-                Err(error) => return Err(self.runner.blame(shard, error).await),
-            };
-            self.note_snapshot(shard, archive.newest().map(Snapshotted::id), through);
-            // Without the shard's lock, which a slow write may hold for a minute.
-            let mut state = shard.state.lock();
-            state.covered = Some(through);
-            state.history.restate(|image| published.rebase(image));
-            state.published = Some(published);
-            let dirty_bytes = state.history.tip_state().dirty_bytes();
-            self.backlog.account(&mut state, dirty_bytes);
-        } else {
+        let Some(mut past) = news else {
             // What holds the memory has yet to settle, so do not come straight back.
             self.host.sleep(SETTLING).await;
-        }
-        Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")))
-    }
-
-    /// The list was fixed first, so whoever takes over after we are confirmed starts from a
-    /// snapshot that needs none of it.
-    pub fn collect(self: &Arc<Self>, garbage: Vec<String>) {
-        if !garbage.is_empty() {
-            let this = self.clone();
-            self.host.duty(async move {
-                if this.log.confirm().wait().await == Durability::Durable {
-                    this.bucket.for_class(Class::Background).delete(garbage).await;
-                }
-            });
+            return Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")));
+        };
+        loop {
+            let published =
+                match archive.publish(&settled.state, &past, envelope::wrap(&settled.version)).await {
+                    Ok(published) => published,
+                    Err(error) => return Err(self.runner.blame(shard, error).await),
+                };
+            // A shard's newest manifest never expires, so a dropped database's must not end with its last rows.
+            let (id, is_final) =
+                (Snapshotted::id(published.name()), !(settled.state.is_empty() && published.has_changes()));
+            past.rebase(&published);
+            if is_final {
+                self.note_snapshot(shard, Some(id), archive.head_bytes(), through);
+            }
+            // Without the shard's lock, which a slow write may hold for a minute.
+            let mut state = shard.state.lock();
+            state.past().rebase(&published);
+            state.expires.expect_at(Timestamp(past.stamp()));
+            state.history.restate(|image| published.rebase(image));
+            state.published = Some(published);
+            self.backlog.account(&mut state);
+            if is_final {
+                state.covered = Some(through);
+                return Ok(id);
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use host::{Host, Instant};
-use pages::{Archive, Image, Published, Staging};
+use pages::{Archive, Image, PageError, Past, Published, Staging};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
@@ -35,7 +35,7 @@ pub enum Tenure {
     Serving,
     /// The shard is settling for a handover, which may still be called off.
     Leaving,
-    /// The next lease may exist, so this epoch is never served or collected again.
+    /// The next lease may exist, so this epoch is never served or snapshotted again.
     Left,
 }
 
@@ -46,7 +46,7 @@ pub struct Shard {
     pub for_load: bool,
     pub opened_at: Instant,
     pub state: Mutex<State>,
-    /// Held while a snapshot is written or collected.
+    /// Held while a snapshot is written.
     pub archive: tokio::sync::Mutex<Archive>,
     pub staging: Staging,
     pub debt: Debt,
@@ -61,6 +61,9 @@ pub struct Shard {
 
 pub struct State {
     pub history: History<Image>,
+    /// It lags behind `history`. See [`State::past`].
+    past: Past,
+    pub expires: Expires,
     pub tenure: Tenure,
     pub traffic: Traffic,
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
@@ -72,7 +75,7 @@ pub struct State {
     pub changes_of_existence: u64,
     /// No version after this moment has done so.
     pub existence_changed_at: Timestamp,
-    /// What this shard has added to the node's total of changes that no snapshot holds.
+    /// What this shard has added to the node's total of changes that no snapshot holds, as pages and as deltas.
     pub dirty_bytes: usize,
     /// Whether those bytes are counted as a bulk load's.
     pub is_loaded: bool,
@@ -82,6 +85,38 @@ pub struct State {
     pub snapshot_due: Option<Instant>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
+}
+
+impl State {
+    /// The way to every image before the settled one.
+    pub fn past(&mut self) -> &mut Past {
+        self.history.take_settled().iter().for_each(|(stamp, logged)| self.past.push(stamp.0, logged));
+        &mut self.past
+    }
+}
+
+/// When some of a shard's history may next be deleted.
+#[derive(Default)]
+pub struct Expires {
+    /// Once the horizon has reached this.
+    pub at: Option<Timestamp>,
+    /// Or at this time, since the last expiry could not finish.
+    pub retry_at: Option<Instant>,
+}
+
+impl Expires {
+    pub fn is_expected(&self) -> bool {
+        self.at.is_some() || self.retry_at.is_some()
+    }
+
+    pub fn expect_at(&mut self, horizon: Timestamp) {
+        self.at = Some(self.at.map_or(horizon, |earlier| earlier.min(horizon)));
+    }
+
+    /// If it is due, the caller must say when it is next.
+    pub fn take_if_due(&mut self, horizon: Timestamp, now: Instant) -> bool {
+        self.at.take_if(|at| *at <= horizon).is_some() | self.retry_at.take_if(|at| *at <= now).is_some()
+    }
 }
 
 /// Each prepare that has uploaded its change and may yet be appended keeps a clone of this. While there is one, a
@@ -101,12 +136,15 @@ impl Shard {
         epoch: Epoch,
         for_load: bool,
         history: History<Image>,
+        past: Past,
         archive: Archive,
         now: Instant,
     ) -> Self {
         let state = State {
             existence_changed_at: history.settled().stamp,
             history,
+            past,
+            expires: Expires { at: archive.first_stamp().map(Timestamp), retry_at: None },
             tenure: Tenure::Serving,
             traffic: Traffic { since: now, ..Traffic::default() },
             covered: None,
@@ -159,6 +197,21 @@ impl Shard {
     pub fn settled(&self) -> Tip<Image> {
         self.advance();
         self.state.lock().history.settled().clone()
+    }
+
+    /// The image at a `moment` up to which every entry has settled. Nothing keeps an earlier image than the settled
+    /// one from expiring, so an error in reading it may mean that the horizon has passed the moment.
+    pub async fn image_at(&self, moment: Timestamp) -> Result<Image, PageError> {
+        let released = self.state.lock().history.advance_fully();
+        drop(released);
+        let past = {
+            let mut state = self.state.lock();
+            if state.past().stamp() <= moment.0 {
+                return Ok(state.history.settled().state.clone());
+            }
+            state.past().clone()
+        };
+        past.image_at(moment.0).await
     }
 
     pub fn advance(&self) {

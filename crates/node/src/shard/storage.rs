@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucket::{Listed, envelope};
+use bucket::{Bucket, Listed, envelope};
 use bytes::Bytes;
 use pages::{Archive, Image, PageError, PageStore, SnapshotName};
 use protocol::{Damage, Epoch, Opened, ShardId, SnapshotId, Snapshots, Version, keys};
@@ -23,14 +23,18 @@ impl Snapshots for Snapshotted<'_> {
         SnapshotName { epoch: id.epoch.0, count: id.count }.key(&keys::shard(shard))
     }
 
+    async fn newest(&self, bucket: &Bucket, shard: &ShardId) -> Option<Listed> {
+        pages::newest_manifest(bucket, &keys::shard(shard)).await
+    }
+
     async fn open(
         &self,
         shard: &ShardId,
-        listed: &[Listed],
+        newest: Option<&Listed>,
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Damage> {
         let prefix = keys::shard(shard);
-        let (archive, image, note) = self.0.open(&prefix, listed, epoch.0).await.map_err(trouble)?;
+        let (archive, image, note) = self.0.open(&prefix, newest, epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
         Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
     }

@@ -187,7 +187,7 @@ impl Past {
         let recalled = match self.forget(&shard.id).filter(|kept| kept.of == of) {
             Some(kept) => kept.recalled,
             None => {
-                let image = match self.health.within_deadline(image_at(shard, moment)).await? {
+                let image = match self.health.within_deadline(shard.image_at(moment)).await? {
                     Ok(image) => image,
                     Err(error) => return Ok(Err(error)),
                 };
@@ -219,9 +219,4 @@ impl Past {
     pub fn lapse(&self, now: Instant) {
         self.kept.lock().retain(|it| now - it.used_at < KEEP_FOR);
     }
-}
-
-/// Stands in until shards keep their history.
-async fn image_at(shard: &Shard, _: Timestamp) -> Result<Image, PageError> {
-    Err(PageError::Missing(format!("the history of {}", shard.id)))
 }

@@ -52,6 +52,13 @@ fn envelopes(body: &[u8]) -> Vec<Range<usize>> {
     starts.iter().zip(ends).map(|(&start, end)| start..end).collect()
 }
 
+fn forge_envelope(key: &str, envelope: &mut Vec<u8>, random: &mut SmallRng) {
+    let mut plain = bucket::envelope::inflate(key, envelope).unwrap();
+    (0..random.random_range(1..3)).for_each(|_| mutate(&mut plain, random));
+    envelope.splice(ENVELOPE_HEADER.., lz4_flex::block::compress_prepend_size(&plain));
+    reseal(envelope);
+}
+
 fn forge(key: &str, body: &[u8], random: &mut SmallRng) -> Bytes {
     let mut body = body.to_vec();
     if key.contains("/segment/") {
@@ -59,11 +66,17 @@ fn forge(key: &str, body: &[u8], random: &mut SmallRng) -> Bytes {
         let span = envelopes(&body).choose(random).unwrap().clone();
         nudge(&mut body[span.start + ENVELOPE_HEADER..span.end], random);
         reseal(&mut body[span]);
+    } else if key.contains("/image/") {
+        let mut tail = body.split_off(u32::from_le_bytes(*body.first_chunk().unwrap()) as usize);
+        let mut head = body.split_off(4);
+        forge_envelope(
+            key,
+            if tail.is_empty() || random.random_bool(0.8) { &mut head } else { &mut tail },
+            random,
+        );
+        body = [&(4 + head.len() as u32).to_le_bytes(), &head[..], &tail].concat();
     } else if body.starts_with(b"BKB") {
-        let mut plain = bucket::envelope::inflate(key, &body).unwrap();
-        (0..random.random_range(1..3)).for_each(|_| mutate(&mut plain, random));
-        body.splice(ENVELOPE_HEADER.., lz4_flex::block::compress_prepend_size(&plain));
-        reseal(&mut body);
+        forge_envelope(key, &mut body, random);
     } else {
         let key = key.trim_end_matches(".first");
         let nonce = u64::from_str_radix(&key[key.len() - 16..], 16).unwrap();

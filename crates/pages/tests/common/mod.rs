@@ -3,12 +3,12 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Counts};
+use bucket::{Bucket, Counts, Listed};
 use bytes::Bytes;
 use host::Host;
 use pages::{
-    Archive, CacheConfig, Connection, Held, Image, OnMiss, PageError, PageStore, ReadFailure, SnapshotName,
-    Tuning,
+    Archive, CacheConfig, Connection, Held, Image, OnMiss, PageError, PageStore, Published, ReadFailure,
+    SnapshotName, Tuning,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use stores::MemoryStore;
@@ -49,9 +49,11 @@ impl World {
         self.objects.objects().keys().cloned().collect()
     }
 
-    pub fn listed(&self, prefix: &str) -> Vec<SnapshotName> {
-        let keys = self.keys().into_iter().filter(|key| key.starts_with(prefix));
-        keys.filter_map(|key| SnapshotName::from_key(&key)).collect()
+    /// Newest first.
+    pub fn manifests(&self, prefix: &str) -> Vec<Listed> {
+        let mut listing = self.objects.listing("");
+        listing.retain(|it| SnapshotName::from_key(&it.key).is_some_and(|name| name.key(prefix) == it.key));
+        listing
     }
 
     pub async fn open(&self, node: &Arc<PageStore>, epoch: u64) -> Result<Owner, PageError> {
@@ -59,7 +61,7 @@ impl World {
     }
 
     pub async fn open_at(&self, node: &Arc<PageStore>, prefix: &str, epoch: u64) -> Result<Owner, PageError> {
-        let (archive, tip, note) = node.open(prefix, &self.objects.listing(prefix), epoch).await?;
+        let (archive, tip, note) = node.open(prefix, self.manifests(prefix).first(), epoch).await?;
         Ok(Owner { archive, tip, note, connection: Connection::open().unwrap(), bucket: self.bucket.clone() })
     }
 
@@ -120,12 +122,25 @@ impl Owner {
         ask(&self.connection, &self.tip, sql).await
     }
 
-    pub async fn publish(&mut self) {
-        self.tip = self.archive.publish(&self.tip, Bytes::new()).await.unwrap().rebase(&self.tip);
+    /// It records no changes, so every snapshot has the same stamp.
+    pub async fn snapshot(&mut self) -> Published {
+        self.archive.publish(&self.tip, &self.archive.past(), Bytes::new()).await.unwrap()
     }
 
-    pub async fn collect(&mut self) {
-        self.bucket.delete(self.archive.garbage().await).await;
+    pub async fn publish(&mut self) {
+        self.tip = self.snapshot().await.rebase(&self.tip);
+    }
+
+    /// Keeps no history. Returns whether anything was spared.
+    pub async fn collect(&mut self) -> bool {
+        self.expire(u64::MAX).await
+    }
+
+    pub async fn expire(&mut self, horizon: u64) -> bool {
+        let Some(expiry) = self.archive.expiry() else { return false };
+        let garbage = expiry.base(horizon).await.unwrap().garbage(&[]).await.unwrap();
+        self.bucket.delete(garbage.keys).await;
+        garbage.has_spared
     }
 }
 

@@ -4,7 +4,7 @@
 //! never deleted, so an idle shard costs nothing.
 
 use bucket::{
-    Bucket, Created, Listed,
+    Bucket, Created,
     envelope::{self, Corrupt},
 };
 use serde::{Deserialize, Serialize};
@@ -37,42 +37,17 @@ impl Lease {
     /// Reads the shard's newest lease, which is current if its holder is alive. Returns `None` if the shard
     /// has never had one.
     pub async fn newest(bucket: &Bucket, shard: &ShardId) -> Result<Option<(Epoch, Self)>, Corrupt> {
-        let Some(epoch) = Survey::take(bucket, shard).await.newest_lease else { return Ok(None) };
+        let Some(epoch) = Self::newest_epoch(bucket, shard).await else { return Ok(None) };
         Ok(Some((epoch, Self::read(bucket, shard, epoch).await?)))
+    }
+
+    pub(crate) async fn newest_epoch(bucket: &Bucket, shard: &ShardId) -> Option<Epoch> {
+        let newest = bucket.first(&keys::shard(shard), |key| keys::lease_epoch(key).is_some()).await?;
+        keys::lease_epoch(&newest.key)
     }
 
     /// Tries to create this lease for `epoch`. Returns false if a different lease was there first.
     pub async fn create(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
         bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours
-    }
-}
-
-/// What one LIST of a shard's prefix shows.
-pub(crate) struct Survey {
-    pub newest_lease: Option<Epoch>,
-    pub snapshots: Vec<Listed>,
-}
-
-impl Survey {
-    pub fn has_same_snapshots(&self, other: &Self) -> bool {
-        self.snapshots.iter().map(|it| &it.key).eq(other.snapshots.iter().map(|it| &it.key))
-    }
-
-    pub async fn take(bucket: &Bucket, shard: &ShardId) -> Self {
-        const PAGE: usize = 100;
-        let (prefix, mut snapshots) = (keys::shard(shard), Vec::<Listed>::new());
-        loop {
-            let page = bucket.list_page(&prefix, snapshots.last().map(|last| &*last.key), PAGE).await;
-            let more = page.len() == PAGE;
-            for object in page {
-                match keys::lease_epoch(&object.key) {
-                    Some(epoch) => return Self { newest_lease: Some(epoch), snapshots },
-                    None => snapshots.push(object),
-                }
-            }
-            if !more {
-                return Self { newest_lease: None, snapshots };
-            }
-        }
     }
 }

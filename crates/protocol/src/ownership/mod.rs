@@ -24,4 +24,4 @@ mod lease;
 mod takeover;
 
 pub use lease::Lease;
-pub use takeover::{Acquired, NotAcquired, Opened, Rights, Snapshots, Takeover};
+pub use takeover::{Acquired, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover};

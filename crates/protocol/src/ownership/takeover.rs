@@ -4,7 +4,7 @@
 //! truncation point drops entries only once a snapshot holds them, so we must read every truncation point
 //! *before* we list the snapshots. In the other order, we could pair an old snapshot with a point that
 //! relies on a newer one, and lose the entries in between. To save round trips we start from an earlier
-//! listing, and keep the result only if a listing made after the points shows the same snapshots.
+//! listing, and keep the result only if a listing made after the points shows the same newest snapshot.
 //!
 //! That earlier listing need not be a real one. If we have a dead holder's sealed log in memory, we *predict*
 //! the listing from it, and send the claim, the reads and the real listing together. `models/takeover.py`
@@ -17,10 +17,10 @@ use futures::{
     future::{try_join, try_join_all},
 };
 
-use super::lease::{Lease, Survey};
+use super::lease::Lease;
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, ShardId, SnapshotId, Version},
+    names::{Epoch, IncarnationId, ShardId, SnapshotId, Timestamp, Version},
     recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog},
     wal::{Entry, Holding},
 };
@@ -28,8 +28,6 @@ use crate::{
 /// An object that we are about to read is deleted only when another node makes progress. If that happens
 /// this many times in a row, we conclude that the object is lost.
 const ATTEMPTS: usize = 8;
-/// The size that a predicted listing gives a snapshot's manifest. Only the bucket's scheduler uses it.
-const USUAL_MANIFEST_BYTES: u64 = 32 << 10;
 
 /// A snapshot's content, or the empty shard.
 pub struct Opened<S> {
@@ -45,11 +43,14 @@ pub trait Snapshots: Sync {
     /// The key under which a listing would show a snapshot.
     fn key(&self, shard: &ShardId, id: SnapshotId) -> String;
 
-    /// Opens the newest of the listed snapshots, for the holder of `epoch`.
+    /// Lists the shard's newest snapshot. The size is how much of it to read.
+    fn newest(&self, bucket: &Bucket, shard: &ShardId) -> impl Future<Output = Option<Listed>> + Send;
+
+    /// Opens that snapshot, for the holder of `epoch`.
     fn open(
         &self,
         shard: &ShardId,
-        listed: &[Listed],
+        newest: Option<&Listed>,
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
@@ -69,9 +70,17 @@ pub struct Acquired<S> {
     /// The dead holder from which we took the shard, if this was a takeover.
     pub from: Option<IncarnationId>,
     pub snapshot: Opened<S>,
-    /// The changes to apply to the snapshot, in order, to reach `version`.
-    pub deltas: Vec<Bytes>,
+    /// What to apply to the snapshot, in order, to reach `version`.
+    pub changes: Vec<Recovered>,
     pub version: Version,
+}
+
+/// One change that came after the snapshot.
+pub struct Recovered {
+    pub stamp: Timestamp,
+    /// What its entry held. For a large change, that is not the delta itself.
+    pub logged: Bytes,
+    pub delta: Bytes,
 }
 
 #[derive(Clone, Debug)]
@@ -101,7 +110,8 @@ pub struct Takeover<'a, S, R> {
 }
 
 struct Listing {
-    survey: Survey,
+    newest_lease: Option<Epoch>,
+    newest_snapshot: Option<Listed>,
     source: Source,
 }
 
@@ -112,7 +122,7 @@ enum Source {
     SealedLog(Holding),
 }
 
-type Recovered<S> = (Opened<S>, Vec<Bytes>, Version);
+type Rebuilt<S> = (Opened<S>, Vec<Recovered>, Version);
 
 impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// Claims the shard for `me` if its holder is gone, or adopts a lease that already names `me`. The
@@ -128,7 +138,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         }
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
-            let (epoch, lease, previous) = match listing.survey.newest_lease {
+            let (epoch, lease, previous) = match listing.newest_lease {
                 None if may_create => (Epoch(0), self.lease_for(me), None),
                 None => return Err(NotAcquired::NoSuchShard),
                 Some(epoch) => match self.read_lease(epoch).await? {
@@ -142,8 +152,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                     lease => return Err(NotAcquired::Held(lease.holder)),
                 },
             };
-            assert!(listing.survey.newest_lease <= Some(epoch), "epochs must never go back");
-            let adopted = listing.survey.newest_lease == Some(epoch);
+            assert!(listing.newest_lease <= Some(epoch), "epochs must never go back");
+            let adopted = listing.newest_lease == Some(epoch);
             let from = previous.as_ref().map(|previous| previous.holder);
             let claim = async {
                 if let Some(holder) = from {
@@ -160,11 +170,11 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let first_try = self.recover_from(&listing, epoch, &known);
             let (claimed, first_try) = tokio::try_join!(biased; claim, first_try.map(Ok))?;
             if claimed {
-                let (snapshot, deltas, version) = match first_try {
+                let (snapshot, changes, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
                     _ => self.recover(epoch, &known).await?,
                 };
-                return Ok(Acquired { epoch, lease, from, snapshot, deltas, version });
+                return Ok(Acquired { epoch, lease, from, snapshot, changes, version });
             }
         }
         Err(NotAcquired::Contended)
@@ -189,48 +199,53 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let ours = self.lease_for(me);
         let listed = |id| Listed {
             key: self.snapshots.key(self.shard, id),
-            size: USUAL_MANIFEST_BYTES,
+            size: holding.snapshot_bytes.into(),
             ..Listed::default()
         };
-        let snapshots = holding.snapshot.into_iter().map(listed).collect();
-        let survey = Survey { newest_lease: Some(holding.epoch), snapshots };
-        let listing = Listing { survey, source: Source::SealedLog(holding) };
+        let (newest_lease, newest_snapshot) = (Some(holding.epoch), holding.snapshot.map(listed));
+        let listing = Listing { newest_lease, newest_snapshot, source: Source::SealedLog(holding) };
         // How the holder came by the shard matters only if we must replay earlier epochs than its own.
         let began_afresh = holding.snapshot.map_or(Epoch(0), |id| id.epoch) == holding.epoch;
         let previous = began_afresh.then(|| Lease { holder, ..ours.clone() });
         let (epoch, known) =
             (holding.epoch.next(), Vec::from_iter(previous.into_iter().chain([ours.clone()])));
         let claim = ours.create(&self.bucket, self.shard, epoch);
-        let (true, Ok(Some((snapshot, deltas, version)))) =
+        let (true, Ok(Some((snapshot, changes, version)))) =
             tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known))
         else {
             return None;
         };
-        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, deltas, version })
+        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version })
     }
 
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
     /// it must be run on a `stores::Rehearsal` of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
-        let epoch = self.list().await.survey.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
+        let epoch = self.list().await.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
-        let (snapshot, deltas, version) = self.recover(epoch.next(), &known).await?;
-        Ok(Acquired { epoch, lease, from: None, snapshot, deltas, version })
+        let (snapshot, changes, version) = self.recover(epoch.next(), &known).await?;
+        Ok(Acquired { epoch, lease, from: None, snapshot, changes, version })
     }
 
     async fn list(&self) -> Listing {
         let source = Source::Bucket { began_at: self.recovery.moment() };
-        Listing { survey: Survey::take(&self.bucket, self.shard).await, source }
+        let (newest_lease, newest_snapshot) =
+            tokio::join!(biased; Lease::newest_epoch(&self.bucket, self.shard), self.newest_snapshot());
+        Listing { newest_lease, newest_snapshot, source }
+    }
+
+    async fn newest_snapshot(&self) -> Option<Listed> {
+        self.snapshots.newest(&self.bucket, self.shard).await
     }
 
     /// Recovers the state in which `epoch` begins. `known` holds the last few leases, ending with the lease
     /// for `epoch`.
-    async fn recover(&self, epoch: Epoch, known: &[Lease]) -> Result<Recovered<S::State>, NotAcquired> {
+    async fn recover(&self, epoch: Epoch, known: &[Lease]) -> Result<Rebuilt<S::State>, NotAcquired> {
         let mut failure = NotAcquired::Contended;
         for _ in 0..ATTEMPTS {
             let listing = self.list().await;
-            if listing.survey.newest_lease > Some(epoch) {
+            if listing.newest_lease > Some(epoch) {
                 return Err(NotAcquired::Contended);
             }
             match self.recover_from(&listing, epoch, known).await {
@@ -249,8 +264,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         listing: &Listing,
         epoch: Epoch,
         known: &[Lease],
-    ) -> Result<Option<Recovered<S::State>>, Damage> {
-        let open = self.snapshots.open(self.shard, &listing.survey.snapshots, epoch);
+    ) -> Result<Option<Rebuilt<S::State>>, Damage> {
+        let open = self.snapshots.open(self.shard, listing.newest_snapshot.as_ref(), epoch);
         let read_after = |snapshot, version| self.read_logs(listing, snapshot, version, epoch, known);
         let (snapshot, entries) = match listing.source {
             Source::SealedLog(holding) => {
@@ -263,12 +278,14 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             }
         };
         let Some(entries) = entries else { return Ok(None) };
-        let (deltas, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
+        let (entries, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
             Damage::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
         })?;
-        let deltas =
-            try_join_all(deltas.into_iter().map(|logged| self.snapshots.unstage(self.shard, logged)));
-        Ok(Some((snapshot, deltas.await?, version)))
+        let unstage = async |Entry { stamp, delta: logged, .. }| {
+            let delta = self.snapshots.unstage(self.shard, logged.clone()).await?;
+            Ok::<_, Damage>(Recovered { stamp, logged, delta })
+        };
+        Ok(Some((snapshot, try_join_all(entries.into_iter().map(unstage)).await?, version)))
     }
 
     /// Reads the entries that follow `snapshot`, which holds those up to `after`, for each epoch before
@@ -305,9 +322,12 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             Source::Bucket { began_at } => logs.iter().any(|sealed| sealed.read_at > began_at),
             Source::SealedLog(_) => true,
         };
-        let is_same =
-            |now: Survey| now.has_same_snapshots(&listing.survey) && now.newest_lease <= Some(epoch);
-        let still_chosen = async { !may_be_stale || is_same(self.list().await.survey) };
+        // The leases need no second look. A later one would mean that we have been sealed, or that we handed the
+        // shard over, which leaves a snapshot.
+        let is_same = |now: Option<Listed>| {
+            now.as_ref().map(|it| &it.key) == listing.newest_snapshot.as_ref().map(|it| &it.key)
+        };
+        let still_chosen = async { !may_be_stale || is_same(self.newest_snapshot().await) };
 
         let read =
             taken_over.iter().zip(&logs).map(|(&(epoch, _), sealed)| self.entries(sealed, epoch, after));
@@ -324,19 +344,19 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     }
 }
 
-/// Collects the deltas of the entries that form a chain from `tip`. Any other entry is older than the
+/// Collects the entries that form a chain from `tip`. Any other entry is older than the
 /// snapshot, or was built on a prepare that aborted, or on an entry whose position got a seal. If an entry
 /// names a settled version that the chain has not reached, data has been lost, and that version is the error.
-fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Bytes>, Version), Version> {
-    let mut deltas = Vec::new();
+fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Entry>, Version), Version> {
+    let mut chain = Vec::new();
     for entry in entries {
         if entry.settled > tip {
             return Err(entry.settled);
         }
         if entry.base == tip {
             tip = entry.version;
-            deltas.push(entry.delta);
+            chain.push(entry);
         }
     }
-    Ok((deltas, tip))
+    Ok((chain, tip))
 }

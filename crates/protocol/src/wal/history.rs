@@ -139,6 +139,8 @@ pub struct Rewound;
 struct Unsettled<S> {
     tip: Tip<S>,
     is_prepare: bool,
+    /// What its entry holds. Empty while that is deferred.
+    logged: Bytes,
 }
 
 impl<S> Unsettled<S> {
@@ -173,6 +175,8 @@ pub struct History<S> {
     deferred: VecDeque<Deferred>,
     /// The last version number that we assigned, even if that version has since been rewound.
     newest: Version,
+    /// The stamps and deltas of the entries that have settled, until the owner takes them.
+    settled_entries: Vec<(Timestamp, Bytes)>,
 }
 
 impl<S: Clone> History<S> {
@@ -186,6 +190,7 @@ impl<S: Clone> History<S> {
             unsettled: VecDeque::new(),
             deferred: VecDeque::new(),
             newest: Version { epoch, counter: 0 },
+            settled_entries: Vec::new(),
         }
     }
 
@@ -240,6 +245,11 @@ impl<S: Clone> History<S> {
         &self.settled
     }
 
+    /// The stamp and the logged delta of each entry that has settled since the last call, in order.
+    pub fn take_settled(&mut self) -> Vec<(Timestamp, Bytes)> {
+        std::mem::take(&mut self.settled_entries)
+    }
+
     /// Every entry up to the returned version is either part of the settled version or has been rewound.
     pub fn settled_through(&self) -> Version {
         let before =
@@ -291,6 +301,7 @@ impl<S: Clone> History<S> {
             stamp,
             delta: delta.unwrap_or_default(),
         };
+        let logged = entry.delta.clone();
         let gate = if is_ready && self.deferred.is_empty() {
             log.append(entry, prepare.clone(), &base.gate)
         } else {
@@ -307,7 +318,7 @@ impl<S: Clone> History<S> {
         let is_prepare = prepare.is_some();
         let depends_on = prepare.or_else(|| base.depends_on.clone());
         let tip = Tip { version: self.newest, stamp, state, depends_on, gate: gate.clone() };
-        self.unsettled.push_back(Unsettled { tip, is_prepare });
+        self.unsettled.push_back(Unsettled { tip, is_prepare, logged });
         Ok(Ticket { gate, depends_on: base.depends_on.clone() })
     }
 
@@ -316,6 +327,8 @@ impl<S: Clone> History<S> {
     pub fn supply(&mut self, log: &Log, version: Version, delta: Bytes) {
         if let Some(deferred) = self.deferred.iter_mut().find(|it| it.entry.version == version) {
             assert!(!deferred.is_ready, "{version:?} already has its delta");
+            let unsettled = self.unsettled.iter_mut().rfind(|it| it.tip.version == version);
+            unsettled.expect("a deferred entry has not settled").logged = delta.clone();
             (deferred.entry.delta, deferred.is_ready) = (delta, true);
         }
         while let Some(Deferred { entry, prepare, gate, base, .. }) =
@@ -338,9 +351,10 @@ impl<S: Clone> History<S> {
     }
 
     fn settle(&mut self, count: usize) -> Vec<S> {
-        for Unsettled { tip, .. } in self.unsettled.range(..count) {
+        for Unsettled { tip, logged, .. } in self.unsettled.range_mut(..count) {
             assert_eq!(tip.version.epoch, self.newest.epoch, "a version was made under another lease");
             assert!(!tip.gate.is_deferred(), "{:?} would settle before it is logged", tip.version);
+            self.settled_entries.push((tip.stamp, std::mem::take(logged)));
         }
         let settled = self.unsettled.drain(..count).map(|version| Tip { depends_on: None, ..version.tip });
         settled.map(|tip| std::mem::replace(&mut self.settled, tip).state).collect()

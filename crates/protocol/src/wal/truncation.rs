@@ -26,6 +26,8 @@ use crate::{
 pub struct Holding {
     pub epoch: Epoch,
     pub snapshot: Option<SnapshotId>,
+    /// How much of that snapshot's manifest a successor must read. The rest is history.
+    pub snapshot_bytes: u32,
     /// That snapshot makes the shard's entries unnecessary up to this version.
     pub covered: Version,
 }

@@ -100,10 +100,11 @@ async fn cold_copy(warm: &Image, memory_bytes: usize) -> Image {
     let objects = MemoryStore::new(host.clone(), Duration::ZERO);
     let bucket = Bucket::new(host.clone(), Arc::new(objects.clone()));
     let store = || PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes, disk: None });
-    let (mut archive, mut image, _) = store().open("shop/", &[], 1).await.unwrap();
+    let (mut archive, mut image, _) = store().open("shop/", None, 1).await.unwrap();
     image.apply(&warm.delta_from(&Image::empty())).unwrap();
-    archive.publish(&image, Default::default()).await.unwrap();
-    store().open("shop/", &objects.listing("shop/"), 2).await.unwrap().1
+    archive.publish(&image, &archive.past(), Default::default()).await.unwrap();
+    let newest = objects.listing("").into_iter().find(|listed| listed.key.contains("/image/"));
+    store().open("shop/", newest.as_ref(), 2).await.unwrap().1
 }
 
 /// Also returns how often it had to stop and fetch.

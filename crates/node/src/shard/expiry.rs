@@ -1,0 +1,127 @@
+//! Deleting the history that has passed the horizon. [`pages::Expiry`] says what that is, and this says when.
+//!
+//! We go round our shards 24 times in a retention, and at least hourly. A shard with nothing to expire costs no
+//! request. The horizon moves only when that frees something, and no more often than the round goes.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class};
+use futures::{StreamExt, stream};
+use host::{Host, Instant};
+use pages::PageError;
+use protocol::{Durability, Log, Policy, Timestamp};
+
+use super::{open::Shards, snapshots::Snapshotter, state::Shard};
+use crate::shared::{Context, Shared};
+
+/// History outstays its retention by up to two rounds, which is a twelfth more of it.
+const ROUNDS_IN_A_RETENTION: u32 = 24;
+/// A shard's expiry is two LISTs and a few GETs, so 40,000 shards then add 2% to month-end's PUTs.
+const LONGEST_ROUND: Duration = Duration::from_secs(3600);
+const SHARDS_AT_ONCE: usize = 32;
+/// When to look again at what was still in use, and at the retention, which another node may have changed.
+const LOOK_AGAIN: Duration = Duration::from_secs(10);
+
+/// Takes our shards in turn, and deletes what no readable moment needs.
+pub struct Expirer {
+    shared: Arc<Shared>,
+    host: Host,
+    bucket: Bucket,
+    log: Arc<Log>,
+    snapshotter: Arc<Snapshotter>,
+    shards: Arc<Shards>,
+}
+
+impl Expirer {
+    pub fn new(cx: &Context, snapshotter: &Arc<Snapshotter>, shards: &Arc<Shards>) -> Self {
+        Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            bucket: cx.bucket.for_class(Class::Background),
+            log: cx.log.clone(),
+            snapshotter: snapshotter.clone(),
+            shards: shards.clone(),
+        }
+    }
+
+    /// Each step takes one slice of the shards. Nothing is planned ahead, so a new retention counts at once.
+    pub async fn go_round(self) {
+        let (retention, step) = (&self.shared.retention, self.shared.config.tuning.expire_every);
+        let mut refresh_at = Instant::default();
+        // A node that restarts often must not always begin with the same shards.
+        for turn in self.host.random() / 2.. {
+            self.host.sleep(step).await;
+            let mut shards = self.shards.all();
+            shards.retain(|shard| shard.state.lock().expires.is_expected());
+            if !shards.is_empty() && self.host.now() >= refresh_at {
+                refresh_at = self.host.now() + LOOK_AGAIN;
+                let _ = retention.newest().await;
+            }
+            let round = (retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND);
+            let slices = (round.div_duration_f64(step) as u64).max(1);
+            shards.retain(|shard| shard.id.digest() % slices == turn % slices);
+
+            let (horizon, now) = (self.horizon_for(&shards, round).await, self.host.now());
+            shards.retain(|shard| shard.state.lock().expires.take_if_due(horizon, now));
+            stream::iter(shards)
+                .for_each_concurrent(SHARDS_AT_ONCE, |shard| self.visit(shard, horizon))
+                .await;
+        }
+    }
+
+    /// A horizon that is in the bucket. It is moved first if it is a round behind, and one of these shards waits for it.
+    async fn horizon_for(&self, shards: &[Arc<Shard>], round: Duration) -> Timestamp {
+        let retention = &self.shared.retention;
+        let (Policy { horizon, .. }, due) = (retention.known(), retention.due_horizon());
+        let waits =
+            |shard: &Arc<Shard>| shard.state.lock().expires.at.is_some_and(|at| horizon < at && at <= due);
+        if due.since(horizon) < round || !shards.iter().any(waits) {
+            return horizon;
+        }
+        retention.advance_horizon().await.unwrap_or_else(|error| {
+            tracing::error!(%error, "no history can expire");
+            horizon
+        })
+    }
+
+    async fn visit(&self, shard: Arc<Shard>, horizon: Timestamp) {
+        let is_done = match self.expire(&shard, horizon).await {
+            Ok(is_done) => is_done,
+            Err(error) => {
+                // An earlier or a later owner may have gone by a later horizon.
+                let newest = self.shared.retention.newest().await;
+                if newest.is_ok_and(|newest| newest.horizon == horizon) {
+                    tracing::warn!(shard = %shard.id, %error, "history cannot be expired");
+                }
+                false
+            }
+        };
+        if !is_done {
+            shard.state.lock().expires.retry_at = Some(self.host.now() + LOOK_AGAIN);
+        }
+    }
+
+    /// Returns whether nothing is left that is older than the horizon's snapshot.
+    async fn expire(&self, shard: &Arc<Shard>, horizon: Timestamp) -> Result<bool, PageError> {
+        let Some(expiry) = shard.archive.lock().await.expiry() else { return Ok(true) };
+        let is_inherited = expiry.is_inherited();
+        let base = expiry.base(horizon.0).await?;
+        base.lasts_until.inspect(|&stamp| shard.state.lock().expires.expect_at(Timestamp(stamp)));
+        if is_inherited && base.has_predecessor().await {
+            self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
+            return Ok(false);
+        }
+        let garbage = base.garbage(&[]).await?;
+        self.collect(garbage.keys).await;
+        shard.state.lock().past().note_expiry(&base);
+        Ok(!garbage.has_spared)
+    }
+
+    /// Our snapshot was published first, so whoever takes over after we are confirmed starts from one that descends
+    /// from the base.
+    async fn collect(&self, garbage: Vec<String>) {
+        if !garbage.is_empty() && self.log.confirm().wait().await == Durability::Durable {
+            self.bucket.delete(garbage).await;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! What may be deleted, once no moment before a *horizon* needs to be read.
+//!
+//! The snapshot that the horizon is read from is the *base*. Garbage is every manifest older than the base, and every
+//! upload below its floor that it does not need. No later snapshot or change can need such an upload, since each names
+//! only what its predecessor did, or what was uploaded after that one's floor.
+//!
+//! The rule needs only the base and a listing. So it also finds what deposed owners and abandoned snapshots have left,
+//! and whatever an earlier expiry failed to delete.
+//!
+//! Until we have published, the newest snapshot is not ours to reason from: its writer, deposed or not, may yet
+//! publish a newer one, which begins another chain. Once we have, ours outranks all that an earlier epoch can ever
+//! write. A *later* owner may stand on what we call garbage, which is why the caller confirms before deleting.
+
+use std::sync::{Arc, Weak};
+
+use bucket::Listed;
+use futures::future::join_all;
+use host::Set;
+
+use crate::{
+    PageError, Past,
+    cache::Shelf,
+    chain::Stretch,
+    changes::Stamp,
+    manifest::{self, LANES, Manifest, Root, SnapshotName},
+    snapshot::Snapshot,
+    store::Urgency,
+};
+
+/// A lane is listed oldest first, and mostly holds history that has yet to expire.
+const LISTED_AT_ONCE: usize = 250;
+
+/// An [archive](crate::Archive) as it was at one moment. Nothing that is published afterwards makes it wrong.
+pub struct Expiry {
+    pub(crate) newest: Arc<Snapshot>,
+    pub(crate) has_published: bool,
+    /// Earlier snapshots that images of the present may still stand on.
+    pub(crate) superseded: Vec<Weak<Snapshot>>,
+}
+
+/// The oldest snapshot that history still needs.
+pub struct Base {
+    expiry: Expiry,
+    /// `None` if the horizon is before the first.
+    snapshot: Option<Arc<Snapshot>>,
+    /// The horizon at which the next snapshot becomes the base. `None` if this is the newest.
+    pub lasts_until: Option<Stamp>,
+}
+
+#[derive(Default)]
+pub struct Garbage {
+    /// The manifests come last, so that a shard with only one has nothing left to expire.
+    pub keys: Vec<String>,
+    /// Whether there will be more for the same base, because something older is still in use.
+    pub has_spared: bool,
+}
+
+impl Expiry {
+    /// Whether we have yet to publish, so that nothing is garbage.
+    pub fn is_inherited(&self) -> bool {
+        !self.has_published
+    }
+
+    pub async fn base(self, horizon: Stamp) -> Result<Base, PageError> {
+        let Stretch { base, next } = Stretch::find(&self.newest, horizon).await?;
+        let snapshot = match base {
+            Some(link) => Some(self.newest.ancestor(link).await?),
+            None => None,
+        };
+        Ok(Base { expiry: self, snapshot, lasts_until: next.map(|next| next.era.stamp) })
+    }
+}
+
+impl Base {
+    /// Whether any manifest is older.
+    pub async fn has_predecessor(&self) -> bool {
+        let Some(base) = &self.snapshot else { return false };
+        !base.older_manifests().await.is_empty()
+    }
+
+    /// There is none unless we have published. It spares the `pinned` snapshots, and those that live images stand on.
+    /// The caller confirms, and then deletes.
+    pub async fn garbage(&self, pinned: &[SnapshotName]) -> Result<Garbage, PageError> {
+        let Some(base) = self.snapshot.as_ref().filter(|_| self.expiry.has_published) else {
+            return Ok(Garbage::default());
+        };
+        let root = base.root().await?;
+        let (uploads, manifests) = futures::join!(base.uploads_below_floor(&root), base.older_manifests());
+        let (mut kept, mut spared) = (vec![root], Set::default());
+        let in_use = self.expiry.superseded.iter().filter_map(Weak::upgrade);
+        for snapshot in in_use.filter(|snapshot| snapshot.name < base.name).collect::<Vec<_>>() {
+            kept.push(snapshot.root().await?);
+            spared.insert(snapshot.key());
+        }
+        for (_, listed) in manifests.iter().filter(|(name, _)| pinned.contains(name)) {
+            kept.push(base.shelf.read_listed(listed).await?.root);
+            spared.insert(listed.key.clone());
+        }
+
+        let has_spared = !spared.is_empty();
+        spared.extend(kept.iter().flat_map(|root| root.needs()).map(|object| object.key(&base.shelf.prefix)));
+        let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, listed)| listed.key));
+        Ok(Garbage { keys: candidates.filter(|key| !spared.contains(key)).collect(), has_spared })
+    }
+}
+
+impl Past {
+    /// Notes that the garbage of this base has been deleted.
+    pub fn note_expiry(&mut self, base: &Base) {
+        let expired = base.snapshot.as_ref().map_or(0, |base| base.era.retired_bytes);
+        self.expired_bytes = self.expired_bytes.max(expired);
+    }
+}
+
+impl Snapshot {
+    async fn older_manifests(&self) -> Vec<(SnapshotName, Listed)> {
+        let Shelf { store, prefix, .. } = &*self.shelf;
+        let listing = store.background().list(&manifest::folder(prefix), Some(&self.key())).await;
+        listing
+            .into_iter()
+            .filter_map(|listed| Some((SnapshotName::under(prefix, &listed.key)?, listed)))
+            .collect()
+    }
+
+    async fn uploads_below_floor(&self, root: &Root) -> Vec<String> {
+        // A dropped database must leave nothing, not even what a deposed owner uploaded as it grew.
+        let lanes = if root.wide || self.page_count == 0 { LANES } else { 1 };
+        let mut folders: Vec<_> =
+            (0..lanes).map(|lane| manifest::lane_prefix(&self.shelf.prefix, lane)).collect();
+        folders.sort_unstable();
+        folders.dedup();
+        join_all(folders.iter().map(|folder| self.list_below_floor(folder))).await.concat()
+    }
+
+    async fn list_below_floor(&self, folder: &str) -> Vec<String> {
+        let (bucket, floor) = (self.shelf.store.background(), (self.name.epoch, self.era.floor));
+        let (mut below, mut after) = (Vec::new(), None::<String>);
+        loop {
+            let page = bucket.list_page(folder, after.as_deref(), LISTED_AT_ONCE).await;
+            after = page.get(LISTED_AT_ONCE - 1).map(|last| last.key.clone());
+            for Listed { key, .. } in page {
+                match manifest::upload_order(folder, &key) {
+                    Some(order) if order < floor => below.push(key),
+                    Some(_) => return below,
+                    None => {}
+                }
+            }
+            if after.is_none() {
+                return below;
+            }
+        }
+    }
+}
+
+impl Shelf {
+    /// Caches nothing, because a manifest that is not in our chain may give our objects' numbers to others.
+    async fn read_listed(&self, Listed { key, size, .. }: &Listed) -> Result<Manifest, PageError> {
+        let head = self.store.read_head(key, manifest::guess_head(*size), Urgency::Bulk).await?;
+        Ok(Manifest::decode(key, &head)?)
+    }
+}

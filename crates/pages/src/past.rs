@@ -1,0 +1,127 @@
+//! A shard's image at any moment: the last snapshot at or before it, and the changes from there up to it.
+//!
+//! Those changes are at the end of the next manifest, or in the owner's memory until there is one. So history takes no
+//! request to write, owes nothing to any log, and is all the shard's own.
+
+use std::sync::Arc;
+
+use bucket::envelope::Corrupt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{
+    Image, PageError, Published,
+    cache::Shelf,
+    chain::Stretch,
+    changes::{self, Changes, Stamp},
+    manifest::Tail,
+    snapshot::Snapshot,
+    store::{Urgency, Wanted},
+};
+
+/// Staged changes that are being fetched at once.
+const AT_ONCE: usize = 8;
+
+/// A shard's newest snapshot, and the settled changes since. A clone is cheap, and goes on reading the same moments.
+#[derive(Clone)]
+pub struct Past {
+    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) newest: Option<Arc<Snapshot>>,
+    pub(crate) changes: Changes,
+    pub(crate) stamp: Stamp,
+    /// See [`Era::expired_bytes`](crate::manifest::Era::expired_bytes).
+    pub(crate) expired_bytes: u64,
+}
+
+/// What one moment is made of.
+pub struct Replay {
+    pub(crate) shelf: Arc<Shelf>,
+    pub(crate) base: Image,
+    /// As they were logged.
+    pub(crate) changes: Vec<(Stamp, Bytes)>,
+}
+
+impl Past {
+    /// Adds a change that has settled, as it was logged.
+    pub fn push(&mut self, stamp: Stamp, logged: &[u8]) {
+        assert!(stamp >= self.stamp, "stamps never go back");
+        if !logged.is_empty() {
+            self.changes.push(stamp, logged);
+            self.stamp = stamp;
+        }
+    }
+
+    /// That of the last change.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    /// What the changes since the newest snapshot take.
+    pub fn memory_bytes(&self) -> usize {
+        self.changes.memory_bytes()
+    }
+
+    /// About how much of the bucket is kept only for earlier moments than the newest snapshot's.
+    pub fn stored_bytes(&self) -> u64 {
+        self.newest.as_ref().map_or(0, |newest| newest.era.retired_bytes.saturating_sub(self.expired_bytes))
+    }
+
+    /// Moves on to a snapshot that was published with this past, or with an earlier clone of it.
+    pub fn rebase(&mut self, published: &Published) {
+        self.changes.forget(published.changes_bytes);
+        self.newest = Some(published.snapshot.clone());
+    }
+
+    /// Nothing keeps what this reads from expiring. If that has happened, it or a later read of a page fails.
+    pub async fn image_at(&self, moment: Stamp) -> Result<Image, PageError> {
+        self.locate(moment).await?.run().await
+    }
+
+    pub async fn locate(&self, moment: Stamp) -> Result<Replay, PageError> {
+        let in_memory = || changes::unpack(self.changes.packed()).expect("we packed them");
+        let (base, mut changes) = match &self.newest {
+            Some(newest) => {
+                let Stretch { base, next } = Stretch::find(newest, moment).await?;
+                let base = async {
+                    let Some(link) = base else { return Ok(Image::empty()) };
+                    Ok(newest.ancestor(link).await?.image())
+                };
+                let changes = async {
+                    let Some(next) = &next else { return Ok(in_memory()) };
+                    next.changes().await
+                };
+                futures::try_join!(base, changes)?
+            }
+            None => (Image::empty(), in_memory()),
+        };
+        changes.retain(|(stamp, _)| *stamp <= moment);
+        Ok(Replay { shelf: self.shelf.clone(), base, changes })
+    }
+}
+
+impl Replay {
+    pub async fn run(self) -> Result<Image, PageError> {
+        let (Shelf { store, prefix, .. }, mut image) = (&*self.shelf, self.base);
+        let unstage = |(_, logged)| store.unstage_for(prefix, logged, Urgency::Bulk);
+        let deltas: Vec<_> = stream::iter(self.changes).map(unstage).buffered(AT_ONCE).try_collect().await?;
+        // However short a delta is, it copies and checks a page or two.
+        let work = deltas.iter().map(|delta| delta.len().max(crate::PAGE_SIZE)).sum();
+        let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
+        Ok(store.compute(work, replay).await?)
+    }
+}
+
+impl Snapshot {
+    /// The changes that led to it from the snapshot before.
+    pub async fn changes(&self) -> Result<Vec<(Stamp, Bytes)>, PageError> {
+        if self.era.tail_bytes == 0 {
+            return Ok(Vec::new());
+        }
+        let (store, key, nonce, start) = (&self.shelf.store, self.key(), self.nonce, u64::from(self.bytes));
+        let tail = Wanted::Range(start..start.saturating_add(self.era.tail_bytes));
+        let tail = store.download(&key, tail, Urgency::Bulk).await?;
+        let decoded: Result<_, Corrupt> =
+            store.compute(tail.len(), move || Tail::decode(&key, nonce, &tail)).await;
+        Ok(decoded?)
+    }
+}
