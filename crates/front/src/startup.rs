@@ -8,7 +8,7 @@ use sql::ALWAYS_THERE;
 use values::{MAX_NAME_BYTES, SqlError, SqlState};
 
 use crate::{
-    Arrival, Backend, Front, Inquiry, Reads,
+    Arrival, Backend, Cancel, Front, Inquiry, Reads,
     link::{Closed, Link, PARTING},
     registry::Seat,
     roles::{ADMINISTRATOR, Access},
@@ -188,7 +188,10 @@ async fn seat<'a>(
     seat.line.check_against(&access.role);
     seat.line.ended.get().cloned().map_or(Ok(()), Err)?;
 
-    if *database != *ALWAYS_THERE && !backend.exists(&database).await? {
+    let settings = initial_settings(front, &access, startup);
+    // A grant is never for an earlier database of its name.
+    let as_of = settings.as_ref().ok().and_then(|it| it.as_of).filter(|_| access.only_databases().is_none());
+    if !is_there(backend, &database, as_of).await? {
         return refuse(SqlState::UNKNOWN_DATABASE, format!("database \"{database}\" does not exist"));
     }
     access.resolve_own(backend).await;
@@ -210,8 +213,13 @@ async fn seat<'a>(
         }
     }
 
+    Ok(Client { seat, access, database, settings: settings?, replies: Replies::default() })
+}
+
+fn initial_settings(front: &Front, access: &Access, startup: &Startup) -> values::Result<Settings> {
+    let database = startup.database();
     let mut settings = Settings::new(startup.user);
-    settings.sees_schemas = *database != *sql::ALWAYS_THERE;
+    settings.sees_schemas = database != ALWAYS_THERE;
     if front.reads != Reads::default() {
         settings.set_from_text(READS, front.reads.name())?;
     }
@@ -221,10 +229,23 @@ async fn seat<'a>(
     }
     for (name, value) in &startup.settings {
         let name = name.to_ascii_lowercase();
-        access.check_setting(&name, value, &database)?;
+        access.check_setting(&name, value, database)?;
         settings.set_from_text(&name, value)?;
     }
-    Ok(Client { seat, access, database, settings, replies: Replies::default() })
+    Ok(settings)
+}
+
+/// A database that has been dropped takes a session that begins as of a moment when it was there.
+async fn is_there(
+    backend: &mut impl Backend,
+    database: &Arc<str>,
+    as_of: Option<i64>,
+) -> values::Result<bool> {
+    if **database == *ALWAYS_THERE || backend.exists(database).await? {
+        return Ok(true);
+    }
+    let Some(moment) = as_of else { return Ok(false) };
+    Ok(!backend.databases_as_of(moment, Some(vec![database.clone()]), &Cancel::default()).await?.is_empty())
 }
 
 #[derive(Default)]

@@ -1,5 +1,6 @@
 //! What an operator relies on, on real processes.
 
+mod as_of;
 mod building;
 #[path = "../common/mod.rs"]
 mod common;

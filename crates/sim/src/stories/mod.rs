@@ -17,6 +17,7 @@ mod gray;
 mod handovers;
 mod listings;
 mod locks;
+mod moments;
 mod payments;
 mod reads;
 mod rewinds;
@@ -187,6 +188,14 @@ pub const STORIES: &[Story] = &stories![
     staging::a_successor_collects_what_it_replayed in staging::with_roomy_manifests,
     births::a_database_is_created_behind_a_listing in trio,
     births::a_database_is_created_behind_a_savepoint in trio,
+    moments::a_moment_outlives_the_node_that_read_it in moments::prepare,
+    moments::a_moment_is_read_just_before_a_handover in moments::prepare_handover,
+    moments::a_database_is_created_after_its_absence_was_read in moments::prepare,
+    moments::a_moment_is_read_before_a_payment_aborts in moments::prepare,
+    moments::moments_are_read_while_payments_cross in moments::prepare,
+    moments::now_divides_the_writes_of_a_pool in moments::prepare,
+    moments::a_clock_is_a_year_ahead in moments::prepare,
+    moments::a_moment_expires_under_its_reader in moments::prepare_expiry,
     listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,
     listings::two_create_what_the_other_looked_for in trio,
     listings::the_first_grant_races_a_drop in trio,

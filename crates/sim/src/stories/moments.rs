@@ -1,0 +1,304 @@
+//! Once a moment has been read, it reads the same for ever. Each story has a node whose clock is seconds ahead of the
+//! others', so that they would write below a moment that it has read, unless some rule stops them.
+
+use std::{cell::Cell, time::Duration};
+
+use futures::{future::try_join_all, join, try_join};
+use lab::{
+    client::{Answer, Failure},
+    history::database_name,
+};
+use values::Zone;
+
+use super::{Step, loner_and_spare, trio, trio_of_owners};
+use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
+
+/// Within what a node believes of its wall clock.
+const LEAD: Duration = secs(7);
+
+pub fn prepare(setup: &mut Setup) {
+    trio_of_owners(setup);
+    setup.node.protocol.compact_every = millis(300);
+    setup.node.protocol.retention = secs(3600);
+}
+
+pub fn prepare_handover(setup: &mut Setup) {
+    loner_and_spare(setup);
+    setup.node.protocol.retention = secs(3600);
+}
+
+pub fn prepare_expiry(setup: &mut Setup) {
+    trio(setup);
+    setup.node.protocol.retention = secs(3600);
+}
+
+fn table(database: u32) -> String {
+    format!("{}.moments", database_name(database))
+}
+
+fn add(database: u32, amount: i64) -> String {
+    format!("UPDATE {} SET n = n + {amount};", table(database))
+}
+
+fn check(holds: bool, problem: impl FnOnce() -> String) -> Step {
+    if holds { Ok(()) } else { Err(Halt::Wrong(problem())) }
+}
+
+impl Cluster {
+    async fn sql(&self, node: usize, sql: &str) -> Result<Vec<Answer>, Failure> {
+        self.log_in(node).await?.query(sql).await
+    }
+
+    /// Retries until it commits, so it may commit twice.
+    async fn commit_sql(&self, node: usize, sql: &str) -> Step {
+        self.expect(async || self.sql(node, sql).await.is_ok()).await
+    }
+
+    /// Gives each database a counter.
+    async fn create_counters(&self) -> Step {
+        let create = |database| format!("CREATE TABLE {} AS SELECT 0::bigint AS n;", table(database));
+        self.commit_sql(0, &String::from_iter(self.databases().map(create))).await
+    }
+
+    async fn now_at(&self, node: usize) -> Step<String> {
+        let answers = self.sql(node, "SELECT now()").await.map_err(|_| Halt::Astray)?;
+        Ok(answers[0].rows[0].text(0).expect("it is not null").into())
+    }
+
+    async fn counter_at(&self, node: usize, moment: &str, database: u32) -> Result<i64, Failure> {
+        let read = format!("SET bucketbound.as_of = '{moment}'; SELECT n FROM {}", table(database));
+        Ok(self.sql(node, &read).await?[1].rows[0].integer(0).expect("it is a number"))
+    }
+
+    /// Reads a moment again, and fails unless the answer is what it was. It may be slow to come, but never refused.
+    async fn reread(&self, node: usize, moment: &str, database: u32, before: i64) -> Step {
+        let mut result = Err(Failure::NeverSent(String::new()));
+        self.expect(async || {
+            result = self.counter_at(node, moment, database).await;
+            result.as_ref().err().is_none_or(|failure| failure.code().is_some_and(|code| code != "40001"))
+        })
+        .await?;
+        check(result.as_ref().ok() == Some(&before), || format!("{moment} held {before}, and now {result:?}"))
+    }
+
+    fn set_ahead(&self, node: usize, by: Duration) {
+        self.process(node, |process| process.jump_clocks(Duration::ZERO, by.as_micros() as i64));
+    }
+
+    /// Sets a node's clock ahead, and returns a moment that only it has reached.
+    fn race_ahead(&self, node: usize) -> String {
+        self.set_ahead(node, LEAD);
+        Zone::UTC.spell_moment(self.world.wall_micros() + (LEAD - secs(1)).as_micros() as i64)
+    }
+
+    /// Kills a node that is cut off. Its peers notice at once, and never hear what it had sent them.
+    fn kill_unheard(&self, node: usize) {
+        self.denounce(node);
+        self.kill(node);
+        self.set_isolated(node, false);
+    }
+
+    /// A database that another node owns than database 0.
+    fn far_database(&self) -> Step<(u32, usize)> {
+        let owners = self.databases().filter_map(|database| Some((database, self.owner(database)?)));
+        owners.into_iter().find(|&(_, owner)| Some(owner) != self.owner(0)).ok_or(Halt::Astray)
+    }
+}
+
+/// Only the owner's log knows of the moment. Under some seeds it has been truncated since.
+pub async fn a_moment_outlives_the_node_that_read_it(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let [owner, peer, _] = cluster.cast()?;
+    cluster.sleep(secs(1)).await;
+    cluster.set_isolated(owner, true);
+    let moment = cluster.race_ahead(owner);
+    let before = cluster.counter_at(owner, &moment, 0).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(cluster.dice.pick(&[Duration::ZERO, secs(1)])).await;
+    cluster.kill_unheard(owner);
+    // To the others it is still the future, but they must not say so.
+    if cluster.dice.chance(0.3) {
+        cluster.reread(peer, &moment, 0, before).await?;
+    }
+    cluster.commit_sql(peer, &add(0, 1)).await?;
+    cluster.sleep(LEAD).await;
+    cluster.reread(peer, &moment, 0, before).await
+}
+
+/// The taker hears nothing from the giver after the moment is read, and needs nothing from its log.
+pub async fn a_moment_is_read_just_before_a_handover(cluster: &Cluster) -> Step {
+    let (giver, taker) = (0, 1);
+    cluster.create_counters().await?;
+    let asked_to_take = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(taker));
+    cluster.join(taker).await;
+    cluster
+        .commit_sql(giver, &String::from_iter(cluster.databases().map(|database| add(database, 1))))
+        .await?;
+    cluster.reach(&asked_to_take).await?;
+    cluster.wires.set_cut(giver, taker, true);
+    let moment = cluster.race_ahead(giver);
+    let read = cluster.databases().map(|database| cluster.counter_at(giver, &moment, database));
+    let before = try_join_all(read).await.map_err(|_| Halt::Astray)?;
+    let handed_over = cluster.traps.freeze(Point::after(Verb::Create, "/lease/").by(giver));
+    drop(asked_to_take);
+    cluster.reach(&handed_over).await?;
+
+    let recovery = cluster.traps.stall(Point::before(Verb::List, "/truncation/").by(taker));
+    cluster.kill_unheard(giver);
+    let write = async |database| cluster.commit_sql(taker, &add(database, 1)).await;
+    let lift = async move {
+        cluster.sleep(secs(1)).await;
+        drop(recovery);
+    };
+    join!(try_join_all(cluster.databases().map(write)), lift).0?;
+    cluster.sleep(LEAD).await;
+    for (database, before) in cluster.databases().zip(before) {
+        cluster.reread(taker, &moment, database, before).await?;
+    }
+    Ok(())
+}
+
+/// The name has no owner, so no log knows of the moment.
+pub async fn a_database_is_created_after_its_absence_was_read(cluster: &Cluster) -> Step {
+    let [reader, creator, _] = cluster.cast()?;
+    cluster.sleep(secs(1)).await;
+    cluster.set_isolated(reader, true);
+    let moment = cluster.race_ahead(reader);
+    let is_absent = async |node, name: &str| {
+        let read = cluster.sql(node, &format!("SET bucketbound.as_of = '{moment}'; TABLE {name}.t")).await;
+        match read.as_ref().map_err(Failure::code) {
+            Err(Some("3D000" | "42P01")) => Ok(true),
+            Ok(_) => Ok(false),
+            Err(_) => Err(Halt::Astray),
+        }
+    };
+    // The reader can ask only about a name that hashes to itself.
+    let mut name = String::new();
+    cluster
+        .expect(async || {
+            name = format!("x{:x}", cluster.dice.bits());
+            is_absent(reader, &name).await.is_ok()
+        })
+        .await?;
+    cluster.kill_unheard(reader);
+    cluster.commit_sql(creator, &format!("CREATE DATABASE {name}; CREATE TABLE {name}.t (n bigint)")).await?;
+    cluster.sleep(LEAD).await;
+    check(is_absent(creator, &name).await?, || format!("{name} has appeared in a past that was read"))
+}
+
+/// The payment's prepare is durable in the database that is read, and never will be in the other.
+pub async fn a_moment_is_read_before_a_payment_aborts(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let ([owner, ..], (far, far_owner)) = (cluster.cast()?, cluster.far_database()?);
+    let (stuck, payment) = (Point::before(Verb::Create, "/log/").by(far_owner), add(0, 1) + &add(far, -1));
+    let stuck = cluster.traps.stall(stuck);
+    let read = async {
+        cluster.reach(&stuck).await?;
+        cluster.sleep(millis(200)).await;
+        let moment = cluster.now_at(owner).await?;
+        Ok((cluster.counter_at(owner, &moment, 0).await.map_err(|_| Halt::Astray)?, moment))
+    };
+    let (before, moment) = join!(cluster.sql(owner, &payment), read).1?;
+    drop(stuck);
+    cluster.reread(owner, &moment, 0, before).await
+}
+
+/// The very latest moments are read while payments are on their way, over slow links, and clocks keep leaping.
+pub async fn moments_are_read_while_payments_cross(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let (far, far_owner) = cluster.far_database()?;
+    cluster.wires.set_lag(far_owner, cluster.dice.any_scale(millis(1), millis(30)));
+    let (any_node, is_over) = (|| cluster.dice.within(cluster.machines()), Cell::new(false));
+    let pay = async || {
+        for _ in 0..8 {
+            cluster.set_ahead(any_node(), cluster.dice.up_to(millis(500)));
+            let _ = cluster.sql(any_node(), &(add(0, 1) + &add(far, -1))).await;
+        }
+        is_over.set(true);
+        Ok(())
+    };
+    let watch = async |database: u32| {
+        let mut seen = Vec::new();
+        while !is_over.get() {
+            // 'now' is this node's own clock, which no peer is told.
+            let node = cluster.owner(database).ok_or(Halt::Astray)?;
+            let read =
+                format!("SET bucketbound.as_of = 'now'; SHOW bucketbound.as_of; TABLE {}", table(database));
+            if let Ok(answers) = cluster.sql(node, &read).await {
+                let moment = answers[1].rows[0].text(0).expect("it is set").to_owned();
+                seen.push((moment, database, answers[2].rows[0].integer(0).expect("it is a number")));
+            }
+            cluster.sleep(cluster.dice.up_to(millis(20))).await;
+        }
+        Ok(seen)
+    };
+    let (_, seen) = try_join!(try_join_all([pay(), pay()]), try_join_all([0, 0, far, far].map(watch)))?;
+    for (moment, database, balance) in seen.into_iter().flatten() {
+        cluster.reread(any_node(), &moment, database, balance).await?;
+        cluster.reread(any_node(), &moment, far - database, -balance).await?;
+    }
+    Ok(())
+}
+
+/// A pool sends each statement to another node, whose clock has just leapt ahead of all the others'.
+pub async fn now_divides_the_writes_of_a_pool(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let ([owner, ..], mut leads) = (cluster.cast()?, [Duration::ZERO; 3]);
+    let mut overtake = |node: usize| {
+        let lead = *leads.iter().max().expect("there are three") + millis(700);
+        cluster.set_ahead(node, lead - std::mem::replace(&mut leads[node], lead));
+    };
+    let any_node = || cluster.dice.within(cluster.machines());
+    let write = async || cluster.sql(any_node(), &add(0, 1)).await.map_err(|_| Halt::Astray);
+    for round in 0..4 {
+        let teller = any_node();
+        overtake(if cluster.dice.chance(0.5) { owner } else { teller });
+        write().await?;
+        let ask = cluster.dice.pick(&["SELECT now()", "BEGIN; SELECT current_timestamp"]);
+        let answers = cluster.sql(teller, ask).await.map_err(|_| Halt::Astray)?;
+        write().await?;
+        let moment = answers[answers.len() - 1].rows[0].text(0).expect("it is not null");
+        cluster.reread(any_node(), moment, 0, 2 * round + 1).await?;
+    }
+    Ok(())
+}
+
+/// Its commits must not bear next year's date, and nor must everyone else's from then on.
+pub async fn a_clock_is_a_year_ahead(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let [owner, peer, _] = cluster.cast()?;
+    cluster.set_ahead(owner, secs(365 * 86_400));
+    cluster.sql(peer, &add(0, 1)).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(12)).await;
+    cluster.reread(peer, &Zone::UTC.spell_moment(cluster.world.wall_micros()), 0, 1).await
+}
+
+/// The reader has chosen its snapshot, and is fetching from it when the horizon passes.
+pub async fn a_moment_expires_under_its_reader(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let write = async || {
+        cluster.commit_sql(0, &add(0, 1)).await?;
+        cluster.sleep(secs(1)).await;
+        Ok(())
+    };
+    write().await?;
+    let moment = cluster.now_at(0).await?;
+    let before = cluster.counter_at(0, &moment, 0).await.map_err(|_| Halt::Astray)?;
+    for _ in 0..3 {
+        write().await?;
+    }
+    let fetch = cluster.traps.stall_one_key(Point::before(Verb::Get, format!("/{}/", database_name(0))));
+    let expire = async {
+        cluster.reach(&fetch).await?;
+        cluster.commit_sql(0, "ALTER SYSTEM SET bucketbound.retention = 0").await?;
+        write().await?;
+        write().await?;
+        drop(fetch);
+        Ok(())
+    };
+    let (read, expired) = join!(cluster.counter_at(0, &moment, 0), expire);
+    let is_right = match &read {
+        Ok(counter) => *counter == before,
+        Err(failure) => matches!(failure.code(), Some("22023" | "40001")),
+    };
+    check(is_right, || format!("a moment that expired gave {read:?}")).and(expired)
+}
