@@ -24,7 +24,12 @@ use crate::names::Timestamp;
 
 /// How far the wall clock may be ahead of our estimate of the bucket's. That estimate is up to three seconds late,
 /// since a listing counts whole seconds and we make one every 1.4 s.
-const MOST_LEAD: Duration = Duration::from_secs(10);
+const MOST_LEAD: Duration = Duration::from_secs(7);
+/// How far the estimate runs on from the last heartbeat that we saw. They come every four seconds. A clock that has
+/// leapt cannot be told from a bucket that is out, so the time then stands still, and so do commits.
+const MOST_EXTRAPOLATION: Duration = Duration::from_secs(5);
+/// How far apart that leaves two nodes' clocks.
+const MOST_SKEW: Duration = Duration::from_secs(15);
 const UNKNOWN: i64 = i64::MIN;
 
 pub struct Clock {
@@ -69,7 +74,7 @@ impl Clock {
 
     /// Whether another node's clock may have reached `moment`, though ours has not.
     pub fn may_be_behind(&self, moment: Timestamp) -> bool {
-        moment > self.now() && moment <= self.wall().plus(MOST_LEAD * 3 / 2)
+        moment > self.now() && moment <= self.wall().plus(MOST_SKEW)
     }
 
     /// A time that the bucket's clock has passed. No node's clock can move it, so retention goes by this.
@@ -90,6 +95,7 @@ impl Clock {
             UNKNOWN => wall,
             at_boot => {
                 let estimate = Timestamp::from_micros(at_boot.saturating_add(self.uptime_micros()));
+                let estimate = estimate.min(self.bucket_time().plus(MOST_EXTRAPOLATION));
                 wall.clamp(estimate, estimate.plus(MOST_LEAD))
             }
         }
@@ -113,6 +119,16 @@ mod tests {
         clock.observe(heard);
         let (first, told, second) = (clock.stamp(), clock.now(), clock.stamp());
         assert!(heard < first && first <= told && told < second);
+    }
+
+    #[tokio::test]
+    async fn the_time_does_not_run_far_on_from_the_buckets() {
+        let clock = Clock::new(&Host::real());
+        let bucket_time = Timestamp::from_micros(clock.host.wall_micros()).minus(YEAR);
+        clock.see_bucket_time(bucket_time);
+        // As if the machine's uptime had leapt.
+        clock.bucket_time_at_boot.fetch_add(YEAR.as_micros() as i64, Relaxed);
+        assert_eq!(clock.now(), bucket_time.plus(MOST_EXTRAPOLATION + MOST_LEAD));
     }
 
     #[tokio::test]

@@ -14,7 +14,7 @@ use super::{Step, loner_and_spare, trio, trio_of_owners};
 use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
 
 /// Within what a node believes of its wall clock.
-const LEAD: Duration = secs(7);
+const LEAD: Duration = secs(5);
 
 pub fn prepare(setup: &mut Setup) {
     trio_of_owners(setup);
@@ -268,7 +268,7 @@ pub async fn a_clock_is_a_year_ahead(cluster: &Cluster) -> Step {
     let [owner, peer, _] = cluster.cast()?;
     cluster.set_ahead(owner, secs(365 * 86_400));
     cluster.sql(peer, &add(0, 1)).await.map_err(|_| Halt::Astray)?;
-    cluster.sleep(secs(12)).await;
+    cluster.sleep(secs(13)).await;
     cluster.reread(peer, &Zone::UTC.spell_moment(cluster.world.wall_micros()), 0, 1).await
 }
 
