@@ -25,6 +25,11 @@ pub struct Location {
 }
 
 impl Location {
+    /// Another place that the same variables reach.
+    pub fn beside(&self, bucket: &str) -> Self {
+        Self { bucket: bucket.into(), bucket_servers: self.bucket_servers.clone(), ..*self }
+    }
+
     fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {
         let servers = match &self.bucket_servers[..] {
             [] => S3Store::open(&self.bucket).map(|store| vec![store]),
@@ -40,12 +45,22 @@ impl Location {
     /// For a tool, which needs a cluster to be there already.
     pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
         let bucket = self.open(host)?;
-        let format = host.timeout(PATIENCE, bucket.check_format()).await.with_context(|| {
-            let fault = bucket.last_fault().map_or("no answer".into(), |fault| fault.to_string());
-            format!("cannot read {}, so check the AWS_* variables: {fault}", self.bucket)
-        })?;
+        let format = self.reach(host, &bucket, bucket.check_format()).await?;
         format.map_err(|why| anyhow!("refusing {}: {why}", self.bucket))?;
         Ok(bucket)
+    }
+
+    /// Waits for a tool's first request, which shows whether the bucket can be reached at all.
+    pub async fn reach<T>(
+        &self,
+        host: &Host,
+        bucket: &Bucket,
+        request: impl Future<Output = T>,
+    ) -> anyhow::Result<T> {
+        host.timeout(PATIENCE, request).await.with_context(|| {
+            let fault = bucket.last_fault().map_or("no answer".into(), |fault| fault.to_string());
+            format!("cannot read {}, so check the AWS_* variables: {fault}", self.bucket)
+        })
     }
 
     pub fn inspector(&self, host: &Host) -> anyhow::Result<Inspector> {

@@ -4,6 +4,7 @@
 //! binary has only `node`, `status`, `verify`, `export`, `migrate` and `query`, and no fault can be injected into it.
 
 mod allocator;
+mod backup;
 #[cfg(feature = "lab")]
 mod bench;
 mod client;
@@ -57,6 +58,8 @@ enum Command {
     Migrate(migrate::Args),
     /// Run one read-only statement on every matching database at one moment, and print CSV
     Query(query::Args),
+    /// Copy one moment of a running cluster to another bucket. Only what has changed is copied again
+    Backup(backup::Args),
     /// Serve a local S3-compatible bucket, with S3's latency and limits
     #[cfg(feature = "lab")]
     Bucket(lab::bucket::Args),
@@ -81,6 +84,7 @@ impl Command {
             Self::Node(args) => node::run(*args).await,
             Self::Status(args) => status::run(args).await,
             Self::Verify(args) => verify::run(args).await,
+            Self::Backup(args) => backup::run(args).await,
             Self::Export(args) => export::run(args).await,
             Self::Query(args) => query::run(args).await,
             Self::Migrate(args) => migrate::run(args).await,

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::Bucket;
 use host::{Host, Tcp, units};
-use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Tuning};
+use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning};
 use tokio::net::TcpListener;
 
 use crate::{allocator, http, location::Location, process::stop_signal};
@@ -124,7 +124,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     );
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    let key = adopt(&bucket).await.context("refusing this bucket")?;
+    let key = adopt(&host, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let config = Config {
         id: node_id(args.cache_dir.as_deref(), &advertise),
@@ -217,10 +217,14 @@ impl Args {
 }
 
 /// Checks that the bucket can referee and is in our format, and gets the cluster's key from it.
-async fn adopt(bucket: &Bucket) -> anyhow::Result<ClusterKey> {
+/// If it holds a backup, that becomes the cluster.
+async fn adopt(host: &Host, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
     bucket.probe().await.map_err(anyhow::Error::msg)?;
-    let (format, key) = tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket));
+    let target = Target::new(host, bucket);
+    let (format, key, backup) =
+        tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket), target.prepare_to_serve());
     format.map_err(anyhow::Error::msg)?;
+    backup?;
     Ok(key?)
 }
 

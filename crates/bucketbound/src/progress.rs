@@ -16,7 +16,7 @@ pub fn bar(label: &'static str, unit: &str, length: u64) -> ProgressBar {
             loop {
                 tokio::time::sleep(LINE_EVERY).await;
                 let Some(bar) = watched.upgrade() else { return };
-                eprintln!("{label}: {}%", bar.position() * 100 / length.max(1));
+                eprintln!("{label}: {}%", bar.position() * 100 / bar.length().unwrap_or(0).max(1));
             }
         });
     }

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
 use futures::{StreamExt, stream};
 use host::{Host, Map};
-use node::{ClusterKey, Inspector};
+use node::{ClusterKey, Inspector, Target};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
 use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};
@@ -93,6 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let mut report = Report::default();
     let listed = list_everything(&bucket).await;
+    report.problems.extend(missing_from_backup(&Target::new(&host, &bucket), &listed).await?);
     let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
     let audit = check_objects(bucket, listed, &mut report).await?;
     let inspector = args.location.inspector(&host)?;
@@ -120,6 +121,17 @@ async fn list_everything(bucket: &Bucket) -> Vec<Listed> {
     // In the order of their keys, they would all be under one prefix at a time, and S3 would throttle us.
     listed.sort_by_cached_key(|object| bucket::spread(&object.key));
     listed
+}
+
+/// A backup has no logs to say that a database had a snapshot. Its record does.
+async fn missing_from_backup(target: &Target, listed: &[Listed]) -> anyhow::Result<Vec<Problem>> {
+    let mut manifests = target.manifests().await?;
+    let present: BTreeSet<_> = listed.iter().map(|object| &object.key).collect();
+    manifests.retain(|either| !either.iter().any(|key| present.contains(key)));
+    Ok(manifests
+        .iter()
+        .map(|[key, _]| Corrupt::new(key, "it is missing, though a backup names it").into())
+        .collect())
 }
 
 fn kind(object: &Listed) -> &str {
@@ -165,7 +177,9 @@ impl ObjectChecker {
         match key.as_str() {
             FORMAT_KEY => Ok(true),
             ClusterKey::OBJECT => ClusterKey::decode(&body).map(|_| true),
-            _ => Ok(pages::check_object(key, &body)? || self.audit.lock().show(key, &body)?),
+            _ => Ok(Target::check_object(key, &body)?
+                || pages::check_object(key, &body)?
+                || self.audit.lock().show(key, &body)?),
         }
     }
 }

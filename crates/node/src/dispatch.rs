@@ -38,6 +38,9 @@ impl Handler for Incarnation {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
+            Request::Moment => Box::pin(async move {
+                plain(self.timekeeper.fix_present().await.map(|(now, period)| Reply::Moment(now, period)))
+            }),
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }
@@ -147,6 +150,12 @@ impl Incarnation {
                         .unless_canceled(cancel, self.past.answer(&shard, moment, Question::Run(&part))),
                 )
                 .await
+            }
+            Task::Copy(part) => Box::pin(self.copies.copy(&shard, &part, cancel)).await,
+            Task::Lend(part) => Box::pin(self.lending.lend(&shard, &part, cancel)).await,
+            Task::Vouch(moment, pinned) => Box::pin(self.lending.vouch(&shard, moment, &pinned)).await,
+            Task::BackUp { part, moment, known } => {
+                Box::pin(self.lending.back_up(&shard, &part, moment, known)).await
             }
             Task::Existed(moment) => {
                 Box::pin(self.health.unless_canceled(cancel, self.past.existed(&shard, moment))).await

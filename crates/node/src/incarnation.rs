@@ -35,7 +35,9 @@ use crate::{
     shared::{Context, Shared},
     txn::{
         coordinator::Coordinator,
+        copy::Copies,
         joint_snapshot::JointSnapshots,
+        lending::Lending,
         local::LocalTransactions,
         overlay::Overlays,
         participant::Participant,
@@ -77,6 +79,8 @@ pub struct Incarnation {
     pub coordinator: Arc<Coordinator>,
     pub joint_snapshots: Arc<JointSnapshots>,
     pub past: Arc<Past>,
+    pub copies: Arc<Copies>,
+    pub lending: Arc<Lending>,
     pub views: Arc<Views>,
 }
 
@@ -154,6 +158,8 @@ impl Incarnation {
         let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
         let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner, &joint_snapshots);
         let past = Past::new(cx, &health, &prover, &timekeeper, &runner);
+        let copies = Copies::new(cx, &health, &prover, &router, &backpressure, &writer);
+        let lending = Lending::new(cx, &health, &prover, &timekeeper, &runner, &snapshotter, &past);
         let views = Views::new(cx, &peers);
         Self {
             shared: shared.clone(),
@@ -187,6 +193,8 @@ impl Incarnation {
             coordinator,
             joint_snapshots,
             past,
+            copies,
+            lending,
             views,
         }
     }

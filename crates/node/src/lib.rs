@@ -40,6 +40,7 @@ use metrics::Metrics;
 use shared::Shared;
 
 pub use admin::{
+    backup::{Backup, BackupError, BackupReport, Source, Target},
     inspector::Inspector,
     visitor::{Loan, Visitor},
 };

@@ -67,7 +67,7 @@ impl Bench {
     async fn publish(&self, archive: &mut Archive, tip: &mut Image) {
         *tip = archive.publish(tip, &archive.past(), "".into()).await.unwrap().rebase(tip);
         let base = archive.expiry().unwrap().base(u64::MAX).await.unwrap();
-        for key in base.garbage(&[]).await.unwrap().keys {
+        for key in base.garbage().await.unwrap().keys {
             self.objects.objects().remove(&key);
         }
     }

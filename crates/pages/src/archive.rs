@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bucket::{Bucket, Created, Listed};
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use host::Set;
 use parking_lot::Mutex;
 
@@ -15,6 +16,7 @@ use crate::{
     chain,
     changes::{Changes, Stamp},
     dirty::Pruned,
+    fork::Lenders,
     image::Generation,
     manifest::{self, Era, Manifest, Object, Root, SnapshotName, Tail},
     page::PAGE_SIZE,
@@ -58,7 +60,7 @@ impl Published {
     /// standing on this snapshot, so that the changes it holds can leave memory. An ancestor, or an
     /// image that stands on this snapshot or a later one already, comes back as it is.
     pub fn rebase(&self, image: &Image) -> Image {
-        let is_behind = image.0.base.as_ref().is_none_or(|base| base.number < self.snapshot.number);
+        let is_behind = image.0.base.as_ref().is_none_or(|base| base.is_before(&self.snapshot));
         if is_behind && image.0.generation >= self.snapshot.generation {
             image.standing_on(&self.snapshot, &mut self.pruned.lock())
         } else {
@@ -84,7 +86,7 @@ impl PageStore {
         newest: Option<&Listed>,
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
-        let shelf = self.shelf(prefix);
+        let shelf = self.shelf(prefix, Lenders::default());
         let mut archive = Archive {
             staging: Staging::new(&shelf, epoch),
             shelf,
@@ -103,6 +105,9 @@ impl PageStore {
         let head_bytes = head.len();
         let mut manifest = self.compute(head_bytes, move || Manifest::decode(&key, &head)).await?;
         let contents = Contents::take(&mut manifest);
+        if manifest.root.lenders != archive.shelf.lenders {
+            archive.shelf = self.shelf(prefix, manifest.root.lenders.clone());
+        }
         let snapshot = archive.install(&manifest, head_bytes, Generation::next(), &contents);
         if !contents.root.objects.is_empty() {
             self.prefetcher.enqueue(&archive.shelf);
@@ -140,7 +145,8 @@ impl Archive {
 
     /// `None` until there is a snapshot.
     pub fn expiry(&self) -> Option<Expiry> {
-        let (newest, superseded) = (self.newest.clone()?, self.superseded.clone());
+        let (newest, superseded) =
+            (self.newest.clone()?, [self.superseded.clone(), self.staging.origins()].concat());
         Some(Expiry { newest, has_published: self.has_published, superseded })
     }
 
@@ -172,22 +178,30 @@ impl Archive {
     ///
     /// The future may be dropped. Its manifest may then still land, and hold the image given here.
     pub async fn publish(&mut self, image: &Image, past: &Past, note: Bytes) -> Result<Published, PageError> {
-        let (shelf, previous) = (self.shelf.clone(), self.newest.clone());
+        let previous = self.newest.clone();
         assert_eq!(
             past.newest.as_ref().map(|it| it.name),
             self.newest(),
             "the changes follow the last snapshot"
         );
-        let (image, old_root) = match &previous {
-            Some(previous) => {
-                assert!(image.0.generation >= previous.generation, "snapshots follow one history");
-                (image.standing_on(previous, &mut Pruned::default()), Some(previous.root().await?))
+        // A fork since the previous snapshot has brought other pages, and so has a shelf of its own.
+        let is_new_fork =
+            |base: &Arc<Snapshot>| previous.as_ref().is_none_or(|previous| previous.is_before(base));
+        let footing = image.0.base.clone().filter(is_new_fork).or(previous.clone());
+        let (shelf, image) = match &footing {
+            Some(footing) => {
+                assert!(image.0.generation >= footing.generation, "snapshots follow one history");
+                (footing.shelf.clone(), image.standing_on(footing, &mut Pruned::default()))
             }
-            None => (image.clone(), None),
+            None => (self.shelf.clone(), image.clone()),
         };
-        let before = previous.as_deref().zip(old_root.as_deref());
+        let (old_root, footing_root) =
+            futures::try_join!(root_of(previous.as_deref()), root_of(footing.as_deref()))?;
+        let before = footing.as_deref().zip(footing_root.as_deref());
         let Draft { mut root, superseded, .. } = Draft::write(&shelf, &image, before, &self.staging).await?;
-        root.ancestors = before
+        root.wide |= old_root.as_ref().is_some_and(|old| old.wide);
+        let chained = previous.as_ref().zip(old_root.as_ref());
+        root.ancestors = chained
             .map(|(previous, root)| chain::ancestors(&root.ancestors, previous.link()))
             .unwrap_or_default();
 
@@ -225,8 +239,9 @@ impl Archive {
             shelf
                 .store
                 .forget_on_disk(manifest::disk_name(&previous.key(), previous.bytes.into()), previous.bytes);
-            let _ = previous.superseded.set(superseded);
         }
+        footing.inspect(|footing| _ = footing.superseded.set(superseded));
+        self.shelf = shelf;
         self.staging.forget_through(&image);
         self.has_published = true;
         let contents = Contents { root: manifest.root.clone(), pages };
@@ -238,7 +253,8 @@ impl Archive {
     fn retired_by(&self, image: &Image, root: &Root, old_root: Option<&Root>) -> Vec<Object> {
         let needed: Set<_> = root.needs().map(|object| object.nonce).collect();
         let staged = self.staging.through(image).into_iter().map(|staged| staged.object);
-        let before = old_root.into_iter().flat_map(Root::needs).copied().chain(staged);
+        let is_own = |object: &Object| self.shelf.lenders.of(object.number).is_none();
+        let before = old_root.into_iter().flat_map(Root::needs).copied().filter(is_own).chain(staged);
         before.filter(|object| !needed.contains(&object.nonce)).collect()
     }
 
@@ -263,4 +279,8 @@ impl Archive {
             manifest.name.count += 1;
         }
     }
+}
+
+pub(crate) async fn root_of(snapshot: Option<&Snapshot>) -> Result<Option<Arc<Root>>, PageError> {
+    OptionFuture::from(snapshot.map(Snapshot::root)).await.transpose()
 }

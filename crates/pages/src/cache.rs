@@ -16,6 +16,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::{
     PageStore, btree,
+    fork::Lenders,
     index::Index,
     manifest::{Object, ObjectNumber, Root},
     page::{PAGE_FOOTPRINT, Page, PageNumber},
@@ -87,6 +88,8 @@ pub fn has_room(memory: &Memory) -> bool {
 pub struct Shelf {
     pub store: Arc<PageStore>,
     pub prefix: Box<str>,
+    /// The lowest numbers are another shard's, if this one began as a [fork](crate::fork).
+    pub lenders: Lenders,
     pub id: u64,
     /// How often a run has lacked a page, which is how the prefetcher tells who is busiest.
     pub misses: AtomicU64,
@@ -101,9 +104,18 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(store: Arc<PageStore>, prefix: &str, id: u64) -> Self {
+    pub fn new(store: Arc<PageStore>, prefix: &str, lenders: Lenders, id: u64) -> Self {
         let (misses, fetched, reserved_bytes, newest, held) = Default::default();
-        Self { store, prefix: prefix.into(), id, misses, fetched, reserved_bytes, newest, held }
+        Self { store, prefix: prefix.into(), lenders, id, misses, fetched, reserved_bytes, newest, held }
+    }
+
+    /// The prefix of the shard that made the object or manifest with this number.
+    pub fn maker(&self, number: ObjectNumber) -> &str {
+        self.lenders.of(number).unwrap_or(&self.prefix)
+    }
+
+    pub fn key_of(&self, object: &Object) -> String {
+        object.key(self.maker(object.number))
     }
 
     pub fn newest(&self) -> Option<Arc<Snapshot>> {

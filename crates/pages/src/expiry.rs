@@ -13,7 +13,7 @@
 
 use std::sync::{Arc, Weak};
 
-use bucket::Listed;
+use bucket::{Bucket, Listed};
 use futures::future::join_all;
 use host::Set;
 
@@ -23,6 +23,7 @@ use crate::{
     chain::Stretch,
     changes::Stamp,
     manifest::{self, LANES, Manifest, Root, SnapshotName},
+    pin::{What, pin_of_receipt},
     snapshot::Snapshot,
     store::Urgency,
 };
@@ -34,7 +35,7 @@ const LISTED_AT_ONCE: usize = 250;
 pub struct Expiry {
     pub(crate) newest: Arc<Snapshot>,
     pub(crate) has_published: bool,
-    /// Earlier snapshots that images of the present may still stand on.
+    /// Earlier snapshots, and borrowed ones, that images of the present may still stand on.
     pub(crate) superseded: Vec<Weak<Snapshot>>,
 }
 
@@ -53,6 +54,14 @@ pub struct Garbage {
     pub keys: Vec<String>,
     /// Whether there will be more for the same base, because something older is still in use.
     pub has_spared: bool,
+}
+
+impl Garbage {
+    /// A pin goes before its receipt, which is the only way to find it.
+    pub async fn delete(self, bucket: &Bucket) {
+        bucket.delete(self.keys.iter().filter_map(|key| pin_of_receipt(key)).collect()).await;
+        bucket.delete(self.keys).await;
+    }
 }
 
 impl Expiry {
@@ -78,30 +87,46 @@ impl Base {
         !base.older_manifests().await.is_empty()
     }
 
-    /// There is none unless we have published. It spares the `pinned` snapshots, and those that live images stand on.
-    /// The caller confirms, and then deletes.
-    pub async fn garbage(&self, pinned: &[SnapshotName]) -> Result<Garbage, PageError> {
+    /// There is none unless we have published. It spares what forks have [pinned](crate::pin), and the snapshots that
+    /// live images stand on. The caller confirms, and then deletes.
+    pub async fn garbage(&self) -> Result<Garbage, PageError> {
         let Some(base) = self.snapshot.as_ref().filter(|_| self.expiry.has_published) else {
             return Ok(Garbage::default());
         };
-        let root = base.root().await?;
-        let (uploads, manifests) = futures::join!(base.uploads_below_floor(&root), base.older_manifests());
-        let (mut kept, mut spared) = (vec![root], Set::default());
-        let in_use = self.expiry.superseded.iter().filter_map(Weak::upgrade);
-        for snapshot in in_use.filter(|snapshot| snapshot.name < base.name).collect::<Vec<_>>() {
-            kept.push(snapshot.root().await?);
-            spared.insert(snapshot.key());
-        }
-        for (_, listed) in manifests.iter().filter(|(name, _)| pinned.contains(name)) {
-            kept.push(base.shelf.read_listed(listed).await?.root);
-            spared.insert(listed.key.clone());
-        }
+        let (Shelf { store, prefix, .. }, root) = (&*base.shelf, base.root().await?);
+        let (mut uploads, manifests) =
+            futures::join!(base.uploads_below_floor(&root), base.older_manifests());
+        // Whatever can be pinned has uploads, so a small database saves the listing.
+        let pinned = if uploads.is_empty() { Vec::new() } else { store.list_pins(prefix).await };
+        let needed: Set<_> = owned_by(&root, prefix).collect();
+        uploads.retain(|key| !needed.contains(key));
 
-        let has_spared = !spared.is_empty();
-        spared.extend(kept.iter().flat_map(|root| root.needs()).map(|object| object.key(&base.shelf.prefix)));
+        let mut spared = Set::default();
+        for snapshot in self.expiry.superseded.iter().filter_map(Weak::upgrade).collect::<Vec<_>>() {
+            if let Some(pin) = &snapshot.held_by {
+                spared.insert(pin.receipt(prefix));
+            } else if snapshot.name < base.name {
+                spared.extend(owned_by(&*snapshot.root().await?, prefix).chain([snapshot.key()]));
+            }
+        }
+        for (_, listed) in manifests.iter().filter(|(name, _)| pinned.contains(&What::Manifest(*name))) {
+            let root = base.shelf.read_listed(listed).await?.root;
+            spared.extend(owned_by(&root, prefix).chain([listed.key.clone()]));
+        }
+        let first_lane = manifest::lane_prefix(prefix, 0);
+        let is_pinned = |key: &String| {
+            manifest::upload_order(&first_lane, key)
+                .is_some_and(|(epoch, number)| pinned.contains(&What::Receipt(epoch, number)))
+        };
         let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, listed)| listed.key));
-        Ok(Garbage { keys: candidates.filter(|key| !spared.contains(key)).collect(), has_spared })
+        let (kept, keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key) || is_pinned(key));
+        Ok(Garbage { keys, has_spared: !kept.is_empty() })
     }
+}
+
+/// The uploads that a snapshot keeps. A borrowed object gives a key that is not there.
+fn owned_by<'a>(root: &'a Root, prefix: &'a str) -> impl Iterator<Item = String> + 'a {
+    root.needs().map(|object| object.key(prefix)).chain(root.pin.iter().map(|pin| pin.receipt(prefix)))
 }
 
 impl Past {

@@ -12,6 +12,7 @@ use crate::{
     Image, PageError, frame,
     manifest::{self, Manifest, Place, Section, SnapshotName, Tail},
     page::{HEADER_SIZE, PageNumber},
+    pin_of_receipt,
 };
 
 const BATCH_PAGES: u32 = 2048;
@@ -26,6 +27,9 @@ fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
 pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
     if key.split('/').nth(1) == Some("history") && SnapshotName::from_key(key).is_some() {
         return check_manifest(key, body).map(|()| true);
+    }
+    if key.split('/').nth(1) == Some("pins") || pin_of_receipt(key).is_some() {
+        return Ok(true);
     }
     let name = key.rsplit('/').next().filter(|_| key.split('/').nth(1) == Some("pages"));
     let Some([.., nonce]) = name.and_then(manifest::parse_object) else { return Ok(false) };
@@ -92,6 +96,12 @@ impl Image {
         if live != root.objects.iter().map(|object| (object.number, object.live)).collect() {
             return Err(snapshot.corrupt("its index and its counts of live pages disagree".into()));
         }
-        Ok(root.needs().map(|object| object.key(&snapshot.shelf.prefix)).chain([snapshot.key()]).collect())
+        // Without its pin, the lender would delete them.
+        if let Some(key) =
+            snapshot.held_by.as_deref().or(root.pin.as_ref()).map(|pin| pin.key(&snapshot.shelf.prefix))
+        {
+            snapshot.shelf.store.bucket.get(&key).await.ok_or(PageError::Missing(key))?;
+        }
+        Ok(root.needs().map(|object| snapshot.shelf.key_of(object)).chain([snapshot.key()]).collect())
     }
 }

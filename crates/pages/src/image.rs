@@ -203,7 +203,7 @@ impl Image {
     /// differ in which snapshot they stand on.
     pub fn moved(&self, ancestor: &Image, other: &Image) -> Option<Image> {
         (ancestor.0.generation == other.0.generation).then(|| match (&self.0.base, &other.0.base) {
-            (Some(ours), Some(theirs)) if ours.number >= theirs.number => self.clone(),
+            (Some(ours), Some(theirs)) if !ours.is_before(theirs) => self.clone(),
             (_, Some(theirs)) => self.standing_on(theirs, &mut Pruned::default()),
             (_, None) => self.clone(),
         })

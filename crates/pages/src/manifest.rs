@@ -22,9 +22,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     chain::Link,
     changes::{self, Stamp},
+    fork::Lenders,
     frame::{FRAME_BYTES, Span},
     index::Index,
     page::{HEADER_SIZE, PAGE_SIZE, PageNumber},
+    pin::Pin,
 };
 
 /// How many key prefixes a wide database uses: 44,000 reads a second, and as many LISTs an expiry.
@@ -32,6 +34,9 @@ pub const LANES: u8 = 8;
 
 /// Ends the key of an object whose origin is [`Origin::FirstTransaction`].
 const FIRST: &str = ".first";
+
+/// Follows the numbers in the key of a [pin](crate::pin)'s receipt.
+pub const RECEIPT: &str = ".pin/";
 
 /// The length of a head, which is what a manifest begins with.
 pub const LENGTH_BYTES: usize = 4;
@@ -86,7 +91,7 @@ pub fn disk_name(key: &str, size: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), size)
 }
 
-fn parse_numbers<const COUNT: usize>(name: &str) -> Option<[u64; COUNT]> {
+pub fn parse_numbers<const COUNT: usize>(name: &str) -> Option<[u64; COUNT]> {
     let number = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
     name.split('-').map(number).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
@@ -107,12 +112,13 @@ pub fn parse_object(name: &str) -> Option<[u64; 3]> {
 
 /// Whether the page object at `key` could only have been uploaded once its database had committed.
 pub fn implies_commit(key: &str) -> bool {
-    !key.ends_with(FIRST)
+    !key.ends_with(FIRST) && crate::pin_of_receipt(key).is_none()
 }
 
-/// The epoch and the number of `key`, if it is an object directly under `lane_prefix`. Keys sort by them.
+/// The epoch and the number of `key`, if it is an upload under `lane_prefix`. Keys sort by them.
 pub fn upload_order(lane_prefix: &str, key: &str) -> Option<(u64, ObjectNumber)> {
-    let [epoch, number, _] = parse_object(key.strip_prefix(lane_prefix)?)?;
+    let name = key.strip_prefix(lane_prefix)?;
+    let [epoch, number, _] = parse_object(name.split_once(RECEIPT).map_or(name, |(upload, _)| upload))?;
     Some((epoch, number))
 }
 
@@ -176,6 +182,9 @@ pub struct Root {
     pub wide: bool,
     /// Some of the earlier snapshots, ending with the last. They are here so that they leave memory with the rest.
     pub ancestors: Vec<Link>,
+    pub lenders: Lenders,
+    /// What keeps the lenders' objects, for as long as it needs any.
+    pub pin: Option<Pin>,
 }
 
 /// Where a page is stored.
@@ -193,8 +202,19 @@ impl Place {
 
 impl Root {
     pub fn empty(section_pages: u32, wide: bool) -> Self {
-        let (inline, recent, sections, objects, ancestors) = Default::default();
-        Self { inline, warm_bytes: 0, recent, section_pages, sections, objects, wide, ancestors }
+        let (inline, recent, sections, objects, ancestors, lenders, pin) = Default::default();
+        Self {
+            inline,
+            warm_bytes: 0,
+            recent,
+            section_pages,
+            sections,
+            objects,
+            wide,
+            ancestors,
+            lenders,
+            pin,
+        }
     }
 
     /// `None` if only the page's section knows.

@@ -77,6 +77,19 @@ impl Past {
         self.locate(moment).await?.run().await
     }
 
+    /// The stamp of the last change at or before `moment`, or zero if there was none.
+    pub async fn last_change(&self, moment: Stamp) -> Result<Stamp, PageError> {
+        if self.stamp <= moment {
+            return Ok(self.stamp);
+        }
+        let Replay { base, changes, .. } = self.locate(moment).await?;
+        Ok(changes
+            .last()
+            .map(|(stamp, _)| *stamp)
+            .or(base.0.base.as_ref().map(|it| it.era.stamp))
+            .unwrap_or(0))
+    }
+
     pub async fn locate(&self, moment: Stamp) -> Result<Replay, PageError> {
         let in_memory = || changes::unpack(self.changes.packed()).expect("we packed them");
         let (base, mut changes) = match &self.newest {
@@ -106,7 +119,13 @@ impl Replay {
         let deltas: Vec<_> = stream::iter(self.changes).map(unstage).buffered(AT_ONCE).try_collect().await?;
         // However short a delta is, it copies and checks a page or two.
         let work = deltas.iter().map(|delta| delta.len().max(crate::PAGE_SIZE)).sum();
-        let replay = move || deltas.iter().try_for_each(|delta| image.apply(delta)).map(|()| image);
+        let shelf = self.shelf.clone();
+        let replay = move || {
+            deltas
+                .iter()
+                .try_for_each(|delta| shelf.store.apply(&shelf.prefix, &mut image, delta))
+                .map(|()| image)
+        };
         Ok(store.compute(work, replay).await?)
     }
 }

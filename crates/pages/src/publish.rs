@@ -74,6 +74,9 @@ impl<'a> Draft<'a> {
             uploader.finish().await;
         }
         draft.root.inline = inline.into_iter().collect();
+        let borrows = draft.root.needs().any(|object| shelf.lenders.of(object.number).is_some());
+        let pin = previous.and_then(|(snapshot, root)| snapshot.held_by.as_deref().or(root.pin.as_ref()));
+        (draft.root.lenders, draft.root.pin) = (shelf.lenders.clone(), pin.filter(|_| borrows).cloned());
         Ok(draft)
     }
 
@@ -208,7 +211,7 @@ fn adopt(image: &Image, staged: Staged, outgoing: &mut BTreeSet<PageNumber>, upl
         outgoing.contains(&page.number) && image.0.dirty.written(page.number) == Some(page.written)
     };
     let current: Vec<_> = staged.pages.iter().filter(is_current).collect();
-    if 2 * current.len() >= staged.object.pages as usize {
+    if !current.is_empty() && 2 * current.len() >= staged.object.pages as usize {
         current.iter().for_each(|page| _ = outgoing.remove(&page.number));
         let place = |page: &StagedPage| (page.number, page.span, image.0.own(page.number).cloned());
         uploader.adopt(staged.object, current.into_iter().map(place).collect());
@@ -250,8 +253,9 @@ async fn survivors(
         .map(|(packed, _)| copy(packed))
         .collect();
     if survivors.len() != victim.live as usize {
-        return Err(snapshot
-            .corrupt(format!("it miscounts the live pages of {}", victim.key(&snapshot.shelf.prefix))));
+        return Err(
+            snapshot.corrupt(format!("it miscounts the live pages of {}", snapshot.shelf.key_of(victim)))
+        );
     }
     Ok(survivors)
 }

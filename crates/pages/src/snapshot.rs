@@ -22,6 +22,7 @@ use crate::{
     index::Index,
     manifest::{self, Era, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
     page::{Header, PAGE_SIZE, Page, PageNumber, copy_of},
+    pin::Pin,
     spare,
     store::{Request, Urgency},
 };
@@ -44,13 +45,15 @@ pub struct Snapshot {
     pub bytes: u32,
     pub era: Era,
     pub page_count: u32,
-    header: Header,
+    pub header: Header,
     pub spare: Range<PageNumber>,
     /// That of the image that it holds.
     pub generation: Generation,
     /// Set when the next snapshot is published: the cache entries that it has no use for. They stay
     /// until the last image that stands on this one is gone.
     pub superseded: OnceLock<Vec<Key>>,
+    /// What keeps it, if it is borrowed.
+    pub held_by: Option<Box<Pin>>,
 }
 
 /// What one run remembers between reads of one snapshot.
@@ -118,6 +121,7 @@ impl Snapshot {
             spare,
             generation,
             superseded,
+            held_by: None,
         })
     }
 
@@ -132,14 +136,18 @@ impl Snapshot {
         Link { name: self.name, nonce: self.nonce, head_bytes: self.bytes, height, stamp }
     }
 
-    /// Opens a snapshot that this one descends from, or this one. Numbers are unique along a chain, so the two
-    /// share what is cached.
+    /// Opens a snapshot that this one descends from, or this one. Unless a fork came between them, a number
+    /// means the same to both, so they share what is cached.
     pub async fn ancestor(self: &Arc<Self>, link: Link) -> Result<Arc<Self>, PageError> {
         if link == self.link() {
             return Ok(self.clone());
         }
-        let (manifest, contents) = &*self.shelf.follow(link).await?;
-        let ancestor = Self::new(&self.shelf, manifest, link.head_bytes, Generation::next());
+        let (manifest, contents) = &*self.shelf.follow(link.name.key(&self.shelf.prefix), link).await?;
+        let shelf = match manifest.root.lenders == self.shelf.lenders {
+            true => self.shelf.clone(),
+            false => self.shelf.store.shelf(&self.shelf.prefix, manifest.root.lenders.clone()),
+        };
+        let ancestor = Self::new(&shelf, manifest, link.head_bytes, Generation::next());
         if ancestor.link() != link {
             return Err(ancestor.corrupt("it is not what a later manifest says".into()));
         }
@@ -148,7 +156,17 @@ impl Snapshot {
     }
 
     pub fn key(&self) -> String {
-        self.name.key(&self.shelf.prefix)
+        self.name.key(self.shelf.maker(self.number))
+    }
+
+    /// Whether it is another shard's, and here only as the start of a [fork](crate::fork).
+    pub fn is_borrowed(&self) -> bool {
+        self.shelf.lenders.of(self.number).is_some()
+    }
+
+    /// Orders the snapshots that one history has stood on. Numbers alone start again with each fork.
+    pub fn is_before(&self, other: &Snapshot) -> bool {
+        (self.generation, self.number) < (other.generation, other.number)
     }
 
     pub fn corrupt(&self, problem: String) -> PageError {
@@ -217,7 +235,7 @@ impl Snapshot {
     }
 
     async fn reread(&self) -> Result<Arc<(Manifest, Contents)>, PageError> {
-        let read = self.shelf.follow(self.link()).await?;
+        let read = self.shelf.follow(self.key(), self.link()).await?;
         self.cache(&read.1);
         Ok(read)
     }
@@ -233,7 +251,7 @@ impl Snapshot {
         if let Some(index) = self.cached_section(section.number) {
             return Ok(index);
         }
-        let (key, nonce) = (section.key(&self.shelf.prefix), section.nonce);
+        let (key, nonce) = (self.shelf.key_of(section), section.nonce);
         let request = Request { key, nonce, range: 0..section.bytes.into(), urgency: Urgency::Demand };
         let decode = move |key: &str, bytes: &Bytes| match envelope::unwrap::<Section>(key, bytes)? {
             section if section.nonce == nonce => Ok(section.index),
@@ -351,9 +369,7 @@ impl Snapshot {
         let inflate = move |(_, number): (Span, PageNumber)| {
             let position = stored.binary_search_by_key(&number, |packed| packed.number).ok();
             let Some(page) = position.and_then(|position| stored[position].inflate()) else {
-                return Err(
-                    Corrupt::new(&object.key(&shelf.prefix), format!("it lacks page {number}")).into()
-                );
+                return Err(Corrupt::new(&shelf.key_of(&object), format!("it lacks page {number}")).into());
             };
             shelf.insert_page(Key(object.number, number), page.clone());
             Ok((Key(object.number, number), page))
@@ -388,7 +404,7 @@ impl Snapshot {
         range: Range<u64>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let (key, nonce) = (object.key(&self.shelf.prefix), object.nonce);
+        let (key, nonce) = (self.shelf.key_of(object), object.nonce);
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack_span(nonce, bytes.clone()).map_err(|problem| Corrupt::new(key, problem).into())
         };
@@ -399,9 +415,9 @@ impl Snapshot {
 impl Shelf {
     async fn follow(
         &self,
-        Link { name, nonce, head_bytes, .. }: Link,
+        key: String,
+        Link { nonce, head_bytes, .. }: Link,
     ) -> Result<Arc<(Manifest, Contents)>, PageError> {
-        let key = name.key(&self.prefix);
         let request = Request {
             key: key.clone(),
             nonce: manifest::disk_name(&key, head_bytes.into()),
@@ -427,7 +443,7 @@ impl Shelf {
         frames: Range<usize>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let (key, nonce, first) = (object.key(&self.prefix), object.nonce, frames.start);
+        let (key, nonce, first) = (self.key_of(object), object.nonce, frames.start);
         let request = Request { key, nonce, range: object.range_of(frames), urgency };
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack(nonce, first, bytes).map_err(|problem| Corrupt::new(key, problem).into())

@@ -10,7 +10,7 @@
 //!   snapshot either names it, or holds what it held, or the transaction was rewound.
 //! - A successor that replays the entry copies the pages into its image. Only history then needs the objects.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
@@ -23,10 +23,13 @@ use crate::{
     Image, PageError, PageStore,
     cache::Shelf,
     delta::{self, Delta, Encoder},
+    fork,
     frame::{self, Packed, Span},
     image::Generation,
     manifest::{self, Object, ObjectNumber, Origin},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
+    pin::{Pin, Pinned},
+    snapshot::Snapshot,
     store::{Urgency, Wanted},
 };
 
@@ -82,6 +85,8 @@ struct Uploads {
     next_number: ObjectNumber,
     /// In order of number.
     staged: Vec<Staged>,
+    /// The snapshots that the shard has been forked from.
+    origins: Vec<Weak<Snapshot>>,
 }
 
 impl Uploads {
@@ -105,11 +110,40 @@ impl Staging {
         uploads.next_number = uploads.next_number.max(taken + 1);
     }
 
+    /// Replays a delta on an image of the present, as [`PageStore::apply`] does.
+    pub fn apply(&self, image: &mut Image, delta: &[u8]) -> Result<(), Corrupt> {
+        self.shelf.store.apply(&self.shelf.prefix, image, delta)?;
+        if let Some(origin) = image.0.base.as_ref().filter(|_| !fork::split(delta).0.is_empty()) {
+            self.number_above(origin.number);
+            let origins = &mut self.uploads.lock().origins;
+            origins.retain(|origin| origin.strong_count() > 0);
+            origins.push(Arc::downgrade(origin));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn origins(&self) -> Vec<Weak<Snapshot>> {
+        self.uploads.lock().origins.clone()
+    }
+
+    /// Names a pin for the fork that will be the shard's next change. Its receipt counts as staged for that change.
+    pub fn pin(&self, on: Pinned) -> Pin {
+        let mut uploads = self.uploads.lock();
+        let (epoch, number, nonce) = (self.epoch, uploads.take_number(), self.shelf.store.host.random());
+        let origin = Origin::FirstTransaction;
+        let object = Object { number, epoch, nonce, lane: 0, bytes: 0, pages: 0, live: 0, origin };
+        uploads.staged.push(Staged { generation: Generation::next(), object, pages: Arc::default() });
+        Pin { epoch, number, nonce, on }
+    }
+
     /// Uploads the bulk of `delta`, which gave `image`, and returns what to log in its place.
     /// `is_first` says that no settled version holds the database yet.
     pub async fn stage(&self, image: &Image, delta: Bytes, is_first: bool) -> Bytes {
         let origin = if is_first { Origin::FirstTransaction } else { Origin::Transaction };
         let (store, whole) = (&self.shelf.store, image.clone());
+        // What names a fork's origin stays in the log.
+        let mut delta = delta;
+        let kept = delta.split_to(fork::split(&delta).0.len());
         let (pages, rest) = store.compute(delta.len(), move || split(&whole, &delta)).await;
         let rest = async {
             if rest.len() < store.tuning.staged_bytes {
@@ -120,7 +154,7 @@ impl Staging {
             Rest::Stored(rest.len(), self.upload(image, pieces, origin, false).await)
         };
         let (pages, rest) = futures::join!(self.upload(image, pages, origin, true), rest);
-        [&MARK[..], &envelope::wrap(&Pointer { pages, rest })].concat().into()
+        [&kept[..], &MARK, &envelope::wrap(&Pointer { pages, rest })].concat().into()
     }
 
     async fn upload(
@@ -155,7 +189,11 @@ impl Staging {
         let (body, spans) = store.compute(numbers.len() * PAGE_SIZE, pack).await;
 
         // Garbage is looked for only in the lanes that a published snapshot has opened.
-        let is_wide = image.0.base.as_ref().is_some_and(|base| base.page_count > store.tuning.wide_pages);
+        let is_wide = image
+            .0
+            .base
+            .as_ref()
+            .is_some_and(|base| !base.is_borrowed() && base.page_count > store.tuning.wide_pages);
         let (lane, bytes, pages) = (manifest::lane(nonce, is_wide), body.len() as u32, numbers.len() as u32);
         // It is noted as it takes its number, so that no snapshot's floor can pass it unawares.
         let object = {
@@ -236,7 +274,7 @@ fn split(image: &Image, delta: &[u8]) -> (Vec<(PageNumber, Page)>, Vec<u8>) {
 
 /// Whether a logged delta only points to the real one.
 pub fn is_staged(logged: &[u8]) -> bool {
-    logged.starts_with(&MARK)
+    fork::split(logged).1.starts_with(&MARK)
 }
 
 impl PageStore {
@@ -255,7 +293,8 @@ impl PageStore {
         logged: Bytes,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
-        let Some(pointer) = logged.strip_prefix(&MARK) else { return Ok(logged) };
+        let (kept, pointer) = fork::split(&logged);
+        let (kept, Some(pointer)) = (kept.to_vec(), pointer.strip_prefix(&MARK)) else { return Ok(logged) };
         let Pointer { pages, rest } = envelope::unwrap(prefix, pointer)?;
         let rest = async {
             match rest {
@@ -276,7 +315,7 @@ impl PageStore {
                 Some(page) => joined.replace(patch, &page[..]),
                 None => joined.copy(patch),
             });
-            Some(joined.finish().into())
+            Some(if kept.is_empty() { joined.finish() } else { [kept, joined.finish()].concat() }.into())
         };
         let joined = self.compute(size, join).await;
         joined.ok_or_else(|| Corrupt::new(prefix, "a staged delta is malformed").into())

@@ -27,6 +27,7 @@ use crate::{
     PageError, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
+    fork::Lenders,
     frame::FRAME_BYTES,
     manifest::{self, Object},
     page::PAGE_FOOTPRINT,
@@ -38,6 +39,8 @@ use crate::{
 const DISK_READERS: usize = 8;
 const DISK_WRITERS: usize = 2;
 const COMPUTERS: usize = 6;
+/// At 8 MB each.
+const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
@@ -125,6 +128,8 @@ pub struct PageStore {
     overdue_read: Mutex<Weak<OwnedSemaphorePermit>>,
     disk_writers: Arc<Semaphore>,
     computers: Semaphore,
+    /// Objects that are on their way from another bucket.
+    pub(crate) copying: Semaphore,
     flights: Mutex<Flights>,
     shelves: AtomicU64,
     totals: Mutex<CacheStats>,
@@ -164,6 +169,7 @@ impl PageStore {
             overdue_read: Mutex::default(),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
             computers: Semaphore::new(COMPUTERS),
+            copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
             shelves: AtomicU64::new(0),
             totals: Mutex::default(),
@@ -204,8 +210,8 @@ impl PageStore {
         update(&mut self.totals.lock());
     }
 
-    pub(crate) fn shelf(self: &Arc<Self>, prefix: &str) -> Arc<Shelf> {
-        Arc::new(Shelf::new(self.clone(), prefix, self.shelves.fetch_add(1, Relaxed)))
+    pub(crate) fn shelf(self: &Arc<Self>, prefix: &str, lenders: Lenders) -> Arc<Shelf> {
+        Arc::new(Shelf::new(self.clone(), prefix, lenders, self.shelves.fetch_add(1, Relaxed)))
     }
 
     /// Runs work on about `bytes` of data, on another thread if that is many.

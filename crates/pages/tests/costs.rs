@@ -226,7 +226,7 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
     let (mut archive, image) = (large.archive, large.tip);
     let publish = async move {
         archive.publish(&image, &archive.past(), "".into()).await.unwrap();
-        archive.expiry().unwrap().base(0).await.unwrap().garbage(&[]).await.unwrap();
+        archive.expiry().unwrap().base(0).await.unwrap().garbage().await.unwrap();
     };
     tokio::spawn(publish).await.unwrap();
     let mut warm = world.open_at(&node, "00/shard/warm/", 1).await.unwrap();

@@ -231,8 +231,12 @@ impl Audit {
     /// Fails if recovery stopped short of a version that had settled. The error names the object most
     /// likely to have been lost.
     pub fn check_recovery(&self, shard: &ShardId, recovered: Version) -> Result<(), Corrupt> {
-        let Some(&Tenures { settled, has_pages, .. }) = self.shards.get(shard) else { return Ok(()) };
-        if has_pages && recovered == Version::default() {
+        let Some(&Tenures { settled, has_pages, ref leases, .. }) = self.shards.get(shard) else {
+            return Ok(());
+        };
+        // A backup uploads pages before it commits, and its record says whether it did.
+        let is_backup = leases.get(&Epoch(0)).is_some_and(|first| first.holder == IncarnationId::BACKUP);
+        if has_pages && !is_backup && recovered == Version::default() {
             return Err(Corrupt::new(&keys::snapshots(shard), "it is empty, though pages were uploaded"));
         }
         let Some((settled, writer)) = settled.filter(|&(settled, _)| settled > recovered) else {

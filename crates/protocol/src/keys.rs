@@ -3,6 +3,7 @@
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
+//! cluster/backup/..., <hash>/backup/...   only in a bucket that backups have gone to
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)

@@ -43,7 +43,9 @@ pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{
     Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version,
 };
-pub use ownership::{Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover};
+pub use ownership::{
+    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, shards_in,
+};
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};
 pub use tuning::Tuning;

@@ -11,6 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct IncarnationId(pub u64);
 
 impl IncarnationId {
+    /// Holds the leases in a backup. It has no heartbeat and an empty log, so nodes take it for one that has died.
+    pub const BACKUP: Self = Self(0);
+
     pub fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
     }

@@ -73,6 +73,12 @@ impl Retention {
         })
     }
 
+    /// Gives a bucket that holds nothing before `moment` its first record, unless it has one.
+    pub async fn begin_at(bucket: &Bucket, moment: Timestamp, period: Duration) {
+        let first = Record { number: 1, period: Some(period), horizon: moment, fixed: moment };
+        bucket.create(&keys::retention(first.number), envelope::wrap(&first)).await;
+    }
+
     /// What we last read, however long ago.
     pub fn known(&self) -> Policy {
         self.policy(*self.known.lock())

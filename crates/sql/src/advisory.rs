@@ -49,6 +49,8 @@ pub struct Change {
     /// Fails with [`lost`] unless these are all there.
     pub check: Vec<Hold>,
     pub remove: Vec<Hold>,
+    /// For a copy of the database, which no session has used.
+    pub removes_all: bool,
     /// It is added unless others conflict with it, which are then the answer.
     pub add: Option<Hold>,
     /// The same session's hold of that key in the other mode, which is no conflict.
@@ -100,8 +102,14 @@ pub(crate) fn change_in(statement: &Statement) -> Result<Change> {
     decode(statement.arguments.iter().next().and_then(|argument| argument.bytes).unwrap_or_default())
 }
 
+pub(crate) fn all_holds(connection: &Connection) -> Result<Vec<Hold>> {
+    let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS}"))?;
+    let rows = query.query_map((), |row| row.get::<_, Vec<u8>>(0)).map_err(failure)?;
+    rows.map(|bytes| decode(&bytes.map_err(failure)?)).collect()
+}
+
 pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> {
-    let &Change { ref check, ref remove, add, beside, lists_sharers } = change;
+    let &Change { ref check, ref remove, add, beside, lists_sharers, .. } = change;
     let row = |hold: &Hold| [encode(&hold.lock.key), encode(hold)];
     let the_row = format!("FROM {LOCKS} WHERE key = ? AND hold = ?");
     for hold in check {

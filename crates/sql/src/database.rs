@@ -4,15 +4,18 @@
 //! A name can be dropped and given to another merchant while the first still has statements under way.
 //! So each database gets a [`DatabaseId`] when it is created, and a statement can be confined to one.
 
-use std::{borrow::Cow, sync::LazyLock};
+use std::{
+    borrow::Cow,
+    sync::{Arc, LazyLock},
+};
 
 use bytes::Bytes;
 use pages::{Image, OnMiss};
 use serde::{Deserialize, Serialize};
-use values::{Result, fail};
+use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Answer, Command, Object, Reached, Statement,
+    Answer, Command, Effect, Limits, Object, Reached, Statement, Stop, advisory,
     catalog::Catalog,
     define::{self, tree::Managed},
     schema,
@@ -25,6 +28,9 @@ use crate::{
 
 /// The database that exists without having been created, and that anyone may connect to.
 pub const ALWAYS_THERE: &str = "postgres";
+
+/// As the TEMPLATE of CREATE DATABASE, these ask for what a new database is anyway.
+pub(crate) const BLANK_TEMPLATES: [&str; 3] = ["template0", "template1", "default"];
 
 /// The template of [`Statement::probe`]. No client can send it, since it has no statement in it.
 pub const PROBE: &str = "-- exists";
@@ -116,6 +122,7 @@ pub struct Management {
     /// IF EXISTS, IF NOT EXISTS, or a probe that takes either answer.
     lenient: bool,
     cascade: bool,
+    copies: bool,
     read_only: bool,
     may_create: bool,
     /// A probe that asks which database it is, and not only whether there is one.
@@ -141,15 +148,17 @@ impl Management {
     }
 
     pub fn parse(statement: &Statement) -> Result<Self> {
-        let Managed { command, lenient, cascade } = match &*statement.template {
-            PROBE | IDENTIFY => Managed { command: Command::Select, lenient: true, cascade: false },
-            STILL_ABSENT => Managed { command: Command::Select, lenient: false, cascade: false },
+        let probe = |lenient| Managed { command: Command::Select, lenient, cascade: false, copies: false };
+        let Managed { command, lenient, cascade, copies } = match &*statement.template {
+            PROBE | IDENTIFY => probe(true),
+            STILL_ABSENT => probe(false),
             template => syntax::read(template, define::read::database)?,
         };
         Ok(Self {
             command,
             lenient,
             cascade,
+            copies: copies || statement.effect == Effect::CopyDatabase,
             read_only: statement.read_only,
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
             identifies: *statement.template == *IDENTIFY,
@@ -167,6 +176,7 @@ impl Management {
             (Command::Select, true) if !self.lenient => return created_meanwhile(name),
             (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
+            _ if self.copies => return Err(not_alone()),
             (Command::Create(_), false) if self.may_create => {
                 create(image);
                 *image = image.with_identity(self.new_id.0);
@@ -189,4 +199,49 @@ impl Management {
         }
         Ok(Answer::counted(self.command, 0))
     }
+}
+
+/// CREATE DATABASE with a TEMPLATE. It concerns two databases, and the engine runs on one at a time. So their owners
+/// carry it out between them, and it reaches the engine only by sharing a transaction, which is an error.
+pub struct Copying {
+    pub template: Arc<str>,
+    /// The same statement without its template.
+    creation: Management,
+}
+
+impl Copying {
+    pub fn parse(statements: &[Statement]) -> Result<Self> {
+        let [statement] = statements else { return Err(not_alone()) };
+        let creation = Management { copies: false, ..Management::parse(statement)? };
+        let template = statement.arguments.last_text().filter(|_| statement.effect == Effect::CopyDatabase);
+        Ok(Self { template: template.ok_or_else(not_alone)?.into(), creation })
+    }
+
+    /// The answer, if the name now holds `image` and the template can be read.
+    pub fn answer(&self, image: &Image, name: &str) -> Result<Answer> {
+        self.creation.apply(&mut image.clone(), name, false)
+    }
+
+    /// To be run on the template. The advisory locks and temporary tables of its sessions stay behind.
+    pub fn preparation() -> Statement {
+        advisory::Change { removes_all: true, ..advisory::Change::default() }.statement()
+    }
+
+    /// The new database, given the image that the [preparation](Self::preparation) left. It has an identity of its
+    /// own, so no grant follows the rows.
+    pub fn finish(&self, mut image: Image, limits: &Limits) -> Result<Image> {
+        if image.is_empty() {
+            create(&mut image);
+        }
+        match limits.check_growth(&Image::empty(), &image) {
+            Err(Stop::OverLimit(error)) => Err(*error),
+            _ => Ok(image.with_identity(self.creation.new_id.0)),
+        }
+    }
+}
+
+fn not_alone() -> SqlError {
+    let message = "CREATE DATABASE ... TEMPLATE cannot run inside a transaction block";
+    SqlError::new(SqlState::ACTIVE_TRANSACTION, message)
+        .with_hint("Send it by itself, from a session that holds no advisory lock or temporary table.")
 }

@@ -100,6 +100,8 @@ pub enum Effect {
     /// again: that would take the sequence back over values that others have drawn since.
     SetSequence,
     CreateDatabase,
+    /// CREATE DATABASE with a TEMPLATE, whose name is the last argument. See [`Copying`](crate::Copying).
+    CopyDatabase,
 }
 
 /// The session's settings that answers depend on.
@@ -253,7 +255,7 @@ impl Statement {
 
     /// CREATE DATABASE: the one statement that claims a shard that has never had a lease.
     pub fn creates_database(&self) -> bool {
-        self.effect == Effect::CreateDatabase
+        matches!(self.effect, Effect::CreateDatabase | Effect::CopyDatabase)
     }
 
     /// From now on it takes sequence values only from grants, so that a replay draws the same ones.
@@ -345,6 +347,10 @@ impl Arguments {
 
     pub fn size_in_bytes(&self) -> usize {
         self.0.len()
+    }
+
+    pub(crate) fn last_text(&self) -> Option<&str> {
+        std::str::from_utf8(self.iter().last()?.bytes?).ok()
     }
 
     pub(crate) fn as_bytes(&self) -> &[u8] {

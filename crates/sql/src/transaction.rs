@@ -121,11 +121,15 @@ impl<'a> Transaction<'a> {
 
     fn change_locks(&mut self, statement: &Statement) -> Result<Answer> {
         self.has_changed_locks = true;
-        if !advisory::has_table(self.connection)? {
-            self.begin_defining()?;
-            advisory::create_table(self.connection)?;
+        let mut change = advisory::change_in(statement)?;
+        match (advisory::has_table(self.connection)?, change.removes_all) {
+            (true, true) => change.remove = advisory::all_holds(self.connection)?,
+            (true, false) | (false, true) => {}
+            (false, false) => {
+                self.begin_defining()?;
+                advisory::create_table(self.connection)?;
+            }
         }
-        let change = advisory::change_in(statement)?;
         let answer = advisory::apply(self.connection, &change)?;
         for clearing in crate::temporary::clearings(&self.schema.catalog, &change, statement) {
             self.statement(&clearing)?;

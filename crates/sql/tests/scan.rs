@@ -29,6 +29,7 @@ fn show_query(query: &Query) -> String {
         Effect::Write => "w",
         Effect::SetSequence => "s",
         Effect::CreateDatabase => "c",
+        Effect::CopyDatabase => "t",
     };
     let literals: Vec<_> =
         query.literals.iter().map(|it| String::from_utf8_lossy(it.bytes.unwrap())).collect();

@@ -1,9 +1,11 @@
 //! What an operator relies on, on real processes.
 
 mod as_of;
+mod backup;
 mod building;
 #[path = "../common/mod.rs"]
 mod common;
+mod copies;
 mod door;
 mod export;
 mod limits;

@@ -207,7 +207,9 @@ impl<'a> Access<'a> {
     /// read cannot write: the engine refuses that.
     pub fn check(&self, database: &str, query: &Query) -> Result<()> {
         let right = if query.effect == Effect::Read { Right::Read } else { Right::Write };
-        self.require(database, right, if query.manages_database { ALL } else { database })
+        self.require(database, right, if query.manages_database { ALL } else { database })?;
+        // Even the administrator may only read the system's databases, so their rows never reach one that others can.
+        query.copied_database.as_ref().map_or(Ok(()), |template| self.check_writing(template))
     }
 
     /// Only the administrator changes roles, except that a role may change its own password and settings.

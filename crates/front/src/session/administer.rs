@@ -125,11 +125,12 @@ impl<B: Backend> Session<'_, B> {
             self.defer(store::still_no_roles(), Reply::Silent)?;
         }
         let action = match query.effect {
-            Effect::CreateDatabase => "create database",
+            Effect::CreateDatabase | Effect::CopyDatabase => "create database",
             _ if query.drops_database => "drop database",
             _ => "alter database",
         };
-        self.block.changes.push(Change { action, role: None, database: Some(database.into()), detail: None });
+        let detail = query.copied_database.as_ref().map(|template| format!("template {template}"));
+        self.block.changes.push(Change { action, role: None, database: Some(database.into()), detail });
         Ok(())
     }
 

@@ -457,7 +457,9 @@ impl<'a, B: Backend> Session<'a, B> {
         (statement.now, statement.elapsed) = self.start_time();
         (statement.seed, statement.secret) = (self.front.host.random(), self.front.host.secret());
         statement.settings = self.settings.current.for_statements.clone();
-        statement.read_only = self.is_read_only();
+        // A copy is the one write that may come from the past, and is then a restore.
+        let is_copy = query.copied_database.is_some();
+        statement.read_only = if is_copy { self.has_read_only_mode() } else { self.is_read_only() };
         statement.result_formats = formats;
         statement
     }

@@ -76,8 +76,11 @@ impl Inspector {
         .await
         {
             Ok(acquired) => {
-                let (_, mut image) = acquired.snapshot.state;
-                acquired.changes.iter().try_for_each(|change| image.apply(&change.delta))?;
+                let (archive, mut image) = acquired.snapshot.state;
+                acquired
+                    .changes
+                    .iter()
+                    .try_for_each(|change| archive.staging().apply(&mut image, &change.delta))?;
                 Ok((image, acquired.version))
             }
             Err(NotAcquired::NoSuchShard) => Ok((Image::empty(), Version::default())),

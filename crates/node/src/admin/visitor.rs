@@ -4,8 +4,9 @@ use std::{io, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
-use host::{Host, Network, TICK};
+use host::{Host, Network, Stream, TICK};
 use protocol::{Clock, IncarnationId, Members, ShardId};
+use tokio::io::{ReadHalf, WriteHalf};
 use values::SqlError;
 
 use crate::{
@@ -38,7 +39,7 @@ pub struct Loan {
 }
 
 /// Its incarnation and address.
-type Node = (IncarnationId, Arc<str>);
+pub(super) type Node = (IncarnationId, Arc<str>);
 
 impl Visitor {
     pub fn new(host: &Host, bucket: &Bucket, network: Arc<dyn Network>) -> Self {
@@ -50,6 +51,12 @@ impl Visitor {
     pub async fn statuses(&self, most_shards: usize) -> Vec<(String, Option<NodeStatus>)> {
         let ask = async |node: Node| (node.1.to_string(), self.status(&node, most_shards).await);
         join_all(Members::survey(&self.bucket).await.into_iter().map(ask)).await
+    }
+
+    pub(super) async fn running(&self) -> Vec<Node> {
+        let nodes = Members::survey(&self.bucket).await;
+        let answers = join_all(nodes.iter().map(|node| self.status(node, 0))).await;
+        nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect()
     }
 
     async fn status(&self, node: &Node, shards: usize) -> Option<NodeStatus> {
@@ -64,10 +71,7 @@ impl Visitor {
     pub async fn borrow_snapshot(&self, shard: &ShardId) -> Result<Option<Loan>, SqlError> {
         let began = self.host.now();
         loop {
-            let nodes = Members::survey(&self.bucket).await;
-            let answers = join_all(nodes.iter().map(|node| self.status(node, 0))).await;
-            let running: Vec<_> =
-                nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect();
+            let running = self.running().await;
             if running.is_empty() {
                 return Ok(None);
             }
@@ -136,17 +140,40 @@ impl Visitor {
         self.host.timeout(TASK_PATIENCE, self.call(node, None, request)).await.ok_or(Cause::Unreachable)?
     }
 
-    async fn call(
-        &self,
-        (node, address): &Node,
+    async fn call(&self, node: &Node, first: Option<Notice>, request: Request) -> Result<Reply, Refusal> {
+        self.dial(node).await?.call(first, request).await?
+    }
+
+    pub(super) async fn dial(&self, node: &Node) -> Result<Line, Cause> {
+        let stream = self.network.connect(&node.1).await.map_err(|_| Cause::Unreachable)?;
+        let (reader, writer) = tokio::io::split(stream);
+        let (inbox, outbox) = (Inbox::new(reader, &self.clock), Outbox::new(&self.clock));
+        Ok(Line { host: self.host.clone(), node: node.clone(), is_greeted: false, inbox, outbox, writer })
+    }
+}
+
+/// A connection to one incarnation, for one call at a time.
+pub(super) struct Line {
+    host: Host,
+    node: Node,
+    is_greeted: bool,
+    inbox: Inbox<ReadHalf<Box<dyn Stream>>>,
+    outbox: Outbox,
+    writer: WriteHalf<Box<dyn Stream>>,
+}
+
+impl Line {
+    /// After the outer error it is of no more use.
+    pub async fn call(
+        &mut self,
         first: Option<Notice>,
         request: Request,
-    ) -> Result<Reply, Refusal> {
-        let stream = self.network.connect(address).await.map_err(|_| Cause::Unreachable)?;
-        let (reader, writer) = tokio::io::split(stream);
-        let (mut inbox, outbox) = (Inbox::new(reader, &self.clock), Outbox::new(&self.clock));
+    ) -> Result<Result<Reply, Refusal>, Cause> {
+        let Self { host, node: (node, address), is_greeted, inbox, outbox, writer } = self;
         let listen = async {
-            if !matches!(inbox.next(|| {}).await?, Frame::Here(answering, ..) if answering == *node) {
+            if !std::mem::replace(is_greeted, true)
+                && !matches!(inbox.next(|| {}).await?, Frame::Here(answering, ..) if answering == *node)
+            {
                 return Err(io::ErrorKind::NotFound.into());
             }
             first.into_iter().for_each(|notice| outbox.send(&Frame::Notice(notice)));
@@ -158,14 +185,14 @@ impl Visitor {
         };
         let ended = tokio::select! {
             biased;
-            Err(error) = outbox.pump(writer, &self.host, || Duration::ZERO) => Err(error),
+            Err(error) = outbox.pump(writer, host, || Duration::ZERO) => Err(error),
             result = listen => result,
         };
-        ended.unwrap_or_else(|error: io::Error| {
+        ended.map_err(|error: io::Error| {
             if error.kind() == io::ErrorKind::InvalidData {
                 tracing::warn!(%address, %error, "refusing a node");
             }
-            Err(Cause::Unreachable.into())
+            Cause::Unreachable
         })
     }
 }

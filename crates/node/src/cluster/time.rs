@@ -5,9 +5,12 @@
 //! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer is left out, and the
 //! time is then as good as that peer's clock. What a moment holds never depends on any of this.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::SeqCst},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
 use bucket::envelope::Corrupt;
@@ -70,6 +73,15 @@ impl Timekeeper {
         let now = self.clock.now();
         self.exchange_clocks().await;
         now
+    }
+
+    /// The same, for one who will list every name that had a history then. Also returns the retention.
+    pub async fn fix_present(&self) -> Result<(Timestamp, Duration), Refusal> {
+        // The record takes our clock past every moment that was fixed before, even by nodes that have all gone.
+        let period = self.consult(self.retention.newest()).await?.period;
+        let now = self.agree().await;
+        self.consult(self.retention.fix_names(now)).await?;
+        Ok((now, period))
     }
 
     /// Returns whether every peer answered.

@@ -17,7 +17,6 @@ use crate::rpc::{
 const AT_ONCE: usize = 128;
 /// For those that only wait for a log write, which serves them all.
 const QUESTIONS_AT_ONCE: usize = 8192;
-const PAGE: usize = 1000;
 
 /// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
 pub type Census = BTreeMap<ShardId, Existence>;
@@ -74,20 +73,7 @@ impl Client {
     }
 
     async fn shards_in(&self, folder: String) -> Result<Vec<ShardId>, Refusal> {
-        let (incarnation, mut shards) = (self.node.current(), Vec::new());
-        loop {
-            // Past every key of the last shard, however many it has.
-            let after = shards.last().map(|last| keys::shard(last) + "~");
-            let page = incarnation
-                .health
-                .within_deadline(incarnation.bucket.list_page(&folder, after.as_deref(), PAGE))
-                .await?;
-            let known = shards.len();
-            shards.extend(page.iter().filter_map(|listed| keys::shard_of(&listed.key)));
-            shards.dedup();
-            if page.len() < PAGE || shards.len() == known {
-                return Ok(shards);
-            }
-        }
+        let incarnation = self.node.current();
+        Ok(incarnation.health.within_deadline(protocol::shards_in(&incarnation.bucket, folder)).await?)
     }
 }

@@ -8,7 +8,7 @@ use host::Stage;
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{ShardId, Timestamp};
-use sql::{ALWAYS_THERE, Description, RunOptions};
+use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::SqlError;
 
 use super::{interactive::Interactive, past::moment_of};
@@ -148,7 +148,7 @@ impl Client {
                     Duration::ZERO
                 }
                 Cause::LockBusy => LOCK_PATIENCE,
-                Cause::Rewound | Cause::Moving | Cause::Outrun => RETRY_FOR,
+                Cause::Rewound | Cause::Moving | Cause::Outrun | Cause::Superseded => RETRY_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,
@@ -226,6 +226,26 @@ impl Client {
         }
     }
 
+    /// CREATE DATABASE with a template, as a transaction of its own.
+    async fn copy(
+        &self,
+        Routed { database, statement, terms }: Routed,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
+        if let Some(moment) = moment_of(&terms) {
+            self.check_moment(moment, cancel).await?;
+            // A template that turns out to have no lease must never have had one.
+            self.fix_names(moment, cancel).await?;
+        }
+        let part = Arc::new(Part { statements: vec![statement], terms, ..Part::new(ShardId(database)) });
+        // A mistake must not leave a lease behind for ever.
+        part.copying()?;
+        match self.ask(&part.shard, Task::Copy(part.clone()), true, cancel).await? {
+            Reply::Results(results) => Ok(results.into_inner()),
+            reply => Err(Refusal::unexpected(reply)),
+        }
+    }
+
     async fn has_no_lease(&self, shard: &ShardId) -> Result<bool, Refusal> {
         match self.ask(shard, Task::Exists, false, &Cancel::default()).await {
             Err(Refusal::NoSuchShard(_)) => Ok(true),
@@ -300,7 +320,11 @@ impl Backend for Client {
     type Transaction = Interactive;
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
-        if statements.iter().any(|routed| routed.terms.as_of.is_some()) {
+        if let ([only], Ending::Commit) = (&statements[..], ending)
+            && only.statement.effect == Effect::CopyDatabase
+        {
+            return outcome(Box::pin(self.copy(only.clone(), cancel)).await);
+        } else if statements.iter().any(|routed| routed.terms.as_of.is_some()) {
             return match ending {
                 Ending::Commit => Box::pin(self.begin().commit(statements, cancel)).await,
                 Ending::Rollback => Box::pin(self.begin().run(statements, false, cancel)).await,

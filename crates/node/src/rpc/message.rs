@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use front::{Cancel, Reads, Terms, tie_answers};
 use futures::future::BoxFuture;
+use pages::{Fork, Pinned};
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Proposal, ShardId, Term,
     Timestamp, TxnId,
@@ -100,6 +101,18 @@ pub enum Task {
     /// Run the part as of this moment, and keep nothing.
     ReadPast(Arc<Part>, Timestamp),
     Existed(Timestamp),
+    /// CREATE DATABASE with a template.
+    Copy(Arc<Part>),
+    /// Fork this shard for that statement.
+    Lend(Arc<Part>),
+    /// Say whether our pin came in time for the fork that was lent as of this moment.
+    Vouch(Timestamp, Pinned),
+    /// Fork this shard as of `moment`, unless its last change by then was at `known`.
+    BackUp {
+        part: Arc<Part>,
+        moment: Timestamp,
+        known: Timestamp,
+    },
     /// For [`front::Backend::revision`].
     Revision,
     /// Publish a snapshot in the current epoch. If `fresh`, one with every commit so far.
@@ -117,6 +130,8 @@ impl Task {
         match self {
             Self::Run(part, ..)
             | Self::ReadPast(part, _)
+            | Self::Copy(part)
+            | Self::BackUp { part, .. }
             | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
             Self::Coordinate(plan, _) => Some(&plan.parts.first()?.terms),
             _ => None,
@@ -136,7 +151,7 @@ impl Task {
     /// even a transaction that is rolled back may set a sequence.
     pub fn is_repeatable(&self) -> bool {
         match self {
-            Self::Step { .. } | Self::Reserve(..) => false,
+            Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
@@ -159,6 +174,7 @@ impl Task {
         match self {
             Self::Run(part, Goal::Commit, _) => part.may_write(),
             Self::Coordinate(plan, _) => plan.may_commit(),
+            Self::Copy(_) => true,
             _ => false,
         }
     }
@@ -198,6 +214,8 @@ pub enum Request {
     Echo,
     /// Bring your clock up to date. The reply carries it, as every frame does.
     Time,
+    /// Name a moment that holds every commit so far, and fix which names had a history then.
+    Moment,
     /// Show that you reach the bucket.
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
@@ -213,6 +231,7 @@ impl Request {
                 Some(part.tenant())
             }
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
+            Task::Copy(part) | Task::Lend(part) => Some(part.tenant()),
             Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,
@@ -263,6 +282,22 @@ pub struct Existence {
     pub changes: u64,
 }
 
+/// What a shard held at a moment.
+#[derive(Serialize, Deserialize)]
+pub struct Forked {
+    pub moment: Timestamp,
+    pub fork: Fork,
+    /// At the lender, until it has been sent.
+    #[serde(skip)]
+    pub _reservation: Option<Reservation>,
+}
+
+impl std::fmt::Debug for Forked {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Forked({:?}, {} bytes)", self.moment, self.fork.size_in_bytes())
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Results(Proven<Results>),
@@ -270,6 +305,9 @@ pub enum Reply {
     Pinned(Proven<Results>, Vec<Token>),
     Described(Proven<Result<Description, SqlError>>),
     Exists(Proven<Existence>),
+    Forked(Proven<Box<Forked>>),
+    /// `None` if the backup has that version. The moment is that of its last change.
+    BackedUp(Proven<Option<Box<Forked>>>),
 
     // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.
@@ -298,6 +336,8 @@ pub enum Reply {
     Term(Term, Duration),
     Report(DecisionReport),
     Snapshot(Epoch),
+    /// With the retention.
+    Moment(Timestamp, Duration),
     LogRecovered {
         point: u64,
     },

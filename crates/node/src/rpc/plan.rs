@@ -6,7 +6,7 @@ use front::Terms;
 use host::Host;
 use protocol::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Drawn, Statement};
+use sql::{Answer, Copying, Drawn, Statement};
 use values::SqlError;
 
 /// Names a held lock, a pinned version or a running transaction. Drawn at random.
@@ -85,6 +85,11 @@ impl Part {
     /// Its earlier steps do not count, since a replay leaves their sequences alone.
     pub fn sets_sequence(&self) -> bool {
         self.statements.iter().any(Statement::sets_sequence)
+    }
+
+    /// Reads the one statement of a part that copies a database.
+    pub fn copying(&self) -> Result<Copying, SqlError> {
+        Copying::parse(&self.statements)
     }
 
     /// Whether it may keep its shard's writers waiting for slow work. It may not if its role may only read.

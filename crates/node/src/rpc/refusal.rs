@@ -48,6 +48,8 @@ pub enum Cause {
     BucketSlow,
     #[error("the transaction's snapshot is no longer held")]
     PinLost,
+    #[error("the snapshot that was being copied has been replaced")]
+    Superseded,
     #[error("a node has more work than it can do")]
     Overloaded,
     #[error("a request waited for too long")]
@@ -57,6 +59,12 @@ pub enum Cause {
 impl From<Cause> for Refusal {
     fn from(cause: Cause) -> Self {
         Self::Retry(cause)
+    }
+}
+
+impl From<SqlError> for Refusal {
+    fn from(error: SqlError) -> Self {
+        Self::Failed(Box::new(error))
     }
 }
 

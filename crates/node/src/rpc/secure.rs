@@ -70,6 +70,12 @@ impl ClusterKey {
         blake3::derive_key("bucketbound 2027-01 salts for logins", &self.0)
     }
 
+    /// Tells this cluster from others, and nothing of the key.
+    pub fn fingerprint(&self) -> u64 {
+        let derived = blake3::derive_key("bucketbound 2027-01 the source of a backup", &self.0);
+        u64::from_le_bytes(*derived.first_chunk().expect("a key is longer"))
+    }
+
     fn configure(&self) -> Result<(TlsConnector, TlsAcceptor), rustls::Error> {
         let provider = Arc::new(provider());
         let private = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &self.0].concat());

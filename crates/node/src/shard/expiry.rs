@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bucket::{Bucket, Class};
 use futures::{StreamExt, stream};
 use host::{Host, Instant};
-use pages::PageError;
+use pages::{Garbage, PageError};
 use protocol::{Durability, Log, Policy, Timestamp};
 
 use super::{open::Shards, snapshots::Snapshotter, state::Shard};
@@ -111,17 +111,18 @@ impl Expirer {
             self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
             return Ok(false);
         }
-        let garbage = base.garbage(&[]).await?;
-        self.collect(garbage.keys).await;
+        let garbage = base.garbage().await?;
+        let is_done = !garbage.has_spared;
+        self.collect(garbage).await;
         shard.state.lock().past().note_expiry(&base);
-        Ok(!garbage.has_spared)
+        Ok(is_done)
     }
 
     /// Our snapshot was published first, so whoever takes over after we are confirmed starts from one that descends
     /// from the base.
-    async fn collect(&self, garbage: Vec<String>) {
-        if !garbage.is_empty() && self.log.confirm().wait().await == Durability::Durable {
-            self.bucket.delete(garbage).await;
+    async fn collect(&self, garbage: Garbage) {
+        if !garbage.keys.is_empty() && self.log.confirm().wait().await == Durability::Durable {
+            garbage.delete(&self.bucket).await;
         }
     }
 }

@@ -192,10 +192,10 @@ impl Shards {
         }
         let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
         let (archive, mut image) = snapshot.state;
-        let (mut past, snapshot_bytes) = (archive.past(), archive.head_bytes());
+        let (mut past, staging, snapshot_bytes) = (archive.past(), archive.staging(), archive.head_bytes());
         let replay = move || {
             for change in changes {
-                image.apply(&change.delta)?;
+                staging.apply(&mut image, &change.delta)?;
                 past.push(change.stamp.0, &change.logged);
             }
             Ok::<_, Corrupt>((image, past))

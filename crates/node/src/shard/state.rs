@@ -65,6 +65,8 @@ pub struct State {
     past: Past,
     pub expires: Expires,
     pub tenure: Tenure,
+    /// A [copy](crate::txn::copy) is on its way, and may take effect at a moment that has passed.
+    pub awaits_copy: bool,
     pub traffic: Traffic,
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
     pub covered: Option<Version>,
@@ -146,6 +148,7 @@ impl Shard {
             past,
             expires: Expires { at: archive.first_stamp().map(Timestamp), retry_at: None },
             tenure: Tenure::Serving,
+            awaits_copy: false,
             traffic: Traffic { since: now, ..Traffic::default() },
             covered: None,
             logged_bytes: 0,
@@ -187,7 +190,7 @@ impl Shard {
     /// Counts one use of the shard, unless we have stopped serving it.
     pub fn serve<T>(&self, now: Instant, read: impl FnOnce(&State) -> T) -> Result<T, Cause> {
         let mut state = self.state.lock();
-        if state.tenure != Tenure::Serving {
+        if state.tenure != Tenure::Serving || state.awaits_copy {
             return Err(Cause::Moving);
         }
         state.traffic.count_use(now);
@@ -212,6 +215,14 @@ impl Shard {
             state.past().clone()
         };
         past.image_at(moment.0).await
+    }
+
+    /// When it had last changed at such a moment. Two moments that agree in this have the same image.
+    pub async fn last_change(&self, moment: Timestamp) -> Result<Timestamp, PageError> {
+        let released = self.state.lock().history.advance_fully();
+        drop(released);
+        let past = self.state.lock().past().clone();
+        past.last_change(moment.0).await.map(Timestamp)
     }
 
     pub fn advance(&self) {

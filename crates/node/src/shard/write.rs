@@ -40,7 +40,8 @@ impl Writer {
         part: &Part,
         base: &Tip<Image>,
         Change { image, delta, uploaded }: Change,
-        prepare: Option<(Outcome, Timestamp)>,
+        prepare: Option<Outcome>,
+        stamp: Option<Timestamp>,
     ) -> Result<Ticket, Cause> {
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
@@ -55,8 +56,10 @@ impl Writer {
             None if is_large => (None, Some((image.clone(), delta))),
             None => (Some(delta), None),
         };
-        let ticket =
-            state.history.append(&self.log, base, image, logged, prepare).map_err(|_| Cause::Rewound)?;
+        let ticket = state
+            .history
+            .append(&self.log, base, image, logged, prepare, stamp)
+            .map_err(|_| Cause::Rewound)?;
         if changes_existence {
             state.changes_of_existence += 1;
             state.existence_changed_at = state.history.tip().stamp;

@@ -149,7 +149,11 @@ impl LocalTransactions {
                     expected_bytes = delta.len()
                 }
                 Some(change) => {
-                    return Ok((self.writer.append(shard, part, &tip, change, None)?, commits, ran.results));
+                    return Ok((
+                        self.writer.append(shard, part, &tip, change, None, None)?,
+                        commits,
+                        ran.results,
+                    ));
                 }
             }
         }

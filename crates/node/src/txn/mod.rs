@@ -7,10 +7,13 @@
 //! - [`past`] reads a shard as of an earlier moment.
 //! - [`overlay`] and [`sequences`] serve one that arrives a statement at a time, until its COMMIT takes
 //!   one of the two paths above.
+//! - [`copy`] creates a database from another, which [`lending`] gives it.
 
 pub mod coordinator;
+pub mod copy;
 pub mod holds;
 pub mod joint_snapshot;
+pub mod lending;
 pub mod local;
 pub mod locking;
 pub mod overlay;

@@ -202,7 +202,8 @@ impl Participant {
         let outcome = self.decisions.watch(txn);
         let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
         let change = change.unwrap_or_else(no_change);
-        let ticket = self.writer.append(&shard, &bid.part, &tip, change, Some((outcome.clone(), stamp)))?;
+        let ticket =
+            self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()), Some(stamp))?;
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {

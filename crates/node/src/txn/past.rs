@@ -115,14 +115,43 @@ impl Past {
             let mut effort = Effort::on_the_past();
             let reply = self.attempt(shard, moment, question, &mut effort).await;
             let Some(error) = effort.lost else { return reply };
-            // Expiry spares nothing for a reader. If the moment is still in range, a newer snapshot has replaced the
-            // one that we began with, which can happen only once.
-            self.forget(&shard.id);
-            self.timekeeper.check_horizon(moment).await?;
-            if std::mem::replace(&mut has_lost_before, true) {
-                return Err(self.runner.blame(shard, *error).await);
-            }
+            self.judge_loss(shard, moment, *error, &mut has_lost_before).await?;
         }
+    }
+
+    /// For a reader that has missed an object. Unless this fails, it should try again.
+    ///
+    /// Expiry spares nothing for a reader. If the moment is still in range, a newer snapshot has replaced the one that
+    /// it began with, which can happen only once.
+    pub async fn judge_loss(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        error: PageError,
+        has_lost_before: &mut bool,
+    ) -> Result<(), Refusal> {
+        self.forget(&shard.id);
+        self.timekeeper.check_horizon(moment).await?;
+        match std::mem::replace(has_lost_before, true) {
+            true => Err(self.runner.blame(shard, error).await),
+            false => Ok(()),
+        }
+    }
+
+    /// Fixes a moment, and finds the shard's content then.
+    pub async fn recall(
+        &self,
+        shard: &Shard,
+        moment: Timestamp,
+        tenant: &str,
+        effort: &mut Effort,
+    ) -> Result<(Proof, Arc<Recalled>), Refusal> {
+        let (proof, version) = self.fix(shard, moment).await?;
+        if version.stamp <= moment {
+            return Ok((proof, Arc::new(Recalled { image: version.state, _reservation: None })));
+        }
+        drop(version);
+        Ok((proof, self.rebuild(shard, moment, tenant).await?.map_err(|error| effort.lose(error))?))
     }
 
     async fn attempt(
@@ -132,18 +161,11 @@ impl Past {
         question: Question<'_>,
         effort: &mut Effort,
     ) -> Result<Reply, Refusal> {
-        let (proof, version) = self.fix(shard, moment).await?;
         let tenant = match question {
             Question::Run(part) => part.tenant(),
             Question::Describe(_, terms) => terms.tenant_or(&shard.id.0),
         };
-        let recalled = match version.stamp <= moment {
-            true => Arc::new(Recalled { image: version.state, _reservation: None }),
-            false => {
-                drop(version);
-                self.rebuild(shard, moment, tenant).await?.map_err(|error| effort.lose(error))?
-            }
-        };
+        let (proof, recalled) = self.recall(shard, moment, tenant, effort).await?;
         Ok(match question {
             Question::Run(part) => {
                 let ran =

@@ -74,7 +74,7 @@ impl Sequences {
             .unless_canceled(cancel, self.locker.run(shard, &mut job, Wait::new(Waiter::Alone)))
             .await?;
         let ticket = match change {
-            Some(change) => self.writer.append(shard, part, &tip, change, None)?,
+            Some(change) => self.writer.append(shard, part, &tip, change, None, None)?,
             None => tip.read(&self.log),
         };
         // Under the lock. Later we might find a ceiling that was raised after ours was rewound.

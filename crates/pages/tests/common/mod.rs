@@ -138,7 +138,7 @@ impl Owner {
 
     pub async fn expire(&mut self, horizon: u64) -> bool {
         let Some(expiry) = self.archive.expiry() else { return false };
-        let garbage = expiry.base(horizon).await.unwrap().garbage(&[]).await.unwrap();
+        let garbage = expiry.base(horizon).await.unwrap().garbage().await.unwrap();
         self.bucket.delete(garbage.keys).await;
         garbage.has_spared
     }

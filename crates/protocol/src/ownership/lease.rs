@@ -51,3 +51,19 @@ impl Lease {
         bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours
     }
 }
+
+/// Every name under one of the [`keys::shard_folders`] that has had a lease.
+pub async fn shards_in(bucket: &Bucket, folder: String) -> Vec<ShardId> {
+    let mut shards = Vec::new();
+    loop {
+        // Past every key of the last shard, however many it has.
+        let after = shards.last().map(|last| keys::shard(last) + "~");
+        let page = bucket.list_page(&folder, after.as_deref(), bucket::KEYS_PER_REQUEST).await;
+        let known = shards.len();
+        shards.extend(page.iter().filter_map(|listed| keys::shard_of(&listed.key)));
+        shards.dedup();
+        if page.len() < bucket::KEYS_PER_REQUEST || shards.len() == known {
+            return shards;
+        }
+    }
+}

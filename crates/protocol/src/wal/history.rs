@@ -270,21 +270,21 @@ impl<S: Clone> History<S> {
     /// that it depends on. If the entry is itself a prepare, its vote waits for that ticket and names that
     /// dependency. Without a `delta`, the entry is deferred until one is [supplied](Self::supply).
     ///
-    /// A prepare brings its coordinator's stamp. Any other entry is stamped here, so a reader that has moved the
-    /// clock up to its moment either finds the entry in the history, or is before it.
+    /// A prepare brings its coordinator's stamp, and a copy its template's. Any other entry is stamped here, so a
+    /// reader that has moved the clock up to its moment either finds the entry in the history, or is before it.
     pub fn append(
         &mut self,
         log: &Log,
         base: &Tip<S>,
         state: S,
         delta: Option<Bytes>,
-        prepare: Option<(Outcome, Timestamp)>,
+        prepare: Option<Outcome>,
+        stamp: Option<Timestamp>,
     ) -> Result<Ticket, Rewound> {
         let doomed = base.depends_on.as_ref().is_some_and(|outcome| outcome.get() == Some(Decision::Abort));
         if doomed || self.last().version != base.version {
             return Err(Rewound);
         }
-        let (prepare, stamp) = prepare.unzip();
         let stamp = stamp.unwrap_or_else(|| log.clock().stamp());
         self.newest.counter += 1;
         assert!(

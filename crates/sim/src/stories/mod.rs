@@ -5,10 +5,12 @@
 //! is judged all the same. That it does reach its race is shown by the deliberate mistakes.
 
 mod audits;
+mod backups;
 mod births;
 mod chains;
 mod collection;
 mod conversations;
+mod copies;
 mod crowds;
 mod draws;
 mod errands;
@@ -64,6 +66,13 @@ pub const STORIES: &[Story] = &stories![
     past::storm_of_copies_and_large_transactions in staging::stage_everything,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
     overload::storm_on_a_finite_bucket in overload::prepare,
+    copies::a_copy_of_a_copy_outlives_both in copies::keeping_nothing,
+    copies::a_copy_is_copied_before_its_first_snapshot in copies::keeping_nothing,
+    copies::a_pin_comes_too_late in copies::keeping_nothing,
+    copies::an_owner_dies_between_its_pin_and_its_entry in copies::keeping_nothing,
+    copies::a_write_overtakes_a_copy in copies::keeping_everything,
+    copies::a_name_is_given_to_a_copy in copies::keeping_everything,
+    backups::backups_are_killed_and_the_last_is_served in copies::keeping_everything,
     failover::an_owner_is_killed in watched_trio,
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,

@@ -101,6 +101,8 @@ pub struct Managed {
     /// IF EXISTS, or IF NOT EXISTS.
     pub lenient: bool,
     pub cascade: bool,
+    /// It names a database as its TEMPLATE.
+    pub copies: bool,
 }
 
 /// VACUUM, ANALYZE or LOCK. There is nothing to do but see that what they name exists.

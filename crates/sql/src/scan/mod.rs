@@ -64,6 +64,8 @@ pub struct Query {
     /// CREATE, ALTER or DROP of a database or schema.
     pub manages_database: bool,
     pub drops_database: bool,
+    /// The TEMPLATE of CREATE DATABASE.
+    pub copied_database: Option<Box<str>>,
     pub placement: Placement,
     pub names: Names,
     /// Set if it is the query of a DECLARE.

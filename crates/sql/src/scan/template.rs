@@ -9,7 +9,7 @@ use super::{
     lexer::{Kind, Lexer, Token, continues_word},
     names::{Names, Walk},
 };
-use crate::{Arguments, Effect, statement::MAX_PARAMETERS};
+use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMETERS};
 
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
@@ -131,7 +131,12 @@ pub fn query(
             says_temporary(&pair[0])
                 && matches!(pair[1].kind, Kind::Dot | Kind::Word(Keyword::Table | Keyword::Relation))
         });
+    let copied_database = walk.manages_database.then(|| copied(Cursor::new(text, tokens))).flatten();
     let effect = match first {
+        _ if let Some(database) = &copied_database => {
+            literals.push_string(database);
+            Effect::CopyDatabase
+        }
         Kind::Word(Keyword::Create) if walk.manages_database => Effect::CreateDatabase,
         _ if walk.sets_sequence => Effect::SetSequence,
         _ if is_data && !walk.writes => Effect::Read,
@@ -145,10 +150,22 @@ pub fn query(
         may_change_schema: !is_data,
         manages_database: walk.manages_database,
         drops_database: walk.manages_database && first == Kind::Word(Keyword::Drop),
+        copied_database: copied_database.map(String::into_boxed_str),
         placement: if is_data { Placement::Anywhere } else { Placement::of(Cursor::new(text, tokens)) },
         names,
         cursor: None,
     })
+}
+
+/// The database that CREATE DATABASE names as its template.
+fn copied(mut cursor: Cursor) -> Option<String> {
+    cursor.eat_any(&["create database if not exists", "create database"]).then_some(())?;
+    cursor.name().ok()?;
+    while !cursor.eat("template") {
+        cursor.take(|_, _| Some(()))?;
+    }
+    cursor.eat("=");
+    cursor.value().ok().filter(|name| !BLANK_TEMPLATES.contains(&&**name))
 }
 
 /// False for a string that only the parser can read, and for the two numbers whose type a minus changes.

@@ -104,7 +104,7 @@ impl LocalTransactions {
         let (_admitted, image) =
             (self.backpressure.admit_write(part.tenant(), change.delta.len()).await?, change.image.clone());
         shard.advance();
-        self.writer.append(shard, part, base, change, None)?;
+        self.writer.append(shard, part, base, change, None, None)?;
         // An abort may have rewound the shard already.
         let tip = shard.tip(self.host.now())?;
         image.moved(&image, &tip.state).map(|_| tip).ok_or(Cause::Rewound.into())

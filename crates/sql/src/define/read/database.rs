@@ -4,7 +4,7 @@ use sqlparser::parser::Parser;
 use values::{Result, fail};
 
 use super::Reader;
-use crate::{Command, Object, define::tree::Managed, syntax::refuse};
+use crate::{Command, Object, database::BLANK_TEMPLATES, define::tree::Managed, syntax::refuse};
 
 /// PostgreSQL's options of CREATE DATABASE, each with the values that ask for what every database is anyway.
 const OPTIONS: [(&str, &[&str]); 15] = [
@@ -22,7 +22,7 @@ const OPTIONS: [(&str, &[&str]); 15] = [
     ("owner", &["postgres"]),
     ("strategy", &["wal_log", "file_copy"]),
     ("tablespace", &["pg_default"]),
-    ("template", &["template0", "template1"]),
+    ("template", &BLANK_TEMPLATES),
 ];
 
 pub fn database(parser: &mut Parser) -> Result<Managed> {
@@ -32,10 +32,10 @@ pub fn database(parser: &mut Parser) -> Result<Managed> {
     let lenient = reader.eat(if creates { "if not exists" } else { "if exists" });
     reader.refuse_any("CREATE SCHEMA", "authorization")?;
     reader.name()?;
-    let mut cascade = !is_schema;
+    let (mut cascade, mut copies) = (!is_schema, false);
     match (creates, is_schema) {
         (true, true) => reader.refuse_any("CREATE SCHEMA ...", "authorization, create, grant")?,
-        (true, false) => reader.database_options()?,
+        (true, false) => copies = reader.database_options()?,
         (false, true) if reader.sees(",") => return refuse("dropping several schemas in one statement"),
         (false, true) => cascade = reader.cascade(),
         // No connection ever stands in the way.
@@ -45,13 +45,15 @@ pub fn database(parser: &mut Parser) -> Result<Managed> {
         command: if creates { Command::Create(object) } else { Command::Drop(object) },
         lenient,
         cascade,
+        copies,
     })
 }
 
 impl Reader<'_, '_> {
-    fn database_options(&mut self) -> Result<()> {
+    /// Returns whether they name a database to copy.
+    fn database_options(&mut self) -> Result<bool> {
         self.eat("with");
-        let mut seen = Vec::new();
+        let (mut seen, mut copies) = (Vec::new(), false);
         while let Some((option, harmless)) = OPTIONS.iter().find(|(option, _)| self.eat(option)) {
             if seen.contains(option) {
                 fail!(SYNTAX_ERROR, "conflicting or redundant options");
@@ -59,10 +61,12 @@ impl Reader<'_, '_> {
             seen.push(option);
             self.eat("=");
             let value = self.value()?;
-            if value != "default" && !harmless.contains(&&*value.to_lowercase()) {
+            if *option == "template" {
+                copies = !harmless.contains(&&*value);
+            } else if value != "default" && !harmless.contains(&&*value.to_lowercase()) {
                 return refuse(format_args!("CREATE DATABASE ... {} {value}", option.to_uppercase()));
             }
         }
-        Ok(())
+        Ok(copies)
     }
 }

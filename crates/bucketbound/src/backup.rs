@@ -1,0 +1,71 @@
+//! `backup`: one moment of a running cluster, copied to another bucket. [`node::Backup`] says how.
+
+use anyhow::Context;
+use bucket::{Class, FORMAT_KEY};
+use host::Host;
+use node::{Backup, BackupReport, ClusterKey, Source, Target};
+use serde_json::json;
+use values::Zone;
+
+use crate::{
+    location::{Location, visitor},
+    progress,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    location: Location,
+    /// Where to copy it: an empty place, or one that holds an earlier backup of the same cluster
+    #[arg(long, env = "BUCKETBOUND_TO", value_name = "s3://NAME/PREFIX")]
+    to: String,
+    /// How many databases to copy at once. Fewer take less of the bucket and the nodes
+    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value_t = 64, value_name = "N",
+        value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
+    /// Print JSON
+    #[arg(long, env = "BUCKETBOUND_JSON")]
+    json: bool,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let Args { location, to, concurrency, json } = args;
+    let host = Host::real();
+    let from = location.open_cluster(&host).await?.for_class(Class::Bulk);
+    let source = Source::new(&host, &from, visitor(&host, &from).await?);
+    let target = open_target(&host, &location.beside(&to), &ClusterKey::read(&from).await?).await;
+    let target = target.with_context(|| format!("refusing {to}"))?;
+
+    let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());
+    let backup = Backup { host: host.clone(), source, target, concurrency: concurrency.into() };
+    let advance = |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    };
+    let BackupReport { moment, names, changed, bytes } = backup.run(advance).await?;
+    bar.finish_and_clear();
+
+    let (moment, seconds) = (Zone::UTC.spell_moment(moment.micros()), (host.now() - began).as_secs_f64());
+    if json {
+        let report = json!({"to": to, "moment": moment, "names": names, "changed": changed, "bytes": bytes, "seconds": seconds});
+        println!("{report:#}");
+    } else {
+        println!("{to} now holds the cluster as of {moment}.");
+        println!(
+            "Databases that had changed: {changed} of {names}. Uploaded {bytes} bytes in {seconds:.1} s."
+        );
+    }
+    Ok(())
+}
+
+/// It gets a key of its own, so nodes that serve it cannot pass for the source's.
+async fn open_target(host: &Host, location: &Location, source: &ClusterKey) -> anyhow::Result<Target> {
+    let bucket = location.open(host)?.for_class(Class::Bulk);
+    location.reach(host, &bucket, bucket.get(FORMAT_KEY)).await?;
+    bucket.probe().await.map_err(anyhow::Error::msg)?;
+    let target = Target::new(host, &bucket);
+    target.reserve(source.fingerprint()).await?;
+    bucket.adopt_format().await.map_err(anyhow::Error::msg)?;
+    ClusterKey::adopt(&bucket).await?;
+    Ok(target)
+}

@@ -1,0 +1,141 @@
+//! `backup`, and a second cluster on what it leaves.
+
+use std::{path::Path, process::Stdio, sync::Arc};
+
+use anyhow::Result;
+use bucket::Bucket;
+use host::Host;
+use lab::{
+    bucket::{Faults, Outage},
+    cluster::{Cluster, NodeOptions, Options, Storage},
+};
+use serde_json::Value;
+
+use crate::{copies::notes, support::*};
+
+const TARGET: &str = "s3://bucketbound/backup";
+const MERCHANTS: usize = 6;
+
+/// A cluster on the target, with no node yet.
+async fn target_of(source: &Cluster, dir: &Path) -> Result<Cluster> {
+    let storage = Storage::External { url: TARGET.into(), variables: source.variables("restored") };
+    Cluster::start(Options { storage, ..options(dir, 0, &[]) }).await
+}
+
+async fn back_up(source: &Cluster) -> Result<Value> {
+    Ok(serde_json::from_str(&printed(source, &["backup", "--to", TARGET, "--json"]).await?)?)
+}
+
+/// Starts a backup whose requests for `keys` are never answered, and kills it once it has written some other.
+async fn interrupt(source: &Cluster, target: &Cluster, keys: &str, written: &str) -> Result<()> {
+    let bucket = Bucket::new(Host::real(), Arc::new(target.store()?));
+    let count = async || bucket.list("", None).await.iter().filter(|it| it.key.contains(written)).count();
+    let before = count().await;
+    source
+        .control()?
+        .set_faults_on("doomed", keys, Faults { outage: Some(Outage::Silent), ..Faults::default() })
+        .await?;
+    let mut backup = tokio::process::Command::new(BINARY);
+    backup.args(["backup", "--bucket", &source.location(), "--to", TARGET]).envs(source.variables("doomed"));
+    let mut backup = backup.stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+    eventually("the backup gets under way", async || Ok(count().await > before)).await?;
+    Ok(backup.kill().await?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_load_holds_one_moment_and_the_next_copies_only_what_changed() -> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(options(dir.path(), 3, &["--snapshot-after", "1s"])).await?;
+    let sql = &mut connect(&source, 0).await?;
+    create_large(sql, "shop").await?;
+    insist(sql, "CREATE DATABASE copy TEMPLATE shop").await?;
+    insist(sql, "CREATE DATABASE doomed; CREATE USER clerk").await?;
+    insist(sql, "ALTER SYSTEM SET bucketbound.retention = '7 days'").await?;
+    for m in 0..MERCHANTS {
+        insist(sql, &format!("CREATE DATABASE m{m}; CREATE TABLE m{m}.t AS SELECT 0 AS cents")).await?;
+    }
+    let first = back_up(&source).await?;
+    assert_eq!(back_up(&source).await?["changed"], 0);
+
+    insist(sql, "UPDATE shop.notes SET note = 'paid' WHERE id = 7; DROP DATABASE doomed").await?;
+    let pay = async |from: usize| -> Result<()> {
+        let (sql, to) = (&mut connect(&source, from % 3).await?, (from + 1) % MERCHANTS);
+        let payment = format!(
+            "UPDATE m{from}.t SET cents = cents - {from} - 1; UPDATE m{to}.t SET cents = cents + {from} + 1"
+        );
+        loop {
+            insist(sql, &payment).await?;
+        }
+    };
+    let last = tokio::select! {
+        failed = futures::future::try_join_all((0..MERCHANTS).map(pay)) => return failed.map(drop),
+        last = async { tokio::time::sleep(SECOND).await; back_up(&source).await } => last?,
+    };
+    assert!(last["bytes"].as_u64() < first["bytes"].as_u64().map(|bytes| bytes / 4), "{first} {last}");
+
+    let target = target_of(&source, restored_dir.path()).await?;
+    let verified = printed(&target, &["verify"]).await?;
+    assert!(verified.contains("Sound databases: 9.") && !verified.contains("not ours"), "{verified}");
+    futures::try_join!(target.add_node(NodeOptions::default()), target.add_node(NodeOptions::default()))?;
+    let restored = &mut connect(&target, 1).await?;
+    insist(sql, &format!("SET bucketbound.as_of = {}", last["moment"].to_string().replace('"', "'"))).await?;
+    let mut total = 0;
+    for query in (0..MERCHANTS).map(|m| format!("SELECT cents FROM m{m}.t")) {
+        let cents = ask(restored, &query).await;
+        assert_eq!(cents, ask(sql, &query).await);
+        total += cents.parse::<i64>()?;
+    }
+    assert_eq!(total, 0);
+    for database in ["shop", "copy", "doomed"] {
+        assert_eq!(notes(restored, database).await, notes(sql, database).await);
+    }
+    assert_eq!(ask(restored, "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'").await, "1");
+    assert_eq!(
+        ask(restored, "SHOW bucketbound.retention").await,
+        ask(sql, "SHOW bucketbound.retention").await
+    );
+    let too_early = format!("SET bucketbound.as_of = {}", first["moment"].to_string().replace('"', "'"));
+    assert_eq!(ask(restored, &too_early).await, "22023");
+
+    insist(restored, "UPDATE shop.notes SET note = 'again' WHERE id < 5000").await?;
+    assert!(complaint(&source, &["backup", "--to", TARGET]).await?.contains("takes no more backups"));
+    target.stop().await;
+    printed(&target, &["verify"]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_killed_is_resumed_or_finished_by_the_first_node() -> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (sql, target) = (&mut connect(&source, 0).await?, target_of(&source, restored_dir.path()).await?);
+    create_large(sql, "shop").await?;
+    create_large(sql, "slow").await?;
+
+    let staged = format!("{}/backup/", bucket::spread("shop"));
+    interrupt(&source, &target, "/db/slow/", &staged).await?;
+    assert!(complaint(&target, &["node"]).await?.contains("has not finished"));
+    assert!(complaint(&target, &["verify"]).await?.contains("has not finished"));
+    let resumed = back_up(&source).await?["bytes"].as_u64();
+    let afresh: Value = serde_json::from_str(
+        &printed(&source, &["backup", "--to", "s3://bucketbound/other", "--json"]).await?,
+    )?;
+    assert!(resumed < afresh["bytes"].as_u64().map(|bytes| bytes / 3 * 2), "{resumed:?} {afresh}");
+
+    // This one commits, and cannot install one database of the two.
+    insist(sql, "DELETE FROM shop.notes WHERE id > 10; DELETE FROM slow.notes WHERE id > 10").await?;
+    let manifest = pages::imported_as(1).key(&protocol::keys::shard(&protocol::ShardId("slow".into())));
+    interrupt(&source, &target, &manifest, "cluster/backup/").await?;
+    printed(&target, &["verify"]).await?;
+    source.node(0).kill().await;
+    assert!(complaint(&source, &["backup", "--to", "s3://bucketbound/other"]).await?.contains("no node"));
+    target.add_node(NodeOptions::default()).await?;
+    let counts = "SELECT count(*) FROM shop.notes; SELECT count(*) FROM slow.notes";
+    assert_eq!(ask(&mut connect(&target, 0).await?, counts).await, "10,10");
+
+    let location = source.location();
+    assert!(complaint(&target, &["backup", "--to", &location]).await?.contains("not a backup"));
+    assert!(
+        complaint(&target, &["backup", "--to", "s3://bucketbound/other"]).await?.contains("another cluster")
+    );
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! What a backup asks of the running cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use front::Terms;
+use futures::{StreamExt, stream};
+use host::{Host, Map, TICK};
+use pages::PageStore;
+use parking_lot::Mutex;
+use protocol::{IncarnationId, Members, ShardId, Timestamp, keys};
+use values::SqlState;
+
+use super::target::{BackupError, page_store};
+use crate::{
+    admin::visitor::{Line, Node, Visitor},
+    rpc::{
+        message::{Forked, Reply, Request, Task},
+        plan::Part,
+        refusal::{Cause, Refusal},
+    },
+};
+
+/// Nodes hold a backup's requests back under overload, and charge its memory, as they would one merchant's.
+const TENANT: &str = "pg_backup";
+/// An owner may have to be replaced, and its shard opened.
+const CALL_PATIENCE: Duration = Duration::from_secs(30);
+/// For one database, through any number of failures.
+const PATIENCE: Duration = Duration::from_secs(120);
+const LISTINGS_AT_ONCE: usize = 64;
+
+pub struct Source {
+    host: Host,
+    bucket: Bucket,
+    visitor: Visitor,
+    pub(super) pages: Arc<PageStore>,
+    /// Those that answered when we last looked.
+    nodes: tokio::sync::Mutex<Vec<Node>>,
+    /// A connection for each of 40,000 databases would use up this machine's ports.
+    idle: Mutex<Map<IncarnationId, Vec<Line>>>,
+}
+
+impl Source {
+    pub fn new(host: &Host, bucket: &Bucket, visitor: Visitor) -> Self {
+        let (nodes, idle) = Default::default();
+        Self {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            visitor,
+            pages: page_store(host, bucket),
+            nodes,
+            idle,
+        }
+    }
+
+    /// A moment that holds every commit so far, the retention, and every name that had held a database by then.
+    pub(super) async fn survey(&self) -> Result<(Timestamp, Duration, Vec<ShardId>), BackupError> {
+        let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {
+            return Err(BackupError::Source("a node did not name a moment".into()));
+        };
+        let folders =
+            stream::iter(keys::shard_folders()).map(|folder| protocol::shards_in(&self.bucket, folder));
+        Ok((moment, retention, folders.buffered(LISTINGS_AT_ONCE).concat().await))
+    }
+
+    /// What a name held at `moment`, unless its last change by then was at `known`. The fork's moment is that change's.
+    pub(super) async fn fork(
+        &self,
+        shard: &ShardId,
+        moment: Timestamp,
+        known: Timestamp,
+    ) -> Result<Option<Forked>, BackupError> {
+        let terms = Terms { tenant: Some(TENANT.into()), ..Terms::default() };
+        let task = Task::BackUp { part: Arc::new(Part { terms, ..Part::new(shard.clone()) }), moment, known };
+        let request =
+            |resolve| Request::Owner { shard: shard.clone(), task: task.clone(), creates: false, resolve };
+        match self.insist(request).await? {
+            Reply::BackedUp(forked) => Ok(forked.into_inner().map(|forked| *forked)),
+            _ => Err(BackupError::Source(format!("the owner of {shard} did not give it"))),
+        }
+    }
+
+    /// Asks any node, and whichever it sends us to. The request is told whether we have been sent on.
+    async fn insist(&self, request: impl Fn(bool) -> Request) -> Result<Reply, BackupError> {
+        let (began, mut sent_to, mut pause) = (self.host.now(), None, Duration::ZERO);
+        loop {
+            let node = self.choose(sent_to).await?;
+            let refusal = match self.call(&node, request(sent_to.take().is_some())).await {
+                Ok(reply) => return Ok(reply),
+                Err(Refusal::Failed(error)) if error.state == SqlState::INVALID_PARAMETER => {
+                    return Err(BackupError::Expired(error.message));
+                }
+                Err(refusal @ (Refusal::Retry(_) | Refusal::Elsewhere(_)))
+                    if self.host.now() - began < PATIENCE =>
+                {
+                    refusal
+                }
+                Err(refusal) => return Err(BackupError::Source(refusal.into_error().message)),
+            };
+            match refusal {
+                Refusal::Elsewhere(holder) => sent_to = Some(holder),
+                Refusal::Retry(Cause::Unreachable) => self.nodes.lock().await.retain(|other| *other != node),
+                _ => {}
+            }
+            // The first redirect is no sign of trouble.
+            self.host.sleep(self.host.jitter(pause)).await;
+            pause = (pause * 2).clamp(TICK / 10, 20 * TICK);
+        }
+    }
+
+    /// The node that is `wanted`, if it answers, or else any that does.
+    async fn choose(&self, wanted: Option<IncarnationId>) -> Result<Node, BackupError> {
+        let mut nodes = self.nodes.lock().await;
+        if let Some(wanted) = wanted.filter(|&wanted| nodes.iter().all(|node| node.0 != wanted)) {
+            nodes.extend(Members::survey(&self.bucket).await.into_iter().filter(|node| node.0 == wanted));
+        }
+        if nodes.is_empty() {
+            *nodes = self.visitor.running().await;
+        }
+        let any = nodes.get(self.host.random() as usize % nodes.len().max(1));
+        nodes.iter().find(|node| Some(node.0) == wanted).or(any).cloned().ok_or(BackupError::NoNodes)
+    }
+
+    async fn call(&self, node: &Node, request: Request) -> Result<Reply, Refusal> {
+        let call = async {
+            let idle = self.idle.lock().get_mut(&node.0).and_then(Vec::pop);
+            let mut line = match idle {
+                Some(line) => line,
+                None => self.visitor.dial(node).await?,
+            };
+            let result = line.call(None, request).await?;
+            self.idle.lock().entry(node.0).or_default().push(line);
+            result
+        };
+        self.host.timeout(CALL_PATIENCE, call).await.ok_or(Cause::Unreachable)?
+    }
+}

@@ -1,0 +1,259 @@
+//! The bucket that backups go to. It holds one whole moment, however a run is cut short.
+//!
+//! A run is the owner of a new epoch of each database that has changed. It uploads the pages, and *stages* a manifest
+//! where no node looks. It commits by creating the next numbered *record*, which names those manifests. Only then does
+//! it *install* them, one by one. Whoever finds a record that is not installed finishes that first, and needs no source
+//! for it. Before a node serves the target, it takes the next number itself, so no backup can commit under it.
+//! `models/backup.py` checks all this.
+//!
+//! ```text
+//! cluster/backup/<number>              a record; newest first
+//! cluster/backup/<number>-installed
+//! <hash>/backup/<shard's prefix><epoch>-<last change>-<nonce>    a staged manifest
+//! ```
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bucket::{
+    Bucket, Created, FORMAT_KEY,
+    envelope::{self, Corrupt},
+};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use host::Host;
+use pages::{CacheConfig, PageError, PageStore};
+use protocol::{Epoch, IncarnationId, Lease, Retention, ShardId, Timestamp, keys};
+use serde::{Deserialize, Serialize};
+
+const RECORDS: &str = "cluster/backup/";
+const INSTALLED: &str = "-installed";
+/// Each takes a few small requests, and a node may be waiting to start.
+const INSTALLS_AT_ONCE: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("the target holds a cluster that is not a backup")]
+    NotABackup,
+    #[error("the target holds backups of another cluster")]
+    AnotherSource,
+    #[error("nodes have served the target, so it takes no more backups")]
+    Served,
+    #[error("the first backup to this bucket has not finished: run `bucketbound backup` again")]
+    Unfinished,
+    #[error("another backup to the same target finished first, or nodes have started on it")]
+    Overtaken,
+    #[error(
+        "no node of the source answers, and only a running cluster can name one moment for all its databases"
+    )]
+    NoNodes,
+    #[error("the moment expired before it was copied, so the retention must be longer ({0})")]
+    Expired(String),
+    #[error("{0}")]
+    Source(String),
+    #[error(transparent)]
+    Damage(#[from] PageError),
+}
+
+impl From<Corrupt> for BackupError {
+    fn from(corrupt: Corrupt) -> Self {
+        Self::Damage(corrupt.into())
+    }
+}
+
+/// Number 0 holds no moment. It only reserves the bucket for its source.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub number: u64,
+    pub source: u64,
+    pub moment: Timestamp,
+    /// The source's.
+    pub retention: Duration,
+    pub is_served: bool,
+    pub databases: BTreeMap<ShardId, Copied>,
+}
+
+/// One version of a database, or of a name that no longer holds one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Copied {
+    /// The stamp of the source's last write to it.
+    pub changed_at: Timestamp,
+    pub epoch: Epoch,
+    /// Tells its manifest from those that other runs have staged for the same version.
+    pub nonce: u64,
+    /// The number of the record that brought it.
+    pub record: u64,
+}
+
+impl Record {
+    fn key(number: u64) -> String {
+        format!("{RECORDS}{:020}", u64::MAX - number)
+    }
+
+    fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
+        let record: Self = envelope::unwrap(key, bytes)?;
+        let fits = Self::key(record.number) == key && record.number < u64::MAX;
+        if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
+    }
+}
+
+fn staging_folder(shard: &ShardId) -> String {
+    format!("{}/backup/{}", bucket::spread(&*shard.0), keys::shard(shard))
+}
+
+impl Copied {
+    /// What the keys of all staged manifests of this version begin with.
+    fn staged_as(&self, shard: &ShardId) -> String {
+        format!("{}{:016x}-{:016x}-", staging_folder(shard), self.epoch.0, self.changed_at.0)
+    }
+
+    fn staged_key(&self, shard: &ShardId) -> String {
+        format!("{}{:016x}", self.staged_as(shard), self.nonce)
+    }
+}
+
+/// Its cache is for the indexes and changed pages of the databases that are in progress.
+pub(super) fn page_store(host: &Host, bucket: &Bucket) -> Arc<PageStore> {
+    PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes: 128 << 20, disk: None })
+}
+
+/// A bucket that may hold backups.
+pub struct Target {
+    bucket: Bucket,
+    pub(super) pages: Arc<PageStore>,
+}
+
+impl Target {
+    pub fn new(host: &Host, bucket: &Bucket) -> Self {
+        Self { bucket: bucket.clone(), pages: page_store(host, bucket) }
+    }
+
+    /// For a node that is about to start. It costs one listing unless the bucket has held a backup.
+    pub async fn prepare_to_serve(&self) -> Result<(), BackupError> {
+        while let Some(record) = self.newest().await? {
+            if record.is_served {
+                // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.
+                Retention::begin_at(&self.bucket, record.moment, record.retention).await;
+                break;
+            } else if record.number == 0 {
+                return Err(BackupError::Unfinished);
+            }
+            tracing::info!(number = record.number, "serving a backup, so this bucket will take no more");
+            let databases = BTreeMap::new();
+            self.create(&Record { number: record.number + 1, is_served: true, databases, ..record }).await;
+        }
+        Ok(())
+    }
+
+    /// Reserves an empty bucket for the backups of `source`, or checks that it is reserved so.
+    pub async fn reserve(&self, source: u64) -> Result<(), BackupError> {
+        // A run writes the format after its first record, so we look in the other order.
+        let has_cluster = self.bucket.get(FORMAT_KEY).await.is_some();
+        loop {
+            match self.newest().await? {
+                None if has_cluster => return Err(BackupError::NotABackup),
+                None => _ = self.create(&Record { source, ..Record::default() }).await,
+                Some(record) if record.is_served => return Err(BackupError::Served),
+                Some(record) if record.source != source => return Err(BackupError::AnotherSource),
+                Some(_) => return Ok(()),
+            }
+        }
+    }
+
+    /// The newest record, once it is installed.
+    pub(super) async fn newest(&self) -> Result<Option<Record>, BackupError> {
+        let Some((record, is_installed)) = self.read_newest().await? else { return Ok(None) };
+        if !is_installed {
+            self.install(&record).await?;
+        }
+        Ok(Some(record))
+    }
+
+    /// The keys of the manifests that the newest backup stands on, if there is one and no node has served it.
+    /// Either of a pair will do. It writes nothing.
+    pub async fn manifests(&self) -> Result<Vec<[String; 2]>, BackupError> {
+        let Some((record, _)) = self.read_newest().await? else { return Ok(Vec::new()) };
+        let keys = |(shard, copied): (&ShardId, &Copied)| {
+            [pages::imported_as(copied.epoch.0).key(&keys::shard(shard)), copied.staged_key(shard)]
+        };
+        if record.number == 0 {
+            Err(BackupError::Unfinished)
+        } else {
+            Ok(record.databases.iter().map(keys).collect())
+        }
+    }
+
+    /// Also says whether it is installed.
+    async fn read_newest(&self) -> Result<Option<(Record, bool)>, BackupError> {
+        let listed = self.bucket.list_page(RECORDS, None, 2).await;
+        let Some(first) = listed.first() else { return Ok(None) };
+        let found = self.bucket.get_sized(&first.key, first.size).await;
+        let record =
+            Record::decode(&first.key, &found.ok_or_else(|| PageError::Missing(first.key.clone()))?)?;
+        Ok(Some((record, listed.get(1).is_some_and(|second| second.key == first.key.clone() + INSTALLED))))
+    }
+
+    async fn create(&self, record: &Record) -> bool {
+        self.bucket.create(&Record::key(record.number), envelope::wrap(record)).await == Created::Ours
+    }
+
+    /// Takes the lease of the epoch that `copied` is for. Returns the nonce of a manifest that an earlier run has
+    /// staged for the same version, if there is one.
+    pub(super) async fn claim(&self, shard: &ShardId, copied: &Copied) -> Option<u64> {
+        // A node may have taken it instead, and then we cannot commit.
+        let lease = Lease {
+            holder: IncarnationId::BACKUP,
+            handed_over_at: None,
+            for_load: false,
+            clock: copied.changed_at,
+        };
+        let begins = copied.staged_as(shard);
+        let claim = lease.create(&self.bucket, shard, copied.epoch);
+        let (_, staged) = futures::join!(claim, self.bucket.list_page(&begins, None, 1));
+        u64::from_str_radix(&staged.first()?.key[begins.len()..], 16).ok()
+    }
+
+    pub(super) async fn stage(&self, shard: &ShardId, copied: &Copied, manifest: Bytes) {
+        self.bucket.put(&copied.staged_key(shard), manifest).await;
+    }
+
+    pub(super) async fn commit(&self, record: &Record) -> Result<(), BackupError> {
+        // The record would not stop a node that found the bucket empty just as we did.
+        let has_nodes = !self.bucket.list_page(keys::NODES, None, 1).await.is_empty();
+        if has_nodes || !self.create(record).await {
+            return Err(BackupError::Overtaken);
+        }
+        self.install(record).await
+    }
+
+    async fn install(&self, record: &Record) -> Result<(), BackupError> {
+        let changed = record.databases.iter().filter(|(_, copied)| copied.record == record.number);
+        let installs = Vec::from_iter(changed.map(|(shard, copied)| self.install_one(shard, copied)));
+        if !installs.is_empty() {
+            stream::iter(installs).buffer_unordered(INSTALLS_AT_ONCE).try_collect::<()>().await?;
+            self.bucket.put(&(Record::key(record.number) + INSTALLED), Bytes::new()).await;
+        }
+        Ok(())
+    }
+
+    /// Deletes nothing of a later epoch, since we may have slept while other runs or nodes went on.
+    async fn install_one(&self, shard: &ShardId, copied: &Copied) -> Result<(), BackupError> {
+        let Some(manifest) = self.bucket.get(&copied.staged_key(shard)).await else {
+            // Someone has finished the work, unless the bucket has lost the manifest.
+            return Ok(self.pages.expect_installed(&keys::shard(shard), copied.epoch.0).await?);
+        };
+        self.pages.install(&keys::shard(shard), copied.epoch.0, manifest).await?;
+        let folder = staging_folder(shard);
+        let later = format!("{folder}{:016x}", copied.epoch.next().0);
+        let staged = self.bucket.list(&folder, None).await.into_iter().map(|listed| listed.key);
+        self.bucket.delete(staged.filter(|key| *key < later).collect()).await;
+        Ok(())
+    }
+
+    /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own.
+    pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
+        match key.starts_with(RECORDS) && !key.ends_with(INSTALLED) {
+            true => Record::decode(key, body).map(|_| true),
+            false => Ok(key.starts_with(RECORDS) || key.split('/').nth(1) == Some("backup")),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Pins, which keep a shard from deleting what a [fork](crate::fork) of it has borrowed.
+//!
+//! A pin is two empty objects, so that each side finds its own with one short listing, however many forks there are.
+//!
+//! ```text
+//! <hash>/pins/<lender><what>/<fork><upload>              the pin, which the lender heeds
+//! <hash>/pages/<fork><upload>.pin/<lender><what>         its receipt, among the fork's own objects
+//! ```
+//!
+//! The fork owns the receipt as it does a staged object: first its entry names it, and then each manifest that borrows
+//! anything. So the usual rule finds when it is garbage, even if the fork never committed. The receipt is made before
+//! the pin and deleted after it, so no pin is forgotten.
+//!
+//! A pin can come too late. The lender chooses what to delete and *then* lists its pins, and the fork makes its pin and
+//! *then* checks that the lender still needs the snapshot itself. So one of the two sees the other.
+
+use bucket::{Class, KEYS_PER_REQUEST};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    PageStore,
+    manifest::{self, ObjectNumber, RECEIPT, SnapshotName},
+    snapshot::Snapshot,
+};
+
+/// Something of a lender's that is not to be deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pinned {
+    /// Its prefix.
+    lender: Box<str>,
+    what: What,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum What {
+    /// With all that it needs, its own pin included.
+    Manifest(SnapshotName),
+    /// The lender is a fork itself, and had no manifest yet. This is the epoch and the number of its receipt.
+    Receipt(u64, ObjectNumber),
+}
+
+impl Pinned {
+    pub(crate) fn of(snapshot: &Snapshot) -> Self {
+        let what = match &snapshot.held_by {
+            Some(pin) => What::Receipt(pin.epoch, pin.number),
+            None => What::Manifest(snapshot.name),
+        };
+        Self { lender: snapshot.shelf.prefix.clone(), what }
+    }
+}
+
+impl What {
+    fn name(self) -> String {
+        match self {
+            Self::Manifest(SnapshotName { epoch, count }) => format!("manifest-{epoch:016x}-{count:016x}"),
+            Self::Receipt(epoch, number) => format!("receipt-{epoch:016x}-{number:016x}"),
+        }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let (kind, numbers) = name.split_once('-')?;
+        match (kind, manifest::parse_numbers(numbers)?) {
+            ("manifest", [epoch, count]) => Some(Self::Manifest(SnapshotName { epoch, count })),
+            ("receipt", [epoch, number]) => Some(Self::Receipt(epoch, number)),
+            _ => None,
+        }
+    }
+}
+
+/// It is numbered like any other upload of the fork's owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    pub(crate) epoch: u64,
+    pub(crate) number: ObjectNumber,
+    pub(crate) nonce: u64,
+    pub(crate) on: Pinned,
+}
+
+fn folder(lender: &str) -> String {
+    format!("{}/pins/{lender}", bucket::spread(lender))
+}
+
+/// Splits a key into its folder and its last part.
+fn last_part(key: &str) -> Option<(&str, &str)> {
+    Some(key.split_at(key.rfind('/')? + 1))
+}
+
+impl Pin {
+    pub fn on(&self) -> &Pinned {
+        &self.on
+    }
+
+    fn upload(&self) -> String {
+        format!("{:016x}-{:016x}-{:016x}", self.epoch, self.number, self.nonce)
+    }
+
+    pub(crate) fn key(&self, fork: &str) -> String {
+        format!("{}{}/{fork}{}", folder(&self.on.lender), self.on.what.name(), self.upload())
+    }
+
+    pub(crate) fn receipt(&self, fork: &str) -> String {
+        let Pinned { lender, what } = &self.on;
+        format!("{}{}{RECEIPT}{lender}{}", manifest::lane_prefix(fork, 0), self.upload(), what.name())
+    }
+}
+
+/// The key of the pin that this is the receipt of, if it is one. That must be deleted first.
+pub fn pin_of_receipt(key: &str) -> Option<String> {
+    // A database's name may end as an upload's does, so each such place is tried.
+    key.match_indices(RECEIPT).find_map(|(at, _)| {
+        let (fork, upload) = last_part(key[..at].split_once("/pages/")?.1)?;
+        let (lender, what) = last_part(&key[at + RECEIPT.len()..])?;
+        let ([epoch, number, nonce], what) = (manifest::parse_numbers(upload)?, What::parse(what)?);
+        let pin = Pin { epoch, number, nonce, on: Pinned { lender: lender.into(), what } };
+        (pin.receipt(fork) == key).then(|| pin.key(fork))
+    })
+}
+
+impl PageStore {
+    /// Nothing is pinned before `traced` has ended, by when someone is sure to look for the receipt.
+    pub async fn create_pin(&self, fork: &str, pin: &Pin, traced: impl Future) {
+        let (bucket, receipt) = (self.bucket.for_task(Class::Read), pin.receipt(fork));
+        futures::join!(bucket.put(&receipt, Bytes::new()), traced);
+        bucket.put(&pin.key(fork), Bytes::new()).await;
+    }
+
+    /// For a fork that was never logged. Expiry would do the same, but only once the name has a history.
+    pub async fn delete_pin(&self, fork: &str, pin: &Pin) {
+        self.background().delete(vec![pin.key(fork)]).await;
+        self.background().delete(vec![pin.receipt(fork)]).await;
+    }
+
+    /// What forks have pinned of the shard under `prefix`, each once.
+    pub(crate) async fn list_pins(&self, prefix: &str) -> Vec<What> {
+        let (folder, mut pinned) = (folder(prefix), Vec::new());
+        let mut after = None;
+        loop {
+            let page = self.background().list_page(&folder, after.as_deref(), KEYS_PER_REQUEST).await;
+            let mut names = page.iter().filter_map(|it| it.key[folder.len()..].split('/').next());
+            pinned.extend(names.clone().filter_map(What::parse));
+            pinned.dedup();
+            match names.next_back().filter(|_| page.len() == KEYS_PER_REQUEST) {
+                // Past every other pin on the same thing. A template may have tens of thousands.
+                Some(last) => after = Some(format!("{folder}{last}/~")),
+                None => return pinned,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_leads_to_its_pin_whatever_the_databases_are_called() {
+        let upload = "0000000000000001-0000000000000002-0000000000000003.pin";
+        let prefixes = ["m1", "pages", upload].map(|name| format!("7f/db/{name}/"));
+        for (fork, lender) in
+            prefixes.iter().flat_map(|fork| prefixes.iter().map(move |lender| (fork, lender)))
+        {
+            let on = Pinned { lender: lender.as_str().into(), what: What::Receipt(4, 5) };
+            let pin = Pin { epoch: 6, number: 7, nonce: 8, on };
+            assert_eq!(pin_of_receipt(&pin.receipt(fork)), Some(pin.key(fork)));
+            assert_eq!(
+                manifest::upload_order(&manifest::lane_prefix(fork, 0), &pin.receipt(fork)),
+                Some((6, 7))
+            );
+            assert_eq!(pin_of_receipt(&(manifest::lane_prefix(fork, 0) + &pin.upload())), None);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Backups that are killed and overlap, while payments go on, and a node on what they leave.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use futures::{future::join_all, join};
+use lab::client::{Connection, Login};
+use node::{Backup, BackupError, Config, Node, NodeId, Source, Target, Visitor};
+use tokio::sync::oneshot;
+
+use super::{Step, copies::digest_of};
+use crate::{Cluster, Halt, SimulatedBucket, Weather, millis, network::CLIENTS, secs};
+
+const MERCHANTS: usize = 4;
+/// Longer than any run takes.
+const TO_THE_END: Duration = secs(300);
+
+/// Runs a backup in a process of its own, and kills that after `life`. Returns whether it ended first, and well.
+async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duration) -> Step<bool> {
+    let process = cluster.executor.start_process(CLIENTS);
+    let host = process.host();
+    let [from, to] =
+        [&cluster.bucket, target].map(|it| Bucket::new(host.clone(), it.store(CLIENTS, &process)));
+    let network = cluster.wires.listen(CLIENTS, &process, "backup:0");
+    let source = Source::new(&host, &from, Visitor::new(&host, &from, network));
+    let backup = Backup { host: host.clone(), source, target: Target::new(&host, &to), concurrency: 2 };
+    let (done, ended) = oneshot::channel();
+    host.spawn(async move {
+        let _ = done.send(async { backup.target.reserve(1).await.and(backup.run(|_, _| {}).await) }.await);
+    });
+    let ended = cluster.world.timeout(life, ended).await;
+    process.kill();
+    match ended.and_then(Result::ok) {
+        Some(Ok(_)) => Ok(true),
+        None | Some(Err(BackupError::Overtaken)) => Ok(false),
+        Some(Err(error)) => Err(Halt::Wrong(format!("a backup failed: {error}"))),
+    }
+}
+
+/// Starts a node on the target, and asks it.
+async fn restore(
+    cluster: &Cluster,
+    target: &Arc<SimulatedBucket>,
+    queries: &[String],
+) -> Result<Vec<String>, String> {
+    let process = cluster.executor.start_process(CLIENTS);
+    let (host, advertise) = (process.host(), String::from("restored:0"));
+    let bucket = Bucket::new(host.clone(), target.store(CLIENTS, &process));
+    Target::new(&host, &bucket).prepare_to_serve().await.map_err(|error| error.to_string())?;
+    let network = cluster.wires.listen(CLIENTS, &process, &advertise);
+    let (front, tuning) = (front::Config::default(), cluster.setup.node.clone());
+    let config = Config { id: NodeId(1), advertise, memory_bytes: 64 << 20, disk_cache: None, front, tuning };
+    let node = Node::start(host.clone(), bucket, network, config).await;
+    let (ours, theirs) = tokio::io::duplex(64 << 10);
+    host.spawn(async move { node.serve(theirs).await });
+    let mut connection = Connection::open(ours, &Login::default()).await.map_err(|it| it.to_string())?;
+    let mut found = Vec::new();
+    for query in queries {
+        let answers = connection.query(query).await.map_err(|failure| format!("{query}: {failure}"))?;
+        found.push(answers[0].rows[0].text(0).unwrap_or_default().to_owned());
+    }
+    process.kill();
+    Ok(found)
+}
+
+/// Whichever of them committed last, no payment may be split.
+pub async fn backups_are_killed_and_the_last_is_served(cluster: &Cluster) -> Step {
+    let (dice, target) = (
+        &cluster.dice,
+        SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency),
+    );
+    let mut digests = vec![cluster.open_shop().await?];
+    for m in 0..MERCHANTS {
+        cluster.insist(&format!("CREATE DATABASE m{m}; CREATE TABLE m{m}.t AS SELECT 0 AS cents")).await?;
+    }
+    cluster.insist("CREATE DATABASE copy TEMPLATE shop").await?;
+    back_up(cluster, &target, TO_THE_END).await?.then_some(()).ok_or(Halt::Astray)?;
+
+    target.set_weather(Weather::draw(dice, 0.05));
+    for _ in 0..dice.within(1..4) {
+        cluster
+            .insist(&format!("UPDATE shop.t SET v = md5(v) WHERE n % {} = 0", dice.pick(&[1, 70])))
+            .await?;
+        digests.push(cluster.insist(&digest_of("shop")).await?);
+        let pay = async |from: usize| {
+            let to = (from + 1) % MERCHANTS;
+            for _ in 0..8 {
+                let cents = dice.within(1..1000);
+                let payment = format!(
+                    "UPDATE m{from}.t SET cents = cents - {cents}; UPDATE m{to}.t SET cents = cents + {cents}"
+                );
+                let _ = cluster.ask(from % 3, &payment).await;
+            }
+        };
+        let run = async |_| {
+            cluster.sleep(dice.up_to(millis(500))).await;
+            back_up(cluster, &target, dice.up_to(secs(4))).await
+        };
+        let runs = join!(join_all((0..MERCHANTS).map(pay)), join_all((0..dice.within(1..3)).map(run))).1;
+        runs.into_iter().try_for_each(|run| run.map(drop))?;
+    }
+
+    target.set_weather(Weather::default());
+    let cents = (0..MERCHANTS).map(|m| format!("SELECT cents FROM m{m}.t"));
+    let queries = Vec::from_iter([digest_of("shop"), digest_of("copy")].into_iter().chain(cents));
+    let found = restore(cluster, &target, &queries).await.map_err(Halt::Wrong)?;
+    let total: i64 = found[2..].iter().map(|cents| cents.parse::<i64>().expect("a number")).sum();
+    match digests.contains(&found[0]) && found[1] == digests[0] && total == 0 {
+        true => Ok(()),
+        false => Err(Halt::Wrong(format!("the backup holds no one moment: {found:?}"))),
+    }
+}
