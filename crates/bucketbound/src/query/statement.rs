@@ -44,7 +44,7 @@ fn scan(text: &str, sees_schemas: bool) -> Result<Query> {
     ensure!(statements.len() == 1, "give one statement, not {}", statements.len());
     match statements.remove(0).map_err(|error| anyhow!(error.message))? {
         Scanned::Query(query) => Ok(query),
-        _ => bail!("the statement must be a query"),
+        _ => bail!("the statement must be a query of the database, not of the session"),
     }
 }
 
@@ -60,7 +60,7 @@ mod tests {
             ("SELECT * FROM audit.log", "own"),
             ("SELECT * FROM public.t JOIN audit.log USING (id)", "own"),
             ("SELECT count(*) FROM pg_tables", "own"),
-            ("SELECT current_database()", "own"),
+            ("SELECT current_database(), 1", "own"),
             ("SELECT * FROM m2.public.t", "names the database \"m2\""),
             ("WITH gone AS (DELETE FROM t RETURNING *) SELECT * FROM gone", "must only read"),
             ("SELECT nextval('s')", "must only read"),

@@ -1,0 +1,180 @@
+//! `bucketbound query`.
+
+use std::{
+    net::SocketAddr,
+    process::{Output, Stdio},
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use lab::cluster::{Cache, Cluster};
+use rand::seq::index::sample;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader, copy},
+    net::{TcpListener, TcpStream},
+    process::Command,
+};
+
+use crate::support::*;
+
+fn query(addresses: &[SocketAddr], flags: &[&str], sql: &str) -> Command {
+    let url = format!("postgres://{}", Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","));
+    let mut command = Command::new(BINARY);
+    command.args(["query", "--url", &url, "--databases", "m*"]).args(flags).arg(sql).kill_on_drop(true);
+    command
+}
+
+/// Its exit code, what it printed, and what it complained of.
+async fn run(cluster: &Cluster, flags: &[&str], sql: &str) -> Result<(i32, String, String)> {
+    let Output { status, stdout, stderr } = query(&cluster.sql_addresses(), flags, sql).output().await?;
+    Ok((status.code().unwrap_or(-1), String::from_utf8(stdout)?, String::from_utf8(stderr)?))
+}
+
+/// `m00`, `m01` and so on, with 1,000 cents each.
+async fn create_merchants(cluster: &Cluster, count: usize) -> Result<()> {
+    let create = async |number| {
+        let name = format!("m{number:02}");
+        let sql = format!("CREATE DATABASE {name}; CREATE TABLE {name}.balances AS SELECT 1000 AS cents");
+        anyhow::Ok(insist(&mut connect(cluster, 0).await?, &sql).await?)
+    };
+    try_join_all((0..count).map(create)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_total_is_exact_while_payments_flow_and_a_node_dies() -> Result<()> {
+    const MERCHANTS: usize = 40;
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 3, &[])).await?;
+    create_merchants(&cluster, MERCHANTS).await?;
+
+    let payer = async |_| -> Result<()> {
+        let mut connection = connect(&cluster, 0).await?;
+        loop {
+            let pair = sample(&mut rand::rng(), MERCHANTS, 2);
+            let (from, to, cents) = (pair.index(0), pair.index(1), rand::random_range(1..1000));
+            let payment = format!(
+                "UPDATE m{from:02}.balances SET cents = cents - {cents}; UPDATE m{to:02}.balances SET cents = cents + {cents}"
+            );
+            let _ = connection.query(&payment).await;
+        }
+    };
+    // Few at a time, so that many payments commit between the first database and the last.
+    let balances = async || {
+        let (code, rows, said) = run(&cluster, &["--concurrency", "2"], "SELECT cents FROM balances").await?;
+        assert_eq!((code, rows.lines().count()), (0, 1 + MERCHANTS), "{rows}{said}");
+        let cents = rows.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse::<i64>().unwrap());
+        assert_eq!(cents.sum::<i64>(), 1000 * MERCHANTS as i64, "{rows}{said}");
+        anyhow::Ok((rows, said.split_once("as of ").unwrap().1.lines().next().unwrap().to_owned()))
+    };
+    let audits = async {
+        let (first, moment) = balances().await?;
+        for round in 0..6 {
+            let victim = cluster.node(1 + round % 2);
+            tokio::try_join!(balances(), victim.restart(Cache::Empty))?;
+        }
+        assert_ne!(balances().await?.0, first, "no payment was made");
+        assert_eq!(run(&cluster, &["--as-of", &moment], "SELECT cents FROM balances").await?.1, first);
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        audited = audits => audited,
+        paid = try_join_all((0..30).map(payer)) => paid.map(drop),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_reads_the_databases_of_its_moment_and_names_those_that_fail() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
+    create_merchants(&cluster, 3).await?;
+    let mut client = connect(&cluster, 0).await?;
+    insist(
+        &mut log_in(&cluster, 0, "postgres", "m01").await?,
+        "CREATE SCHEMA m00; CREATE TABLE m00.balances AS SELECT 7 AS cents",
+    )
+    .await?;
+    let moment = ask(&mut client, "SELECT now()").await;
+    let changes = "DROP DATABASE m01; ALTER TABLE m02.balances ADD currency text; CREATE DATABASE m03";
+    insist(&mut client, changes).await?;
+    let then = ["--as-of", &*moment];
+
+    let (code, rows, _) = run(&cluster, &then, "SELECT * FROM balances").await?;
+    assert_eq!((code, &*rows), (0, "database,cents\nm00,1000\nm01,1000\nm02,1000\n"));
+
+    let (code, rows, said) = run(&cluster, &[], "SELECT * FROM balances").await?;
+    assert_eq!((code, &*rows), (1, "database,cents\nm00,1000\n"));
+    for complaint in ["m02: its columns are (cents, currency)", "m03: relation", "2 of 3 databases failed"] {
+        assert!(said.contains(complaint), "{said}");
+    }
+
+    // Here `m00` is a schema of each database, which only the one that has since been dropped had.
+    let (_, rows, said) =
+        run(&cluster, &then, "SELECT cents, current_database() AS own FROM m00.balances").await?;
+    assert_eq!(rows, "database,cents,own\nm01,7,m01\n", "{said}");
+
+    let awkward = "SELECT NULL AS \"a,b\", '' AS empty, E'say \"hi\"\\n' AS text FROM balances WHERE cents > 0 -- why not";
+    let (_, rows, _) = run(&cluster, &then, awkward).await?;
+    assert!(rows.starts_with("database,\"a,b\",empty,text\nm00,,\"\",\"say \"\"hi\"\"\n\"\nm01,"), "{rows}");
+    let (_, rows, _) = run(&cluster, &["--json", "--as-of", &moment], awkward).await?;
+    assert_eq!(
+        rows.lines().next(),
+        Some(r#"{"database":"m00","a,b":null,"empty":"","text":"say \"hi\"\n"}"#)
+    );
+
+    let refusals = [
+        (&[][..], "DELETE FROM balances", "must only read"),
+        (&["--as-of", "2001-01-01"], "SELECT 1", "too old"),
+        (&["--as-of", "whenever"], "SELECT 1", "invalid input syntax"),
+    ];
+    for (flags, sql, complaint) in refusals {
+        let (code, rows, said) = run(&cluster, flags, sql).await?;
+        assert!(code == 1 && rows.is_empty() && said.contains(complaint), "{sql}: {rows}{said}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_result_takes_little_memory_and_a_broken_connection_repeats_no_row() -> Result<()> {
+    const MERCHANTS: usize = 30;
+    const ROWS: usize = 10_000;
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    create_merchants(&cluster, MERCHANTS).await?;
+
+    // It hangs up after 25 MB, in the middle of a connection's third database.
+    static CUTS: AtomicUsize = AtomicUsize::new(0);
+    let (proxy, node) = (TcpListener::bind("127.0.0.1:0").await?, cluster.node(0).sql);
+    let address = proxy.local_addr()?;
+    tokio::spawn(async move {
+        while let (Ok((mut client, _)), Ok(mut node)) = (proxy.accept().await, TcpStream::connect(node).await)
+        {
+            tokio::spawn(async move {
+                let ((mut requests, mut to_client), (answers, mut to_node)) = (client.split(), node.split());
+                let mut answers = answers.take(25_000_000);
+                tokio::select! {
+                    _ = copy(&mut requests, &mut to_node) => {}
+                    _ = copy(&mut answers, &mut to_client) => { CUTS.fetch_add(1, SeqCst); }
+                }
+            });
+        }
+    });
+
+    let sql = format!("SELECT n, repeat('x', cents) FROM balances, generate_series(1, {ROWS}) n ORDER BY n");
+    let mut child = query(&[address], &["--concurrency", "4"], &sql).stdout(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next_line().await?.as_deref(), Some("database,n,repeat"));
+    for merchant in 0..MERCHANTS {
+        // Before the last database, which cannot fit in the pipe, so that the process is still there.
+        if merchant == MERCHANTS - 1 {
+            let status = std::fs::read_to_string(format!("/proc/{}/status", child.id().unwrap()))?;
+            let peak = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
+            assert!(peak.unwrap().parse::<usize>()? < 100_000, "300 MB of rows took {peak:?} kB");
+        }
+        for row in 1..=ROWS {
+            assert!(lines.next_line().await?.unwrap().starts_with(&format!("m{merchant:02},{row},x")));
+        }
+    }
+    assert!(lines.next_line().await?.is_none() && child.wait().await?.success() && CUTS.load(SeqCst) > 0);
+    Ok(())
+}

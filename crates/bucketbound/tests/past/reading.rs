@@ -1,0 +1,168 @@
+//! Reading a past moment, and putting right a mistake with it.
+
+use anyhow::Result;
+use lab::{
+    client::{Statement, Style},
+    cluster::Cluster,
+};
+
+use crate::{RESET, bookmark, expect, replace_every_node, support::*};
+
+const KEEP_A_DAY: &str = "ALTER SYSTEM SET bucketbound.retention = '1 day'";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_moment_reads_the_same_through_any_node_after_all_are_replaced() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 3, &["--collect-eagerly"])).await?;
+    let mut client = connect(&cluster, 0).await?;
+    insist(&mut client, KEEP_A_DAY).await?;
+    let questions = [
+        "SELECT datname FROM pg_database WHERE datname LIKE 's%' ORDER BY 1",
+        "SELECT count(*) || ':' || md5(string_agg(note, '' ORDER BY id)) FROM shop.notes",
+        "SELECT n::text FROM shop.notes n WHERE id = 7",
+        "SELECT column_name FROM shop.information_schema.columns WHERE table_name = 'notes' ORDER BY 1",
+        "SELECT cents FROM supplier.balances",
+    ];
+    let changes = [
+        "SELECT 1",
+        "CREATE DATABASE shop; CREATE TABLE shop.notes (id BIGINT PRIMARY KEY, note TEXT)",
+        "INSERT INTO shop.notes SELECT n, repeat(md5(n::text), 8) FROM generate_series(1, 20000) n",
+        "CREATE DATABASE supplier; CREATE TABLE supplier.balances AS SELECT 0 AS cents",
+        "UPDATE shop.notes SET note = 'paid' WHERE id = 7; UPDATE supplier.balances SET cents = 1999",
+        "ALTER TABLE shop.notes ADD COLUMN seen BOOLEAN DEFAULT false",
+        "DELETE FROM shop.notes WHERE id > 5",
+        "DROP TABLE shop.notes",
+        "DROP DATABASE supplier",
+        "CREATE DATABASE supplier; CREATE TABLE supplier.balances AS SELECT 'none' AS cents",
+    ];
+    let mut moments = Vec::new();
+    for (number, change) in changes.into_iter().enumerate() {
+        insist(&mut client, change).await?;
+        let mut answers = Vec::new();
+        for question in questions {
+            answers.push(ask(&mut client, question).await);
+        }
+        moments.push((bookmark(&mut client).await, answers));
+        // Some changes then have a snapshot of their own, and others share one.
+        tokio::time::sleep(SECOND * (number as u32 % 3)).await;
+    }
+    assert_eq!(moments[4].1[4], "1999");
+
+    for replaced in [false, true] {
+        if replaced {
+            replace_every_node(&cluster).await?;
+        }
+        for (number, (setting, answers)) in moments.iter().enumerate() {
+            let mut reader = connect(&cluster, (number + usize::from(replaced)) % 3).await?;
+            insist(&mut reader, setting).await?;
+            for (question, answer) in questions.iter().zip(answers) {
+                assert_eq!(
+                    ask(&mut reader, question).await,
+                    *answer,
+                    "{question}, after {}",
+                    changes[number]
+                );
+            }
+        }
+    }
+    cluster.nodes().iter().for_each(|node| assert!(node.exit_status().is_none()));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_past_cannot_be_written_and_has_a_range() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client) = platform(dir.path(), 2, &[]).await?;
+    insist(&mut client, "CREATE SEQUENCE m1.s; INSERT INTO m1.t VALUES ('kept')").await?;
+    let before = bookmark(&mut client).await;
+    insist(&mut client, &format!("UPDATE m1.t SET a = 'changed'; {before}")).await?;
+    let writes = [
+        "DELETE FROM m1.t",
+        "WITH gone AS (DELETE FROM m1.t RETURNING a) SELECT a FROM gone",
+        "SELECT nextval('m1.s')",
+        "TRUNCATE m1.t",
+        "DROP TABLE m1.t",
+        "CREATE TABLE m1.u AS SELECT * FROM m1.t",
+        "CREATE DATABASE m3",
+        "DROP DATABASE m1",
+        "CREATE USER m3",
+        "REVOKE ALL ON DATABASE m1 FROM m1",
+        "BEGIN READ WRITE; DELETE FROM m1.t; COMMIT",
+    ];
+    for write in writes {
+        expect(&mut client, &[(write, "25006"), ("ROLLBACK", "")]).await;
+    }
+    for (moment, problem) in [("2001-01-01", "too old"), ("2200-01-01", "in the future")] {
+        let refusal =
+            client.query(&format!("SET bucketbound.as_of = '{moment}'")).await.unwrap_err().to_string();
+        assert!(refusal.contains(problem) && refusal.contains("range is from 20"), "{refusal}");
+    }
+    let script = [
+        ("SET bucketbound.as_of = 'whenever'", "22023"),
+        ("SELECT a FROM m1.t", "kept"),
+        (RESET, ""),
+        ("SELECT a FROM m1.t", "changed"),
+        ("SHOW bucketbound.retention", "24 hours"),
+    ];
+    expect(&mut client, &script).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_transaction_reads_deleted_rows_and_writes_them_back() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, _) = platform(dir.path(), 2, &[]).await?;
+    let mut merchant = log_in(&cluster, 1, "m1", "m1").await?;
+    insist(&mut merchant, "INSERT INTO t VALUES ('one'), ('two')").await?;
+    let before = bookmark(&mut merchant).await;
+    insist(&mut merchant, "DELETE FROM t; INSERT INTO t VALUES ('later')").await?;
+
+    let rows = ask(&mut merchant, &format!("BEGIN; {before}; SELECT json_agg(t) FROM t; {RESET}")).await;
+    let insert = Statement::new("INSERT INTO t SELECT value ->> 'a' FROM json_array_elements($1)").with(rows);
+    merchant.send(Style::Pipeline, &[insert, Statement::new("COMMIT")]).await?;
+    expect(&mut merchant, &[("SELECT a FROM t ORDER BY 1", "later,one,two")]).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_merchant_reads_its_own_past_and_nobody_elses() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
+    let set_up = "INSERT INTO m1.t VALUES ('mine'); INSERT INTO m2.t VALUES ('secret'); GRANT ALL ON DATABASE m2 TO m1;
+         CREATE DATABASE m3; CREATE TABLE m3.t AS SELECT 'early' AS a";
+    insist(&mut administrator, set_up).await?;
+    let before = bookmark(&mut administrator).await;
+    // A right that has gone, a right that is new, and a name that has passed to another merchant.
+    let changes = [
+        "REVOKE ALL ON DATABASE m2 FROM m1; GRANT ALL ON DATABASE m3 TO m1",
+        "DROP DATABASE m2",
+        "CREATE DATABASE m2; CREATE TABLE m2.t (a text); CREATE USER heir PASSWORD 'heir'",
+        "GRANT ALL ON DATABASE m2 TO heir",
+    ];
+    for change in changes {
+        insist(&mut administrator, change).await?;
+    }
+    replace_every_node(&cluster).await?;
+
+    let script = [
+        (&*before, ""),
+        ("SELECT a FROM t", "mine"),
+        ("SELECT a FROM m2.public.t", "42501"),
+        ("SELECT a FROM m3.public.t", "early"),
+        ("SELECT * FROM pg_access.public.grants", "42501"),
+        ("CREATE DATABASE loot TEMPLATE m2", "42501"),
+        (RESET, ""),
+        ("ALTER SYSTEM SET bucketbound.retention = '0'", "42501"),
+    ];
+    expect(&mut log_in(&cluster, 0, "m1", "m1").await?, &script).await;
+
+    let mut heir = log_in(&cluster, 1, "heir", "m2").await?;
+    insist(&mut heir, &before).await?;
+    for question in
+        ["SELECT a FROM t", "SELECT tablename FROM pg_tables WHERE schemaname = 'public'", "COPY t TO STDOUT"]
+    {
+        assert!(heir.query(question).await.is_err(), "{question}");
+    }
+    assert!(heir.describe("SELECT * FROM t").await.is_err());
+    Ok(())
+}
