@@ -30,7 +30,7 @@ pub async fn storm_of_copies(cluster: &Cluster) -> Result<(), Halt> {
 pub use storm_of_copies as storm_of_copies_and_large_transactions;
 
 pub async fn storm_of_past_databases(cluster: &Cluster) -> Result<(), Halt> {
-    look_back(cluster, 0, false).await?;
+    look_back(cluster, 0, true).await?;
     let register = Register::open(cluster).await?;
     let end = cluster.world.now() + cluster.setup.storm;
     let client = async |number| {
@@ -77,6 +77,8 @@ struct Register<'a> {
     opened: Moment,
     /// What each moment that has been read held.
     moments: RefCell<BTreeMap<Moment, Vec<String>>>,
+    /// The accounts in each of the workload's copies, which nobody writes.
+    copies: RefCell<BTreeMap<String, Vec<String>>>,
 }
 
 impl<'a> Register<'a> {
@@ -88,7 +90,7 @@ impl<'a> Register<'a> {
             .await
             .map_err(|_| Halt::Astray)?;
         let opened = now(&connection.query("SELECT now()").await.map_err(|_| Halt::Astray)?)?;
-        Ok(Self { cluster, table, opened, moments: RefCell::default() })
+        Ok(Self { cluster, table, opened, moments: RefCell::default(), copies: RefCell::default() })
     }
 
     /// Old names are used again, and new ones keep coming. Many attempts fail, rightly.
@@ -116,7 +118,7 @@ impl<'a> Register<'a> {
         let wrong = |problem: String| Err(Halt::Wrong(format!("as of {moment}, {problem}")));
 
         // The listing comes first, so that a database can still be created behind it.
-        let list = "SELECT datname FROM pg_database WHERE datname LIKE 'x%' ORDER BY 1";
+        let list = "SELECT datname FROM pg_database WHERE datname ~ '^(x|copy)' ORDER BY 1";
         let Some(listed) = self.ask(Some(moment), list).await? else { return Ok(()) };
         let listed = column(&listed, 0);
         if *self.moments.borrow_mut().entry(moment).or_insert(listed.clone()) != listed {
@@ -124,6 +126,16 @@ impl<'a> Register<'a> {
                 "there are {listed:?}, where there were {:?}",
                 self.moments.borrow()[&moment]
             ));
+        }
+        let (copies, listed): (Vec<_>, Vec<_>) =
+            listed.into_iter().partition(|name| name.starts_with("copy"));
+        for name in copies.into_iter().rev().take(2) {
+            let accounts = format!("SELECT written_by FROM {name}.accounts ORDER BY id");
+            let Some(found) = self.ask(Some(moment), &accounts).await? else { continue };
+            if *self.copies.borrow_mut().entry(name.clone()).or_insert(column(&found, 0)) != column(&found, 0)
+            {
+                return wrong(format!("{name} does not hold what it does at another moment"));
+            }
         }
         let lines = format!("SELECT name, life FROM {} ORDER BY 1", self.table);
         let Some(lines) = self.ask(Some(moment), &lines).await? else { return Ok(()) };
