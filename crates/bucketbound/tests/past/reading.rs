@@ -114,11 +114,12 @@ async fn one_transaction_reads_deleted_rows_and_writes_them_back() -> Result<()>
     let (cluster, _) = platform(dir.path(), 2, &[]).await?;
     let mut merchant = log_in(&cluster, 1, "m1", "m1").await?;
     insist(&mut merchant, "INSERT INTO t VALUES ('one'), ('two')").await?;
-    let before = bookmark(&mut merchant).await;
+    let before = bookmark(&mut merchant).await.replace("SET", "SET LOCAL");
     insist(&mut merchant, "DELETE FROM t; INSERT INTO t VALUES ('later')").await?;
 
     let rows = ask(&mut merchant, &format!("BEGIN; {before}; SELECT json_agg(t) FROM t; {RESET}")).await;
-    let insert = Statement::new("INSERT INTO t SELECT value ->> 'a' FROM json_array_elements($1)").with(rows);
+    let insert =
+        Statement::new("INSERT INTO t SELECT * FROM json_populate_recordset(NULL::t, $1)").with(rows);
     merchant.send(Style::Pipeline, &[insert, Statement::new("COMMIT")]).await?;
     expect(&mut merchant, &[("SELECT a FROM t ORDER BY 1", "later,one,two")]).await;
     Ok(())
