@@ -17,12 +17,12 @@ use crate::{Cluster, Halt, millis, secs, storm::storm};
 const RETENTIONS: [Duration; 6] = [millis(300), secs(1), secs(3), secs(15), secs(86_400), secs(86_400)];
 
 pub async fn storm_of_the_past(cluster: &Cluster) -> Result<(), Halt> {
-    look_back(cluster, 3, false).await?;
+    look_back(cluster, 3, 0).await?;
     skewed_storm(cluster).await
 }
 
 pub async fn storm_of_copies(cluster: &Cluster) -> Result<(), Halt> {
-    look_back(cluster, 1, true).await?;
+    look_back(cluster, 1, 6).await?;
     skewed_storm(cluster).await
 }
 
@@ -30,7 +30,7 @@ pub async fn storm_of_copies(cluster: &Cluster) -> Result<(), Halt> {
 pub use storm_of_copies as storm_of_copies_and_large_transactions;
 
 pub async fn storm_of_past_databases(cluster: &Cluster) -> Result<(), Halt> {
-    look_back(cluster, 0, true).await?;
+    look_back(cluster, 0, 2).await?;
     let register = Register::open(cluster).await?;
     let end = cluster.world.now() + cluster.setup.storm;
     let client = async |number| {
@@ -47,8 +47,8 @@ pub async fn storm_of_past_databases(cluster: &Cluster) -> Result<(), Halt> {
     try_join!(skewed_storm(cluster), try_join_all((0..5).map(client))).map(drop)
 }
 
-async fn look_back(cluster: &Cluster, readers: usize, copies: bool) -> Result<(), Halt> {
-    let hindsight = Hindsight { readers, copies, retention: Some(cluster.dice.pick(&RETENTIONS)) };
+async fn look_back(cluster: &Cluster, readers: usize, copiers: usize) -> Result<(), Halt> {
+    let hindsight = Hindsight { readers, copiers, retention: Some(cluster.dice.pick(&RETENTIONS)) };
     tracing::info!(?hindsight);
     cluster.workload.look_back(hindsight).await.map_err(|error| Halt::Wrong(format!("{error:#}")))
 }

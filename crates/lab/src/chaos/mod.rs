@@ -154,7 +154,7 @@ async fn experiment(args: &Args) -> anyhow::Result<Report> {
     let rig = Rig::start(options, shape(args.nodes.into(), args.databases, args.clients), seed).await?;
     if !args.present_only {
         let (readers, retention) = (args.clients.div_ceil(10), Some(args.retention));
-        rig.workload.look_back(Hindsight { readers, copies: true, retention }).await?;
+        rig.workload.look_back(Hindsight { readers, copiers: 2, retention }).await?;
     }
 
     let mut random = StdRng::seed_from_u64(seed);

@@ -1,10 +1,11 @@
-//! A client that copies the databases, now or as of a past moment, and keeps looking into its copies.
+//! Clients that copy the databases, now or as of a past moment, and keep looking into their copies.
 //!
-//! It also writes to them, copies them in turn and drops them, so that pages are shared along chains
+//! They also write to them, copy them in turn and drop them, so that pages are shared along chains
 //! whose links come and go. The copies that are left are read once more at the end, through fresh nodes.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{RETRY_PAUSE, Workload, past::Outlook, sql};
@@ -44,33 +45,35 @@ struct Origin {
 
 impl Workload {
     pub(super) async fn copier(self, outlook: Outlook) {
-        while self.rest(self.0.host.jitter(self.0.shape.pause.max(RETRY_PAUSE))).await {
-            let copies = self.0.copies.lock().clone();
+        let mut copies = Vec::<Copy>::new();
+        while self.rest(self.0.host.jitter(RETRY_PAUSE)).await {
             let index = self.pick(copies.len().max(1));
             match (copies.get(index), self.pick(8)) {
                 (Some(copy), choice) if choice == 0 || copies.len() > MOST_COPIES => {
-                    self.0.copies.lock().remove(index);
                     let _ = self.send_once(&format!("DROP DATABASE IF EXISTS {}", copy.name)).await;
+                    copies.remove(index);
                 }
-                (Some(copy), 1) if copy.created == Outcome::Committed => self.copy_a_copy(copy).await,
+                (Some(copy), 1) if copy.created == Outcome::Committed => {
+                    copies.extend(self.copy_a_copy(copy).await)
+                }
                 (Some(copy), 2) => _ = self.send_once(&scribble(&copy.name)).await,
                 (Some(copy), 3..6) => self.look_into(copy).await,
-                _ => self.copy_a_database(outlook).await,
+                _ => copies.extend(self.copy_a_database(outlook).await),
             }
         }
+        self.0.copies.lock().extend(copies);
     }
 
     /// For the end of a run, when a copy that cannot be read is lost.
     pub(super) async fn read_copies_back(&self) {
         let copies = std::mem::take(&mut *self.0.copies.lock());
-        for copy in copies {
-            let dump = self.errand(sql::dump(&copy.name)).await;
-            self.record_dump(&copy, dump);
-        }
+        let read =
+            |copy: Copy| async move { self.record_dump(&copy, self.errand(sql::dump(&copy.name)).await) };
+        join_all(copies.into_iter().map(read)).await;
     }
 
-    async fn copy_a_database(&self, outlook: Outlook) {
-        let Some(mut session) = self.session(self.pick(self.0.shape.nodes)).await else { return };
+    async fn copy_a_database(&self, outlook: Outlook) -> Option<Copy> {
+        let mut session = self.session(self.pick(self.0.shape.nodes)).await?;
         let (name, database) = (self.new_name(), self.pick(self.0.shape.databases as usize) as u32);
         let as_of = (self.pick(3) > 0).then(|| self.any_moment(outlook));
         let start = self.now();
@@ -84,29 +87,30 @@ impl Workload {
         as_of.inspect(|&moment| self.excuse_range(&mut created, moment, outlook));
         let end = (created != Outcome::Unknown).then(|| self.now());
         let origin = Origin { name: name.clone(), database, as_of, node: session.node(), start, end };
-        self.keep(Copy { name, created, origin }).await;
+        self.keep(Copy { name, created, origin }).await
     }
 
-    async fn copy_a_copy(&self, template: &Copy) {
+    async fn copy_a_copy(&self, template: &Copy) -> Option<Copy> {
         let name = self.new_name();
         let creation = self.send_once(&format!("CREATE DATABASE {name} TEMPLATE {}", template.name)).await;
         let created = creation.map_or_else(|failure| (&failure).into(), |_| Outcome::Committed);
-        self.keep(Copy { name, created, origin: template.origin.clone() }).await;
+        self.keep(Copy { name, created, origin: template.origin.clone() }).await
     }
 
     fn new_name(&self) -> String {
         format!("copy{}", self.0.planner.lock().transaction_id())
     }
 
-    async fn keep(&self, copy: Copy) {
+    async fn keep(&self, copy: Copy) -> Option<Copy> {
         if let Outcome::Unexpected(error) = &copy.created {
-            return self.record(&copy, Err(format!("creating it gave {error}")));
+            self.record(&copy, Err(format!("creating it gave {error}")));
+            return None;
         }
         // Half are first read later, when the template may have moved on and deleted what they share.
         if self.pick(2) == 0 {
             self.look_into(&copy).await;
         }
-        self.0.copies.lock().push(copy);
+        Some(copy)
     }
 
     async fn look_into(&self, copy: &Copy) {

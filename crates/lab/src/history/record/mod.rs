@@ -65,7 +65,7 @@ struct Shared {
     past: Mutex<Past>,
     /// Set once clients look back.
     outlook: OnceLock<Outlook>,
-    /// The copies that have not been dropped.
+    /// The copies that were left when their makers stopped.
     copies: Mutex<Vec<Copy>>,
     /// Every client holds a share until it has recorded its last transaction.
     running: Arc<RwLock<()>>,

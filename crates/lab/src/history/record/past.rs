@@ -12,7 +12,7 @@ use crate::{
 };
 
 const OUT_OF_RANGE: &str = "22023";
-/// A node's clock may run this far ahead of the bucket's, so that a moment seems older than it is.
+/// The cluster's clock may run this far ahead of the true time, so that a moment seems older than it is.
 const SKEW: Duration = Duration::from_secs(12);
 /// How many requests go over one connection.
 const VISIT: usize = 8;
@@ -22,8 +22,8 @@ const LAST_READS: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub struct Hindsight {
     pub readers: usize,
-    /// Whether one more client makes copies of the databases.
-    pub copies: bool,
+    /// Clients that make copies of the databases.
+    pub copiers: usize,
     /// Set for the cluster, if given. Otherwise any moment may be refused as too old.
     pub retention: Option<Duration>,
 }
@@ -53,9 +53,7 @@ impl Workload {
         let outlook = Outlook { first, first_given, retention: hindsight.retention.unwrap_or_default() };
         self.0.outlook.get_or_init(|| outlook);
         (0..hindsight.readers).for_each(|_| self.spawn(self.clone().reader(outlook)));
-        if hindsight.copies {
-            self.spawn(self.clone().copier(outlook));
-        }
+        (0..hindsight.copiers).for_each(|_| self.spawn(self.clone().copier(outlook)));
         Ok(())
     }
 
