@@ -256,6 +256,7 @@ fn trio(setup: &mut Setup) {
     setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
     (setup.node.protocol.compact_every, setup.node.protocol.trim_every) = (soon, soon);
     (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), soon);
+    (setup.node.protocol.retention, setup.node.expire_every) = (Duration::ZERO, millis(20));
 }
 
 /// Default settings, and every database asked often enough to time its outages.
