@@ -96,6 +96,7 @@ pub struct Counts {
 /// S3 Standard's prices in us-east-1. Deletes are free.
 pub const DOLLARS_PER_PUT_OR_LIST: f64 = 0.005 / 1000.0;
 pub const DOLLARS_PER_GET: f64 = 0.0004 / 1000.0;
+pub const DOLLARS_PER_BYTE_MONTH: f64 = 0.023 / (1u64 << 30) as f64;
 
 impl Counts {
     /// Each kind of request, how many were sent, and what they cost in dollars.

@@ -6,7 +6,7 @@ use anyhow::Context;
 use bucket::{Bucket, ClassReport};
 use host::Host;
 use node::NodeStatus;
-use protocol::{Lease, ShardId};
+use protocol::{Clock, Lease, Retention, ShardId, Tuning};
 use serde_json::json;
 
 use crate::location::{Location, visitor};
@@ -44,7 +44,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         } else if args.json {
             let entries = nodes.iter().map(|(address, status)| json!({"address": address, "status": status}));
             let dollars: f64 = answering(&nodes).map(|node| node.requests.dollars()).sum();
-            println!("{:#}", json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars}));
+            let history = History::read(&host, &bucket, &nodes).await?;
+            println!(
+                "{:#}",
+                json!({"nodes": entries.collect::<Vec<_>>(), "dollars": dollars, "history": history})
+            );
         } else if nodes.is_empty() {
             println!("No node is running.");
         } else {
@@ -53,6 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             show_doubts(&nodes);
             show_requests(&nodes);
             show_flow(&nodes);
+            History::read(&host, &bucket, &nodes).await?.show();
         }
         Ok(())
     };
@@ -151,6 +156,32 @@ fn show_flow(nodes: &Nodes) {
         if *waiting_writers > 0 {
             println!("{address} has {waiting_writers} writes waiting for the bucket to catch up.");
         }
+    }
+}
+
+/// What is kept only so that the past can be read. A database that has lost its owner counts again once it has another.
+#[derive(serde::Serialize)]
+struct History {
+    retention_seconds: u64,
+    bytes: u64,
+    dollars_a_month: f64,
+}
+
+impl History {
+    async fn read(host: &Host, bucket: &Bucket, nodes: &Nodes) -> anyhow::Result<Self> {
+        let policy = Retention::new(host, bucket, &Clock::new(host), &Tuning::default()).newest().await?;
+        let bytes = answering(nodes).map(|node| node.history_bytes).sum();
+        let dollars_a_month = bytes as f64 * bucket::DOLLARS_PER_BYTE_MONTH;
+        Ok(Self { retention_seconds: policy.period.as_secs(), bytes, dollars_a_month })
+    }
+
+    fn show(&self) {
+        println!(
+            "\nHistory is kept for {}. It takes about {}, which costs {:.2} dollars a month.",
+            humantime::format_duration(Duration::from_secs(self.retention_seconds)),
+            indicatif::HumanBytes(self.bytes),
+            self.dollars_a_month
+        );
     }
 }
 

@@ -1,7 +1,7 @@
 //! `verify`: everything in a stopped cluster's bucket, without writing to it.
 //!
 //! First each object by itself, then the objects against each other, and then each database as its
-//! next owner would recover it.
+//! next owner would recover it, with its history back to the horizon.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
 use futures::{StreamExt, stream};
-use host::{Host, Map};
 use node::{ClusterKey, Inspector, Target};
+use host::{Host, Map, Set};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
 use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};
@@ -95,10 +95,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let listed = list_everything(&bucket).await;
     report.problems.extend(missing_from_backup(&Target::new(&host, &bucket), &listed).await?);
     let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
+    let stored = listed.iter().map(|object| object.key.clone()).collect();
     let audit = check_objects(bucket, listed, &mut report).await?;
     let inspector = args.location.inspector(&host)?;
     decide_prepares(&audit, &inspector, &mut report).await;
-    check_databases(audit, inspector, &begun, scratch.path(), &mut report).await?;
+    check_databases(audit, inspector, stored, &begun, scratch.path(), &mut report).await?;
     report.problems.sort();
 
     match args.json {
@@ -233,12 +234,14 @@ async fn decide_prepares(audit: &Audit, inspector: &Inspector, report: &mut Repo
 async fn check_databases(
     audit: Audit,
     inspector: Inspector,
+    stored: Set<String>,
     begun: &BTreeSet<ShardId>,
     scratch: &Path,
     report: &mut Report,
 ) -> anyhow::Result<()> {
     let shards: Vec<_> = audit.shards().cloned().collect();
-    let checker = Arc::new(DatabaseChecker { audit, inspector, budget: Semaphore::new(BYTES_AT_ONCE) });
+    let checker =
+        Arc::new(DatabaseChecker { audit, inspector, stored, budget: Semaphore::new(BYTES_AT_ONCE) });
     let bar = progress::bar("Checking databases", "pos", shards.len() as u64);
     let check = |(number, shard): (usize, ShardId)| {
         let (checker, file) = (checker.clone(), scratch.join(number.to_string()));
@@ -264,6 +267,7 @@ async fn check_databases(
 struct DatabaseChecker {
     audit: Audit,
     inspector: Inspector,
+    stored: Set<String>,
     budget: Semaphore,
 }
 
@@ -275,10 +279,11 @@ impl DatabaseChecker {
             Damage::Corrupt(corrupt) => PageError::Corrupt(corrupt),
         })?;
         self.audit.check_recovery(shard, version).map_err(PageError::Corrupt)?;
+        let _room = room(&self.budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
+        self.inspector.audit_history(shard, self.audit.horizon(), |key| self.stored.contains(key)).await?;
         if image.is_empty() {
             return Ok(false);
         }
-        let _room = room(&self.budget, u64::from(image.page_count()) * PAGE_SIZE as u64).await;
         image.audit().await?;
         let file = tempfile::TempPath::try_from_path(file)?;
         image.export(&mut tokio::fs::File::create(&file).await?).await.map_err(unwrap_page_error)?;

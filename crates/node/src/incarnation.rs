@@ -29,8 +29,8 @@ use crate::{
     },
     shard::{
         backpressure::Backpressure, expiry::Expirer, locker::Locker, open::Shards, pins::Pins,
-        placement::Placement, run::Runner, snapshots::Snapshotter, turns::Turns, uploads::Uploads,
-        write::Writer,
+        placement::Placement, run::Runner, snapshots::Snapshotter, turns::Turns, unowned::UnownedShards,
+        uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -207,6 +207,7 @@ impl Incarnation {
         host.duty(self.watchdog.clone().run(handicap.stall));
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards).go_round());
+        host.duty(UnownedShards::new(&cx, &self.shards).keep_opening());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));
         host.duty(self.clone().balance_memory());

@@ -51,9 +51,9 @@ impl Published {
         self.snapshot.name
     }
 
-    /// Whether changes came with it.
-    pub fn has_changes(&self) -> bool {
-        self.changes_bytes > 0
+    /// Whether it is its shard's first, or changes came with it.
+    pub fn has_news(&self) -> bool {
+        self.changes_bytes > 0 || self.snapshot.era.height == 0
     }
 
     /// The same content as `image`, a descendant of the published image (or that image itself),

@@ -9,10 +9,11 @@ use host::Map;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
-    Image, PageError, frame,
+    Image, PageError, Past, Replay, Stamp, frame,
     manifest::{self, Manifest, Place, Section, SnapshotName, Tail},
     page::{HEADER_SIZE, PageNumber},
     pin_of_receipt,
+    snapshot::Snapshot,
 };
 
 const BATCH_PAGES: u32 = 2048;
@@ -49,6 +50,36 @@ fn check_manifest(key: &str, body: &[u8]) -> Result<(), Corrupt> {
         length if length != era.tail_bytes => Err(Corrupt::new(key, "its changes have the wrong length")),
         0 => Ok(()),
         _ => Tail::decode(key, nonce, tail).map(drop),
+    }
+}
+
+impl Past {
+    /// Checks that every moment from `horizon` to the newest snapshot can be read: each manifest is the one that the next
+    /// names, its changes lead from that one to it, and every object `is_stored`. Reads only staged page objects.
+    pub async fn audit(&self, horizon: Stamp, is_stored: impl Fn(&str) -> bool) -> Result<(), PageError> {
+        let Some(mut later) = self.newest.clone() else { return Ok(()) };
+        loop {
+            let root = later.root().await?;
+            if let Some(lost) =
+                root.needs().map(|object| object.key(&self.shelf.prefix)).find(|key| !is_stored(key))
+            {
+                return Err(PageError::Missing(lost));
+            } else if later.era.stamp <= horizon {
+                return Ok(());
+            }
+            let earlier = match root.ancestors.last() {
+                Some(&link) => Some(later.ancestor(link).await?),
+                None => None,
+            };
+            let base = earlier.as_ref().map_or_else(Image::empty, Snapshot::image);
+            let replayed =
+                Replay { shelf: self.shelf.clone(), base, changes: later.changes().await? }.run().await?;
+            if (replayed.page_count(), replayed.header()) != (later.page_count, later.image().header()) {
+                return Err(later.corrupt("its changes do not lead to it".into()));
+            }
+            let Some(earlier) = earlier else { return Ok(()) };
+            later = earlier;
+        }
     }
 }
 

@@ -41,12 +41,10 @@ async fn a_small_database_is_one_put_to_publish_and_one_get_to_read() {
     let world = World::new(1, Tuning::default());
     let mut owner = world.open(&world.node(MIB), 1).await.unwrap();
     owner.write(&table(400)).await;
-    let publish = async {
-        owner.publish().await;
-        owner.collect().await;
-    };
-    let ((), cost) = world.cost(publish).await;
+    let ((), cost) = world.cost(owner.publish()).await;
     assert_eq!((cost.put, cost.get, cost.list), (1, 0, 0));
+    let (_, cost) = world.cost(owner.collect()).await;
+    assert_eq!((cost.put, cost.get, cost.list), (0, 0, 2));
 
     let read = async { world.open(&world.node(MIB), 2).await?.ask("SELECT count(v) FROM t").await };
     let (count, cost) = world.cost(read).await;
@@ -209,11 +207,18 @@ async fn steady_updates_keep_bytes_and_objects_bounded() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wide_database_uses_several_prefixes_and_keeps_only_manifests_under_its_own() {
+async fn a_wide_database_uses_several_prefixes_and_none_is_its_own() {
     let world = loaded(2000, Tuning::tiny()).await;
-    let (own, others): (Vec<_>, Vec<_>) = world.keys().into_iter().partition(|key| key.starts_with(PREFIX));
-    assert_eq!(own, [world.manifests(PREFIX).remove(0).key]);
-    assert!(others.iter().map(|key| &key[..2]).collect::<host::Set<_>>().len() >= 6);
+    let keys = world.keys();
+    assert!(!keys.iter().any(|key| key.starts_with(PREFIX)));
+    assert!(
+        keys.iter()
+            .filter(|key| key.contains("/pages/"))
+            .map(|key| &key[..2])
+            .collect::<host::Set<_>>()
+            .len()
+            >= 6
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -346,7 +351,7 @@ async fn a_node_on_its_old_disk_fetches_next_to_nothing_again() {
         let successor = world.open_at(&node, prefix, 2).await.unwrap();
         assert_eq!(successor.ask("PRAGMA integrity_check").await.unwrap(), "ok");
         world.host.sleep(Duration::from_secs(5)).await;
-        assert_eq!(node.stats().bucket_bytes_read, 12, "only the manifest's checksum is fetched");
+        assert_eq!(node.stats().bucket_bytes_read, 16, "only the manifest's checksum is fetched");
     }
 }
 
@@ -362,7 +367,7 @@ async fn while_databases_queue_for_the_link_a_miss_fetches_its_page_and_not_its_
     assert!(manifest_bytes < 16_000 && page_bytes < PAGE_SIZE as u64, "{manifest_bytes} and {page_bytes}");
 
     // Such a read is checked too.
-    for (key, body) in world.objects.objects().iter_mut().filter(|(key, _)| !key.starts_with(PREFIX)) {
+    for (key, body) in world.objects.objects().iter_mut().filter(|(key, _)| !key.contains("/image/")) {
         assert!(key.contains("/pages/"));
         *body = body.iter().enumerate().map(|(at, byte)| byte ^ u8::from(at % 300 == 0)).collect();
     }

@@ -150,7 +150,7 @@ async fn what_a_sleeper_uploads_after_our_first_expiry_goes_in_a_later_one() {
     assert_eq!(world.keys(), needed_by(&[&owner]).await);
 }
 
-// Each of the next three tests must fail under a deliberate mistake: see crates/sim/mistakes.
+// Each of the next four tests must fail under a deliberate mistake: see crates/sim/mistakes.
 
 #[tokio::test(start_paused = true)]
 async fn a_later_epoch_outranks_any_count() {
@@ -164,6 +164,20 @@ async fn a_later_epoch_outranks_any_count() {
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_collected_against_an_inherited_snapshot() {
+    // The first two owners stand on one snapshot. The third stands on the first's next, which the second's outranks.
+    let (world, mut first) = published(1).await;
+    let mut second = world.open(&world.node(1 << 20), 2).await.unwrap();
+    second.ask(EVERYTHING).await.unwrap();
+    rewrite(&mut first, 'a').await;
+    first.publish().await;
+    let mut third = world.open(&world.node(0), 3).await.unwrap();
+    third.collect().await;
+    second.publish().await;
+    assert!(read_afresh(&world).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_deposed_owner_publishes_above_an_inherited_snapshot_is_spared() {
     let (world, mut deposed) = published(1).await;
     let mut owner = world.open(&world.node(0), 2).await.unwrap();
     rewrite(&mut deposed, 'a').await;

@@ -249,6 +249,8 @@ impl Life {
 
     /// Reads the horizon, a later moment, and any moment.
     async fn check_past(&mut self, past: Past) {
+        let keys = self.world.keys();
+        past.audit(self.horizon as u64, |key| keys.iter().any(|it| it == key)).await.unwrap();
         let later = self.random.random_range(self.horizon..=self.log.len());
         for moment in [self.horizon, later, self.random.random_range(0..=self.log.len())] {
             let image = past.image_at(moment as u64).await.map_err(std::io::Error::other);

@@ -15,7 +15,7 @@ use host::{Map, Set};
 use crate::{
     commit::{self, set::TxnSet},
     keys,
-    names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, TxnId, Version},
+    names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version},
     ownership::Lease,
     retention::Record,
     wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
@@ -54,6 +54,7 @@ pub struct Audit {
     /// The last object of each term, and what it lists.
     last_decisions: Map<Term, (Position, TxnSet)>,
     first_seals: BTreeMap<Term, Position>,
+    horizon: Timestamp,
 }
 
 impl Audit {
@@ -64,7 +65,8 @@ impl Audit {
             return envelope::unwrap(key, body).map(|()| true);
         }
         if key.starts_with(keys::RETENTION) {
-            return Record::decode(key, body).map(|_| true);
+            self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
+            return Ok(true);
         }
         if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::lease_epoch(key)) {
             let tenures = self.shards.entry(shard).or_default();
@@ -127,6 +129,11 @@ impl Audit {
     /// Records that the shard has page objects, which means that some version after the first had settled.
     pub fn note_pages(&mut self, shard: ShardId) {
         self.shards.entry(shard).or_default().has_pages = true;
+    }
+
+    /// Every shard's history must be whole from this moment on.
+    pub fn horizon(&self) -> Timestamp {
+        self.horizon
     }
 
     /// Every shard that has a lease or an entry.

@@ -25,7 +25,7 @@ pub(crate) struct Record {
     number: u64,
     /// `None` until an administrator chooses one.
     period: Option<Duration>,
-    horizon: Timestamp,
+    pub horizon: Timestamp,
     fixed: Timestamp,
 }
 

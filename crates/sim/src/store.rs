@@ -117,6 +117,11 @@ impl SimulatedBucket {
         self.objects.objects().keys().filter(|key| key.contains(part)).cloned().collect()
     }
 
+    /// The size of the objects whose keys contain `part`.
+    pub fn stored_bytes(&self, part: &str) -> usize {
+        self.objects.objects().iter().filter(|(key, _)| key.contains(part)).map(|(_, body)| body.len()).sum()
+    }
+
     pub fn census(&self) -> Census {
         self.conditions.lock().census.clone()
     }

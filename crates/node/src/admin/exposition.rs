@@ -95,6 +95,8 @@ impl Incarnation {
             page_reads, "Reads that brought pages into memory. Those from disk are its cache's hits"
                 => counters("from", [("disk", cache.disk_reads), ("bucket", cache.bucket_reads)]);
             snapshots, "Snapshots published" => ConstCounter::new(cache.snapshots);
+            history_bytes, "What this node's databases keep in the bucket only for reading the past"
+                => ConstGauge::new(status.history_bytes);
             disk_cache_bytes, "What the cache folder holds" => ConstGauge::new(cache.disk_bytes);
             memory_bytes, "What the node knows that it holds, for each use"
                 => gauges("use", memory);

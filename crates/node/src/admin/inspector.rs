@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bucket::{Bucket, Store};
 use host::Host;
-use pages::{CacheConfig, Image, PageStore};
+use pages::{Archive, CacheConfig, Image, PageError, PageStore};
 use protocol::{
     Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights,
-    ShardId, Takeover, TxnId, Version, keys,
+    ShardId, Takeover, Timestamp, TxnId, Version, keys,
 };
 use stores::Rehearsal;
 use tracing::Instrument;
@@ -92,10 +92,25 @@ impl Inspector {
         }
     }
 
+    /// Checks the shard's history from `horizon` up to its newest snapshot.
+    pub async fn audit_history(
+        &self,
+        shard: &ShardId,
+        horizon: Timestamp,
+        is_stored: impl Fn(&str) -> bool,
+    ) -> Result<(), PageError> {
+        self.open_newest(shard).await?.0.past().audit(horizon.0, is_stored).await
+    }
+
     /// The newest snapshot, without what logs add to it.
-    pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, pages::PageError> {
+    pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, PageError> {
+        Ok(self.open_newest(shard).await?.1)
+    }
+
+    async fn open_newest(&self, shard: &ShardId) -> Result<(Archive, Image), PageError> {
         let prefix = keys::shard(shard);
         let newest = pages::newest_manifest(&self.bucket, &prefix).await;
-        Ok(self.pages.open(&prefix, newest.as_ref(), u64::MAX).await?.1)
+        let (archive, image, _) = self.pages.open(&prefix, newest.as_ref(), u64::MAX).await?;
+        Ok((archive, image))
     }
 }

@@ -22,6 +22,7 @@ impl Incarnation {
 
     pub fn status(&self, most_shards: usize) -> NodeStatus {
         let (now, mut shards) = (self.host.now(), self.shards.all());
+        let history_bytes = shards.iter().map(|shard| shard.state.lock().past().stored_bytes()).sum();
         // A shard stays open when its database is dropped, or was never created.
         shards.retain(|shard| !shard.state.lock().history.tip_state().is_empty());
         let mut in_doubt = self.decisions.in_doubt();
@@ -52,6 +53,7 @@ impl Incarnation {
             transactions_per_second: self.placement.load(),
             log_lag_ms: self.log.lag().as_millis() as u64,
             dirty_bytes: self.snapshotter.backlog.dirty_bytes(),
+            history_bytes,
             shards: shards.len(),
             busiest,
             in_doubt: in_doubt.len(),

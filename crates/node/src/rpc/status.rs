@@ -14,6 +14,8 @@ pub struct NodeStatus {
     pub transactions_per_second: u32,
     pub log_lag_ms: u64,
     pub dirty_bytes: usize,
+    /// About how much of the bucket its open shards keep only for reading the past, dropped databases included.
+    pub history_bytes: u64,
     /// The open shards that hold a database.
     pub shards: usize,
     /// Busiest first.

@@ -16,6 +16,7 @@ pub mod snapshots;
 pub mod state;
 pub mod storage;
 pub mod turns;
+pub mod unowned;
 pub mod uploads;
 pub mod write;
 pub mod write_rate;

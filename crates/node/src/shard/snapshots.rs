@@ -300,9 +300,10 @@ impl Snapshotter {
                     Ok(published) => published,
                     Err(error) => return Err(self.runner.blame(shard, error).await),
                 };
-            // A shard's newest manifest never expires, so a dropped database's must not end with its last rows.
-            let (id, is_final) =
-                (Snapshotted::id(published.name()), !(settled.state.is_empty() && published.has_changes()));
+            // Where there is no database, we end with a second manifest that says nothing new. The newest never
+            // expires, so it must not hold the last rows. And having two shows that there is something to expire.
+            let is_final = !(settled.state.is_empty() && published.has_news());
+            let id = Snapshotted::id(published.name());
             past.rebase(&published);
             if is_final {
                 self.note_snapshot(shard, Some(id), archive.head_bytes(), through);

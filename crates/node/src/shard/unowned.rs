@@ -1,0 +1,81 @@
+//! Finding the shards that have history and no owner.
+//!
+//! Only an owner expires history, and a shard gets one only when it is asked for. So a database that was dropped just
+//! before its node died would stay in the bucket for ever. After each change of membership, every node therefore walks
+//! slowly through the names, and opens those of its own that have more than one snapshot.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class};
+use futures::{StreamExt, stream};
+use host::Host;
+use protocol::{Members, ShardId, keys};
+
+use super::open::Shards;
+use crate::{
+    rpc::refusal::Refusal,
+    shared::{Context, Shared},
+};
+
+/// Before each walk, so that the takeovers that clients wait for go first.
+const REST: Duration = Duration::from_secs(30);
+/// A walk takes as long as the retention, within these.
+const SHORTEST_WALK: Duration = Duration::from_secs(30);
+const LONGEST_WALK: Duration = Duration::from_secs(3600);
+const SHARDS_AT_ONCE: usize = 4;
+
+pub struct UnownedShards {
+    shared: Arc<Shared>,
+    host: Host,
+    bucket: Bucket,
+    members: Arc<Members>,
+    shards: Arc<Shards>,
+}
+
+impl UnownedShards {
+    pub fn new(cx: &Context, shards: &Arc<Shards>) -> Self {
+        Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            bucket: cx.bucket.for_class(Class::Background),
+            members: cx.members.clone(),
+            shards: shards.clone(),
+        }
+    }
+
+    /// While no node comes or goes, no shard can lose its owner, and this sends nothing.
+    pub async fn keep_opening(self) {
+        let mut walked = None;
+        loop {
+            self.host.sleep(REST).await;
+            let roster = self.members.roster();
+            let membership = Some((roster.changed_at, Vec::from_iter(roster.live.keys().copied())));
+            if walked != membership && self.walk().await {
+                walked = membership;
+            }
+        }
+    }
+
+    /// Returns whether it left none that could be opened later.
+    async fn walk(&self) -> bool {
+        let mut folders: Vec<_> = keys::shard_folders().collect();
+        let (count, mut is_complete) = (folders.len(), true);
+        // A node that restarts often must not always begin with the same names.
+        folders.rotate_left(self.host.random() as usize % count);
+        for folder in folders {
+            let period = self.shared.retention.recent().await.map_or(LONGEST_WALK, |policy| policy.period);
+            let pace = self.host.sleep(period.clamp(SHORTEST_WALK, LONGEST_WALK) / count as u32);
+            let (mut ids, ()) = tokio::join!(biased; protocol::shards_in(&self.bucket, folder), pace);
+            ids.retain(|id| self.shards.is_home_of_closed(id));
+            let visits = stream::iter(ids).map(|id| self.visit(id)).buffer_unordered(SHARDS_AT_ONCE);
+            is_complete &= !visits.collect::<Vec<_>>().await.contains(&false);
+        }
+        is_complete
+    }
+
+    /// Returns false if it is worth another try.
+    async fn visit(&self, id: ShardId) -> bool {
+        let has_history = self.bucket.list_page(&keys::snapshots(&id), None, 2).await.len() > 1;
+        !has_history || !matches!(self.shards.open(&id, false, false, true).await, Err(Refusal::Retry(_)))
+    }
+}

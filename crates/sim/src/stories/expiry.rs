@@ -1,0 +1,73 @@
+//! History goes when it has expired, and nothing else goes with it.
+
+use futures::future::join_all;
+
+use super::{Step, trio};
+use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
+
+/// A manifest of no pages and no changes takes less.
+const EMPTY_MANIFEST_BYTES: usize = 400;
+
+pub fn keep_for_a_while(setup: &mut Setup) {
+    trio(setup);
+    (setup.node.protocol.retention, setup.node.expire_every) = (secs(20), millis(500));
+}
+
+/// It is dropped, gets its last snapshot, and then every node dies. Nobody ever asks for it again.
+pub async fn a_dropped_database_is_erased_without_an_owner(cluster: &Cluster) -> Step {
+    let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let rows = |count| format!("INSERT INTO gone.t SELECT md5(n::text) FROM generate_series(1, {count}) n");
+    let life = ["CREATE DATABASE gone; CREATE TABLE gone.t (note TEXT)", &rows(500), &rows(5), &rows(10)];
+    for (sql, pause) in life.into_iter().zip([0, 1, 1, 0]).chain([("DROP DATABASE gone", 3)]) {
+        connection.query(sql).await.map_err(|_| Halt::Astray)?;
+        cluster.sleep(secs(pause)).await;
+    }
+    let history = || (cluster.bucket.keys("/db/gone/0"), cluster.bucket.stored_bytes("/db/gone/image/"));
+    if history().0.is_empty() {
+        return Err(Halt::Wrong("pages were deleted within the retention".into()));
+    }
+    cluster.machines().for_each(|node| cluster.kill(node));
+    join_all(cluster.machines().map(|node| cluster.join(node))).await;
+
+    let is_erased = async || matches!(history(), (pages, ..EMPTY_MANIFEST_BYTES) if pages.is_empty());
+    match cluster.until(secs(150), is_erased).await {
+        true => Ok(()),
+        false => {
+            Err(Halt::Wrong(format!("a dropped database has left these pages and bytes: {:?}", history())))
+        }
+    }
+}
+
+/// Two owners in turn begin a snapshot from the same one, and are deposed. The third stands on the first's. The second's
+/// then lands above that, and the third dies without one of its own.
+pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let ([first, one, another], traps) = (cluster.cast()?, &cluster.traps);
+    let publishing = |node| traps.stall(Point::before(Verb::Create, "/d0/image/").by(node));
+    // Its next write would tell it that it has been sealed.
+    let depose =
+        |node| [traps.stall(Point::before(Verb::Create, "/log/").by(node)), cluster.make_zombie(node)];
+    let (firsts, mut others) =
+        (publishing(first), vec![(one, publishing(one)), (another, publishing(another))]);
+    cluster.reach(&firsts).await?;
+    let _first_is_deposed = depose(first);
+    cluster.commit(one).await?;
+
+    let successor = |(node, _): &(usize, _)| {
+        cluster.status(*node).is_some_and(|it| it.busiest.iter().any(|it| it.database == "d0"))
+    };
+    let (second, seconds) = others.swap_remove(others.iter().position(successor).ok_or(Halt::Astray)?);
+    let third = others[0].0;
+    cluster.reach(&seconds).await?;
+    cluster.workload.stop().await;
+    drop(firsts);
+    cluster.sleep(millis(300)).await;
+    let _second_is_deposed = depose(second);
+    cluster.commit(third).await?;
+    cluster.sleep(secs(2)).await;
+    drop(seconds);
+    cluster.sleep(millis(300)).await;
+    cluster.machines().for_each(|node| cluster.kill(node));
+    join_all(cluster.machines().map(|node| cluster.join(node))).await;
+    cluster.commit(third).await
+}
