@@ -8,6 +8,7 @@ mod common;
 mod copies;
 mod door;
 mod export;
+mod history;
 mod limits;
 mod loading;
 mod membership;

@@ -1,0 +1,84 @@
+//! What `status` and `verify` say about history.
+
+use anyhow::Result;
+use bucket::Bucket;
+use host::Host;
+use lab::{client::Connection, cluster::Cluster};
+use serde_json::Value;
+
+use crate::support::*;
+
+async fn history(cluster: &Cluster) -> Result<(u64, u64)> {
+    let said: Value = serde_json::from_str(&printed(cluster, &["status", "--json"]).await?)?;
+    let number = |name: &str| said["history"][name].as_u64().unwrap();
+    Ok((number("retention_seconds"), number("bytes")))
+}
+
+async fn keys(bucket: &Bucket, part: &str) -> Vec<String> {
+    bucket
+        .list("", None)
+        .await
+        .into_iter()
+        .map(|listed| listed.key)
+        .filter(|key| key.contains(part))
+        .collect()
+}
+
+/// A megabyte of notes is loaded, rewritten and dropped, with a snapshot after each.
+async fn live_and_die(cluster: &Cluster) -> Result<(Bucket, Connection)> {
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    let mut client = connect(cluster, 0).await?;
+    let load = "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT md5(n::text) AS note FROM generate_series(1, 32768) n";
+    for change in [load, "UPDATE shop.t SET note = md5(note)", "DROP DATABASE shop"] {
+        let before = keys(&bucket, "/shop/image/").await.len();
+        insist(&mut client, change).await?;
+        eventually("it has a snapshot", async || Ok(keys(&bucket, "/shop/image/").await.len() > before))
+            .await?;
+    }
+    Ok((bucket, client))
+}
+
+async fn start(dir: &std::path::Path) -> Result<Cluster> {
+    let mut options = without_latency(dir, 1);
+    options.nodes[0].args.extend(["--snapshot-after".into(), "300ms".into()]);
+    Cluster::start(options).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_what_history_takes_until_a_shorter_retention_frees_it() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = start(dir.path()).await?;
+    let (bucket, mut client) = live_and_die(&cluster).await?;
+    let stored: u64 =
+        bucket.list("", None).await.iter().filter(|it| it.key.contains("/db/shop/")).map(|it| it.size).sum();
+    let is_shown = async || {
+        Ok(matches!(history(&cluster).await?, (86_400, bytes) if bytes.abs_diff(stored) < stored / 100))
+    };
+    eventually("all that the database has left counts as history", is_shown).await?;
+    assert!(stored > 1 << 20 && printed(&cluster, &["status"]).await?.contains("History is kept for 1day"));
+
+    insist(&mut client, "ALTER SYSTEM SET bucketbound.retention = '1 second'").await?;
+    eventually("the history has gone", async || Ok(history(&cluster).await? == (1, 0))).await?;
+    assert_eq!(keys(&bucket, "/db/shop/").await.len(), 2, "only a lease and a manifest stay");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_names_any_lost_object_that_only_the_past_needs() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = start(dir.path()).await?;
+    let (bucket, _) = live_and_die(&cluster).await?;
+    cluster.node(0).kill().await;
+    printed(&cluster, &["verify"]).await?;
+
+    let (manifests, pages) = (keys(&bucket, "/shop/image/").await, keys(&bucket, "/db/shop/0").await);
+    assert!(manifests.len() >= 3 && pages.len() >= 2, "{manifests:?} {pages:?}");
+    for key in manifests[1..].iter().chain(&pages) {
+        let body = bucket.get(key).await.unwrap();
+        bucket.delete(vec![key.clone()]).await;
+        let output = command(&cluster, &["verify"]).await?;
+        assert!(!output.status.success() && String::from_utf8(output.stdout)?.contains(key), "{key}");
+        bucket.put(key, body).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! What history costs to keep and to read, and what it must never be mistaken for.
+
+mod common;
+
+use bucket::Listed;
+use bytes::Bytes;
+use common::{Owner, PREFIX, World, ask, table};
+use pages::{PageError, Past, Tuning};
+
+const COUNTER: &str = "SELECT k FROM t WHERE id = 1";
+
+/// An owner that records its changes. At moment n, the counter is n.
+struct Diarist {
+    owner: Owner,
+    past: Past,
+}
+
+impl Diarist {
+    async fn begin(world: &World, rows: u32) -> Self {
+        let owner = world.open(&world.node(64 << 20), 1).await.unwrap();
+        let mut diarist = Self { past: owner.archive.past(), owner };
+        diarist.write(&table(rows)).await;
+        diarist
+    }
+
+    async fn write(&mut self, sql: &str) {
+        let stamp = self.past.stamp() + 1;
+        self.past
+            .push(stamp, &self.owner.write(&format!("{sql}; UPDATE t SET k = {stamp} WHERE id = 1")).await);
+    }
+
+    async fn publish(&mut self) {
+        let published = self.owner.archive.publish(&self.owner.tip, &self.past, Bytes::new()).await.unwrap();
+        self.owner.tip = published.rebase(&self.owner.tip);
+        self.past.rebase(&published);
+    }
+
+    async fn counter_at(&self, past: &Past, moment: u64) -> Result<u64, PageError> {
+        Ok(ask(&self.owner.connection, &past.image_at(moment).await?, COUNTER).await?.parse().unwrap())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_moment_in_a_day_of_snapshots_takes_a_few_round_trips_and_a_snapshot_still_one_put() {
+    let world = World::new(1, Tuning::default());
+    let mut diarist = Diarist::begin(&world, 10).await;
+    for _ in 0..576 {
+        diarist.write("").await;
+        diarist.write("").await;
+        assert_eq!(world.cost(diarist.publish()).await.1.put, 1);
+    }
+    let past = world.open(&world.node(1 << 20), 2).await.unwrap().archive.past();
+    for moment in (1..=past.stamp()).step_by(7) {
+        let (counter, cost) = world.cost(diarist.counter_at(&past, moment)).await;
+        assert_eq!(counter.unwrap(), moment);
+        assert!(cost.round_trips <= 4 && cost.get <= 5 && cost.list == 0, "{cost:?}");
+    }
+
+    let (_, cost) = world.cost(diarist.owner.expire(1001)).await;
+    assert!(cost.get <= 4 && cost.list <= 2, "{cost:?}");
+    assert_eq!(world.manifests(PREFIX).len(), 576 - 499);
+    assert_eq!(diarist.counter_at(&past, 1001).await.unwrap(), 1001);
+    assert!(matches!(diarist.counter_at(&past, 1000).await, Err(PageError::Missing(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_reads_no_history_and_one_that_guesses_short_reads_again() {
+    let world = World::new(1, Tuning::default());
+    let mut diarist = Diarist::begin(&world, 20_000).await;
+    diarist.publish().await;
+    let (manifest, head) = (world.manifests(PREFIX).remove(0), u64::from(diarist.owner.archive.head_bytes()));
+    assert!(manifest.size > 10 * head);
+    for (size, gets, bytes) in [(head, 1, head), (100, 2, 100 + head)] {
+        let (node, listed) = (world.node(1 << 20), Listed { size, ..manifest.clone() });
+        let (opened, cost) = world.cost(node.open(PREFIX, Some(&listed), 2)).await;
+        assert_eq!(opened.unwrap().1.header(), diarist.owner.header());
+        assert_eq!((cost.get, node.stats().bucket_bytes_read), (gets, bytes));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_stored_bytes_are_what_expiry_frees() {
+    let world = World::new(1, Tuning::default());
+    let mut diarist = Diarist::begin(&world, 2000).await;
+    for round in 0..6 {
+        diarist.write(&format!("UPDATE t SET v = {round} || substr(v, 2) WHERE id % 3 = 0")).await;
+        diarist.publish().await;
+    }
+    let stored = || world.objects.listing("").iter().map(|listed| listed.size).sum::<u64>();
+    let before = (stored(), diarist.past.stored_bytes());
+    let base = diarist.owner.archive.expiry().unwrap().base(u64::MAX).await.unwrap();
+    diarist.owner.collect().await;
+    diarist.past.note_expiry(&base);
+    // The newest manifest's changes go only with the manifest.
+    let tail = world.manifests(PREFIX)[0].size - u64::from(diarist.owner.archive.head_bytes());
+    assert_eq!((before.0 - stored() + tail, diarist.past.stored_bytes()), (before.1, 0));
+}
+
+/// As when an abandoned manifest lands in a key that expiry has freed.
+#[tokio::test(start_paused = true)]
+async fn another_manifest_in_an_ancestors_key_is_never_read_as_that() {
+    let (world, elsewhere) = (World::new(1, Tuning::default()), World::new(2, Tuning::default()));
+    let (mut diarist, mut rival) = (Diarist::begin(&world, 10).await, Diarist::begin(&elsewhere, 10).await);
+    for _ in 0..3 {
+        diarist.publish().await;
+        rival.publish().await;
+        diarist.write("").await;
+        rival.write("").await;
+    }
+    let key = world.manifests(PREFIX).remove(1).key;
+    let impostor = elsewhere.objects.objects()[&key].clone();
+    world.objects.objects().insert(key, impostor);
+    let past = world.open(&world.node(1 << 20), 2).await.unwrap().archive.past();
+    assert!(past.image_at(2).await.is_err() && past.image_at(1).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_object_neither_hides_the_newest_manifest_nor_is_deleted() {
+    let world = World::new(1, Tuning::tiny());
+    let mut owner = world.load(1 << 20, 300).await;
+    owner.publish().await;
+    let newest = world.manifests(PREFIX).remove(0).key;
+    let folders = world.keys().into_iter().map(|key| key[..=key.rfind('/').unwrap()].to_owned());
+    let strays: Vec<_> = folders.flat_map(|folder| [folder.clone(), folder + "zebra.jpg"]).collect();
+    world.objects.objects().extend(strays.iter().map(|key| (key.clone(), Bytes::new())));
+    owner.collect().await;
+    assert_eq!(pages::newest_manifest(&world.bucket, PREFIX).await.unwrap().key, newest);
+    assert_eq!(world.manifests(PREFIX).len(), 1);
+    assert!(strays.iter().all(|key| world.objects.objects().contains_key(key)));
+}
