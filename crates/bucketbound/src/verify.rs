@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
 use futures::{StreamExt, stream};
-use node::{ClusterKey, Inspector, Target};
 use host::{Host, Map, Set};
+use node::{ClusterKey, Inspector, Target};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
 use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};

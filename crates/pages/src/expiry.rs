@@ -72,10 +72,7 @@ impl Expiry {
 
     pub async fn base(self, horizon: Stamp) -> Result<Base, PageError> {
         let Stretch { base, next } = Stretch::find(&self.newest, horizon).await?;
-        let snapshot = match base {
-            Some(link) => Some(self.newest.ancestor(link).await?),
-            None => None,
-        };
+        let snapshot = self.newest.ancestor_if_any(base).await?;
         Ok(Base { expiry: self, snapshot, lasts_until: next.map(|next| next.era.stamp) })
     }
 }

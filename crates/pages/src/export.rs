@@ -61,16 +61,13 @@ impl Past {
         loop {
             let root = later.root().await?;
             if let Some(lost) =
-                root.needs().map(|object| object.key(&self.shelf.prefix)).find(|key| !is_stored(key))
+                root.needs().map(|object| later.shelf.key_of(object)).find(|key| !is_stored(key))
             {
                 return Err(PageError::Missing(lost));
             } else if later.era.stamp <= horizon {
                 return Ok(());
             }
-            let earlier = match root.ancestors.last() {
-                Some(&link) => Some(later.ancestor(link).await?),
-                None => None,
-            };
+            let earlier = later.ancestor_if_any(root.ancestors.last().copied()).await?;
             let base = earlier.as_ref().map_or_else(Image::empty, Snapshot::image);
             let replayed =
                 Replay { shelf: self.shelf.clone(), base, changes: later.changes().await? }.run().await?;

@@ -16,6 +16,7 @@ use crate::{
     changes::{self, Changes, Stamp},
     manifest::Tail,
     snapshot::Snapshot,
+    staging,
     store::{Urgency, Wanted},
 };
 
@@ -95,24 +96,26 @@ impl Past {
         let (base, mut changes) = match &self.newest {
             Some(newest) => {
                 let Stretch { base, next } = Stretch::find(newest, moment).await?;
-                let base = async {
-                    let Some(link) = base else { return Ok(Image::empty()) };
-                    Ok(newest.ancestor(link).await?.image())
-                };
                 let changes = async {
                     let Some(next) = &next else { return Ok(in_memory()) };
                     next.changes().await
                 };
-                futures::try_join!(base, changes)?
+                futures::try_join!(newest.ancestor_if_any(base), changes)?
             }
-            None => (Image::empty(), in_memory()),
+            None => (None, in_memory()),
         };
         changes.retain(|(stamp, _)| *stamp <= moment);
+        let base = base.as_ref().map_or_else(Image::empty, Snapshot::image);
         Ok(Replay { shelf: self.shelf.clone(), base, changes })
     }
 }
 
 impl Replay {
+    /// The size of its changes, with those that have yet to be fetched. The image will take about as much memory.
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().map(|(_, logged)| staging::unstaged_bytes(logged)).sum()
+    }
+
     pub async fn run(self) -> Result<Image, PageError> {
         let (Shelf { store, prefix, .. }, mut image) = (&*self.shelf, self.base);
         let unstage = |(_, logged)| store.unstage_for(prefix, logged, Urgency::Bulk);

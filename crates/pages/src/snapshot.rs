@@ -10,7 +10,7 @@ use std::{
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 
 use crate::{
     Image, PageError,
@@ -153,6 +153,13 @@ impl Snapshot {
         }
         ancestor.cache(contents);
         Ok(ancestor)
+    }
+
+    pub async fn ancestor_if_any(
+        self: &Arc<Self>,
+        link: Option<Link>,
+    ) -> Result<Option<Arc<Self>>, PageError> {
+        OptionFuture::from(link.map(|link| self.ancestor(link))).await.transpose()
     }
 
     pub fn key(&self) -> String {

@@ -277,6 +277,14 @@ pub fn is_staged(logged: &[u8]) -> bool {
     fork::split(logged).1.starts_with(&MARK)
 }
 
+/// About how long the delta is that a log entry stands for.
+pub(crate) fn unstaged_bytes(logged: &[u8]) -> usize {
+    let pointer = fork::split(logged).1.strip_prefix(&MARK).and_then(|it| envelope::unwrap("", it).ok());
+    let Some(Pointer { pages, rest }) = pointer else { return logged.len() };
+    let pieces = if let Rest::Stored(_, pieces) = rest { pieces } else { Vec::new() };
+    logged.len() + pages.iter().chain(&pieces).map(|object| object.pages as usize * PAGE_SIZE).sum::<usize>()
+}
+
 impl PageStore {
     pub fn should_stage(&self, bytes: usize) -> bool {
         bytes >= self.tuning.staged_bytes

@@ -9,7 +9,7 @@ use std::{
 };
 
 use host::{Host, Instant};
-use pages::{Archive, Image, PageError, Past, Published, Staging};
+use pages::{Archive, Image, Past, Published, Staging};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
@@ -202,27 +202,12 @@ impl Shard {
         self.state.lock().history.settled().clone()
     }
 
-    /// The image at a `moment` up to which every entry has settled. Nothing keeps an earlier image than the settled
-    /// one from expiring, so an error in reading it may mean that the horizon has passed the moment.
-    pub async fn image_at(&self, moment: Timestamp) -> Result<Image, PageError> {
-        let released = self.state.lock().history.advance_fully();
-        drop(released);
-        let past = {
-            let mut state = self.state.lock();
-            if state.past().stamp() <= moment.0 {
-                return Ok(state.history.settled().state.clone());
-            }
-            state.past().clone()
-        };
-        past.image_at(moment.0).await
-    }
-
-    /// When it had last changed at such a moment. Two moments that agree in this have the same image.
-    pub async fn last_change(&self, moment: Timestamp) -> Result<Timestamp, PageError> {
-        let released = self.state.lock().history.advance_fully();
-        drop(released);
-        let past = self.state.lock().past().clone();
-        past.last_change(moment.0).await.map(Timestamp)
+    /// The way to the image of any moment up to which every entry has settled.
+    pub fn past(&self) -> Past {
+        let mut state = self.state.lock();
+        let (released, past) = (state.history.advance_fully(), state.past().clone());
+        drop((state, released));
+        past
     }
 
     pub fn advance(&self) {

@@ -164,8 +164,8 @@ impl Lending {
         effort: &mut Effort,
     ) -> Result<Reply, Refusal> {
         let (proof, _) = self.past.fix(shard, moment).await?;
-        let changed_at = self.health.within_deadline(shard.last_change(moment)).await?;
-        let changed_at = changed_at.map_err(|error| effort.lose(error))?;
+        let changed_at = self.health.within_deadline(shard.past().last_change(moment.0)).await?;
+        let changed_at = Timestamp(changed_at.map_err(|error| effort.lose(error))?);
         if changed_at == known {
             return Ok(Reply::BackedUp(proof.covers(None)));
         }

@@ -204,19 +204,27 @@ impl Past {
         tenant: &str,
     ) -> Result<Result<Arc<Recalled>, PageError>, Refusal> {
         let of = (shard.id.clone(), shard.epoch, moment);
-        // What an image takes is known only once it has been made, so few are made at once.
+        // What an image takes is only guessed until it has been made, so few are made at once.
         let _turn = shard.rebuilds.acquire().await.expect("it is never closed");
         let recalled = match self.forget(&shard.id).filter(|kept| kept.of == of) {
             Some(kept) => kept.recalled,
             None => {
-                let image = match self.health.within_deadline(shard.image_at(moment)).await? {
+                let mut reservation = None;
+                let mut charge = |bytes| {
+                    let covered = self.shared.engine.pool().cover(&mut reservation, tenant, bytes);
+                    covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
+                };
+                let replay = match self.health.within_deadline(shard.past().locate(moment.0)).await? {
+                    Ok(replay) => replay,
+                    Err(error) => return Ok(Err(error)),
+                };
+                charge(replay.bytes())?;
+                let image = match self.health.within_deadline(replay.run()).await? {
                     Ok(image) => image,
                     Err(error) => return Ok(Err(error)),
                 };
-                let mut _reservation = None;
-                let covered = self.shared.engine.pool().cover(&mut _reservation, tenant, image.dirty_bytes());
-                covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))?;
-                Arc::new(Recalled { image, _reservation })
+                charge(image.dirty_bytes())?;
+                Arc::new(Recalled { image, _reservation: reservation })
             }
         };
         self.keep(Kept { of, recalled: recalled.clone(), used_at: self.host.now() });
