@@ -286,12 +286,13 @@ pub async fn a_moment_expires_under_its_reader(cluster: &Cluster) -> Step {
     for _ in 0..3 {
         write().await?;
     }
-    let fetch = cluster.traps.stall_one_key(Point::before(Verb::Get, format!("/{}/", database_name(0))));
+    let fetch = cluster.traps.stall_one_key(Point::before(Verb::Get, "/d0/"));
     let expire = async {
         cluster.reach(&fetch).await?;
-        cluster.commit_sql(0, "ALTER SYSTEM SET bucketbound.retention = 0").await?;
+        let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+        cluster.commit_sql(owner, "ALTER SYSTEM SET bucketbound.retention = 0").await?;
         write().await?;
-        write().await?;
+        cluster.expect(async || cluster.bucket.keys("/d0/image/").len() == 1).await?;
         drop(fetch);
         Ok(())
     };
