@@ -42,16 +42,40 @@ stored batch has a clock of T or more. That batch is the confirmation that any r
 so the read does not wait at all. A successor starts above the previous lease and the sealed log, both of which it reads today. An idle shard is claimed, as for any read.
 A database that was dropped or created again needs nothing more, because it is the same shard.
 
+That takes one bucket round trip for the first read of the very latest moment, and none afterwards. A node also rereads the *retention record* (below) when its copy is a second old, to check the range.
+`cargo run -p sim -- --story the_past_waits_as_seldom_as_it_can --seeds 0..100` counts them.
+
 **A name with no lease has no owner to ask.** Without a further rule, a slow node creates it below T, a payment goes to it, and a sum over the fleet lacks half of that payment.
-So before a reader lists the names, or says that one did not exist, it raises `fixed` in the *retention record* (below) to T. Whoever opens a shard with no history reads that record
+So before a reader lists the names, or says that one did not exist, it raises `fixed` in that record to T. Whoever opens a shard with no history reads that record
 after its claim. That is one more GET for CREATE DATABASE.
 
-**`now()`** becomes the node's clock. As of an earlier `now()`, a client sees all that was acknowledged through that node before it, and nothing begun there after it. A pool may use another
+**`now()`** is the node's clock. As of an earlier `now()`, a client sees all that was acknowledged through that node before it, and nothing begun there after it. A pool may use another
 node for each statement, so a `SELECT now()` that touches no database also asks all peers for their clocks, and tells them the result. That is two waves of calls, which concurrent askers share.
-It leaves out a silent peer, and the moment is then as good as that peer's clock. A moment above our clock is refused as future only after the same asking, so no client can push a clock ahead.
+It leaves out a silent peer, and the moment is then as good as that peer's clock. After a BEGIN, the transaction's time moves only if a peer turns out to be ahead and no statement has seen it yet.
+
+**A moment above our clock is refused,** so no client can push a clock ahead. The design refused it after asking the peers. But a moment that has been read would then turn into the future when the node with the
+fastest clock died. So for one that is up to 15 s ahead we also recover the dead nodes' logs, and give 40001 while a peer is silent.
 
 **One fast clock would drag all the others along,** and commits would bear next year's date until next year. They would be consistent and useless. So a node holds its wall clock between the bucket's
-time and 10 s after it. The bucket's time is the newest `LastModified` in the listing of heartbeats, which it makes every 1.4 s anyway. No answer's consistency rests on this, and it is not modelled.
+time and 7 s after it. The bucket's time is the newest `LastModified` in the listing of heartbeats, which it makes every 1.4 s anyway. No answer's consistency rests on this, and it is not modelled.
+
+We first let that estimate run on by the machine's uptime, so that `now()` would keep going while the bucket is out. The simulator agreed, because its uptime never leaps. In `chaos` it does, and one leap put
+a whole cluster 107 s ahead (measured), where 145 reads of recent moments were refused as too old. The estimate now runs on for at most 5 s. So no clock is more than 12 s ahead of the bucket's, and the price is that
+`now()` stands still once no heartbeat has been stored for that long.
+
+**In a session, each statement has its own moment.** An answer about the past is true for ever, so it needs no pin and no comparison at COMMIT, and it stays out of the transaction altogether.
+
+| Option | Why not |
+|---|---|
+| Fix the moment at a transaction's first statement, as its read mode is | A new error, and one query string could not read the past and then the present |
+| Pin a past image as an interactive transaction's snapshot | A pin is lost with its owner, so a read that can never conflict would get 40001 |
+| **Send each statement by itself, and keep a rebuilt image for 2 s** | Chosen. A transaction that mixes past and present runs a step at a time, so it can conflict even if it arrived whole |
+
+The range is checked at SET and again at each read. Types that come from a past schema are only a guess, which later runs check. A rebuilt image is charged to the reader's share of memory, so a moment
+between a bulk load and the next snapshot can be refused to a tenant with 53200.
+
+**A side effect.** A claim's clock makes its bytes differ from any earlier claim's, so a node can no longer take its own old lease for a new one. That was how the simulator caught `trust-the-index`, and the mistake
+went unnoticed. The listing is still needed for a snapshot that has expired, and a new story shows that.
 
 ## Where history is kept
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What `as_of` an earlier `now()` holds. This is a design: the nodes do not do it yet.
+"""What `as_of` an earlier `now()` holds.
 
 A client commits a write, asks for `now()`, and commits another. It expects that moment to hold the first and not
 the second. Clocks and stamps are those of timestamps.py, and any clock may jump ahead at any time. The rules:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Commit timestamps, and a read that fixes the past. This is a design: the nodes do not do it yet.
+"""Commit timestamps, and a read that fixes the past.
 
 Each node has a clock that never goes back, and is otherwise as wrong as it likes. The rules:
 

@@ -10,7 +10,11 @@ use lab::{
 };
 use values::Zone;
 
-use super::{Step, loner_and_spare, trio, trio_of_owners};
+use super::{
+    Step, loner_and_spare,
+    reads::{ROUND_TRIP, steady_trio},
+    trio, trio_of_owners,
+};
 use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
 
 /// Within what a node believes of its wall clock.
@@ -29,6 +33,11 @@ pub fn prepare_handover(setup: &mut Setup) {
 
 pub fn prepare_expiry(setup: &mut Setup) {
     trio(setup);
+    setup.node.protocol.retention = secs(3600);
+}
+
+pub fn prepare_to_count(setup: &mut Setup) {
+    steady_trio(setup);
     setup.node.protocol.retention = secs(3600);
 }
 
@@ -302,4 +311,23 @@ pub async fn a_moment_expires_under_its_reader(cluster: &Cluster) -> Step {
         Err(failure) => matches!(failure.code(), Some("22023" | "40001")),
     };
     check(is_right, || format!("a moment that expired gave {read:?}")).and(expired)
+}
+
+/// Only the first read of a moment that no log has passed waits for the bucket, and nothing is written for the rest.
+pub async fn the_past_waits_as_seldom_as_it_can(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let node = cluster.dice.within(cluster.machines());
+    let waits = async |sql: &str| {
+        let began = cluster.world.now();
+        cluster.sql(node, sql).await.map_err(|failure| Halt::Wrong(format!("{failure}, in: {sql}")))?;
+        Ok((cluster.world.now() - began).div_duration_f64(ROUND_TRIP) as u32)
+    };
+    let set = format!("SET bucketbound.as_of = '{}';", cluster.now_at(node).await?);
+    let read = format!("{set} TABLE {0}; TABLE {0}", table(0));
+    // The time, the retention record, the first read and the second, and one after the database has changed.
+    let mut counts =
+        vec![waits("SELECT now()").await?, waits(&set).await?, waits(&read).await?, waits(&read).await?];
+    cluster.commit_sql(node, &add(0, 1)).await?;
+    counts.push(waits(&read).await?);
+    check(counts == [0, 1, 1, 0, 0], || format!("they waited {counts:?} times"))
 }

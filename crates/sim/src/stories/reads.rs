@@ -9,7 +9,7 @@ use stores::Latency;
 use super::{Step, trio, watched_trio};
 use crate::{Cluster, Halt, Setup, millis, secs, storm::storm};
 
-const ROUND_TRIP: Duration = millis(150);
+pub const ROUND_TRIP: Duration = millis(150);
 
 pub fn leased_trio(setup: &mut Setup) {
     trio(setup);
