@@ -87,16 +87,20 @@ pub async fn an_index_is_older_than_its_databases_last_owner(cluster: &Cluster) 
 /// The dead node's index names a snapshot whose pages have gone, and whose manifest is still there.
 pub async fn an_index_names_a_snapshot_that_has_expired(cluster: &Cluster) -> Step {
     let [owner, peer, _] = cluster.cast()?;
-    cluster.commit(owner).await?;
-    cluster.sleep(secs(2)).await;
+    let write_and_snapshot = async || {
+        for _ in 0..cluster.dice.within(1..5) {
+            cluster.commit(owner).await?;
+            cluster.sleep(secs(1)).await;
+        }
+        Ok(())
+    };
+    write_and_snapshot().await?;
+    cluster.sleep(millis(500)).await;
     let _points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/").by(owner));
     let (manifest, bucket) =
         (cluster.bucket.keys("/d0/image/").remove(0), cluster.bucket.store(owner, &cluster.executor.world()));
     let body = bucket.get(&manifest, None).await.ok().flatten().ok_or(Halt::Astray)?;
-    for _ in 0..4 {
-        cluster.commit(owner).await?;
-        cluster.sleep(millis(700)).await;
-    }
+    write_and_snapshot().await?;
     cluster.kill(owner);
     // As if its deletion had been the only one to fail.
     bucket.put(&manifest, body).await.map_err(|_| Halt::Astray)?;
