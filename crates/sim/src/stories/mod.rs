@@ -132,7 +132,7 @@ pub const STORIES: &[Story] = &stories![
     handovers::a_mark_lands_after_it_was_taken_back in trio,
     takeovers::first_answers_take_few_round_trips in takeovers::prepare_to_count,
     takeovers::a_restarted_node_gets_its_database_back in watched_trio,
-    takeovers::an_index_names_a_snapshot_that_has_expired in trio,
+    takeovers::an_index_names_a_snapshot_that_has_expired in takeovers::prepare_to_expire,
     takeovers::an_index_is_older_than_its_databases_last_owner in watched_trio,
     payments::a_decision_comes_too_late in trio,
     payments::a_decision_lands_after_its_term_is_sealed in trio,

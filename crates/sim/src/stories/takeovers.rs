@@ -84,28 +84,38 @@ pub async fn an_index_is_older_than_its_databases_last_owner(cluster: &Cluster) 
     cluster.await_service(peer).await
 }
 
-/// The dead node's index names a snapshot whose pages have gone, and whose manifest is still there.
+/// Small changes are logged whole, so they replay without any object that has expired.
+pub fn prepare_to_expire(setup: &mut Setup) {
+    super::trio(setup);
+    (setup.pages, setup.cache_bytes) = (pages::Tuning::default(), 4 << 20);
+}
+
+/// The dead node's index names a snapshot whose pages have been deleted, and whose manifest is still there.
 pub async fn an_index_names_a_snapshot_that_has_expired(cluster: &Cluster) -> Step {
     let [owner, peer, _] = cluster.cast()?;
-    let write_and_snapshot = async || {
-        for _ in 0..cluster.dice.within(1..5) {
-            cluster.commit(owner).await?;
-            cluster.sleep(secs(1)).await;
-        }
+    let ask = async |sql: &str| cluster.log_in(peer).await?.query(sql).await;
+    let change = async |sql| {
+        ask(sql).await.map_err(|_| Halt::Astray)?;
+        cluster.sleep(secs(2)).await;
         Ok(())
     };
-    write_and_snapshot().await?;
-    cluster.sleep(millis(500)).await;
+    change(
+        "CREATE TABLE d0.wide AS SELECT 2 AS n, repeat(md5(id::text), 60) FROM generate_series(1, 300) id",
+    )
+    .await?;
     let _points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/").by(owner));
     let (manifest, bucket) =
         (cluster.bucket.keys("/d0/image/").remove(0), cluster.bucket.store(owner, &cluster.executor.world()));
     let body = bucket.get(&manifest, None).await.ok().flatten().ok_or(Halt::Astray)?;
-    write_and_snapshot().await?;
+    change("UPDATE d0.wide SET n = 3").await?;
     cluster.kill(owner);
     // As if its deletion had been the only one to fail.
     bucket.put(&manifest, body).await.map_err(|_| Halt::Astray)?;
     cluster.sleep(secs(1)).await;
-    cluster.commit(peer).await
+    match cluster.until(secs(10), async || ask("SELECT sum(n) FROM d0.wide").await.is_ok()).await {
+        true => Ok(()),
+        false => Err(Halt::Wrong("the successor cannot read the database".into())),
+    }
 }
 
 /// The owner of database 0 dies, another node serves it, and the owner restarts with its old id.
