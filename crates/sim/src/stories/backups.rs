@@ -13,10 +13,10 @@ use crate::{Cluster, Halt, SimulatedBucket, Weather, millis, network::CLIENTS, s
 
 const MERCHANTS: usize = 4;
 /// Longer than any run takes.
-const TO_THE_END: Duration = secs(300);
+pub const TO_THE_END: Duration = secs(300);
 
 /// Runs a backup in a process of its own, and kills that after `life`. Returns whether it ended first, and well.
-async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duration) -> Step<bool> {
+pub async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duration) -> Step<bool> {
     let process = cluster.executor.start_process(CLIENTS);
     let host = process.host();
     let [from, to] =
@@ -38,7 +38,7 @@ async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duratio
 }
 
 /// Starts a node on the target, and asks it.
-async fn restore(
+pub async fn restore(
     cluster: &Cluster,
     target: &Arc<SimulatedBucket>,
     queries: &[String],

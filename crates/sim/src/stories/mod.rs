@@ -18,6 +18,7 @@ mod expiry;
 mod failover;
 mod gray;
 mod handovers;
+mod lineages;
 mod listings;
 mod locks;
 mod moments;
@@ -210,6 +211,7 @@ pub const STORIES: &[Story] = &stories![
     moments::the_past_waits_as_seldom_as_it_can in moments::prepare_to_count,
     moments::a_clock_is_a_year_ahead in moments::prepare,
     moments::a_moment_expires_under_its_reader in moments::prepare_expiry,
+    lineages::names_are_copied_and_restored_at_random in lineages::prepare,
     listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,
     listings::two_create_what_the_other_looked_for in trio,
     listings::the_first_grant_races_a_drop in trio,
