@@ -368,6 +368,15 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **A saturated bucket server is flooded with connections by 200 nodes** | **Not mended** | None |
 | A payment that was rewound behind an upload was refused with "a node lost its lease" | It is run again. The audit found it behind a finite bucket, and has not been run there since |
 
+## The last sweeps
+
+| Bug | Fix | Story or test |
+|---|---|---|
+| **A node that was cut from its peers, and could not list their heartbeats, kept its databases for ever** (`storm_of_lasting_faults`, seed 2762) | It gives them up, as one that can list them does | `an_isolated_owner_cannot_list_its_peers` |
+| After retries, a node waited five times as long before it asked about a late decision, and bystanders stalled for 1.5 s (seed 13) | It asks as promptly as before them | `the_stall_is_short_whichever_node_fails` |
+| A test of `verify` now and then damaged a leftover probe in place of a truncation point, and panicked because that was empty. The test was wrong | It leaves probes out, as `verify` does | `it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost` |
+| COMMIT reported damage after `DROP TYPE ... CASCADE` had removed a constraint with a deferred check | That check is dropped with it | `dependencies.sql` |
+
 ## Restoring, and fewer refusals
 
 These were found by reading, or by [PostgreSQL's regression scripts](fewer-refusals.md).

@@ -56,8 +56,21 @@ We have not measured what these cost in processor time.
 - **We held the limit on connections for 5 s,** and `a_crowd_leaves_the_log_some_of_a_buckets_few_connections` failed. It now also lifts once it has been exceeded by half.
 - **Reads shared a request with a prefetch,** and would have inherited its patience. A reader of the change saw that, and that a lost upload of 8 MB could have waited two minutes.
 
+## The cure for a collapsing log, which we did not need
+
+We had blamed the three bad runs on a log's backlog going out as one batch, on one connection's share of a crowded link. So we built the cure: while the window is full, what arrives is cut into batches
+of 16 KB or more, which take the next window's positions. To see it work, a throw-away build always put one node's log on the slow sixth, and logged each batch. These are four runs, at a load average of 20 to 30.
+
+| | All have answered (s) | Longest outage (s) | Given up | Largest batch | Slowest batch |
+|---|---:|---:|---:|---:|---:|
+| With the cut | 18.0, 21.6, 16.3 | 24, **33**, 23 | 0, **62**, 0 | 61 KB | 444 ms |
+| Without | 17.9 | **30.5** | **9** | 48 KB | 306 ms |
+
+**No log collapsed, with the cut or without,** and two of the runs went on for two minutes, through the snapshots that had been put off. The window was hardly ever full, so the cut had nothing to do, and we did not keep it.
+The last changes to snapshots and copies had probably removed the cause. The two misses are the other kind: the load's queue reached 19 s, and a few tries that had failed waited in it twice.
+
 ## Left
 
-- **A log on the slow sixth still collapses.** Ten to twenty large uploads there leave each connection about 100 KB/s. One batch is then late, the log's sixteen positions fill behind it, and the next batch is of 100 to 200 KB, and so later still.
-  The node refuses writes, and the load stops catching up. The cure is probably to cut large batches over several positions, and large uploads into pieces. Fewer snapshots and copies were not enough.
+- **With the slow sixth, the queue is 14 to 19 s long,** against the least possible of about 15, so one failed try can still take a transaction past 30 s.
+- A log on the slow sixth collapsed in three earlier runs, when ten to twenty large uploads left each connection there about 100 KB/s. We have not seen that since, but nothing rules it out.
 - A node that starts late, because its predecessor's log is slow to read, needs about 8 s to win its share of the connections.

@@ -331,8 +331,11 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
             changer.still_duplicate(&writer, unique, &row)?.map_or(Ok(()), Err)?;
             continue;
         }
-        let key = schema.catalog.foreign_keys().find(|(_, key)| key.id == id);
-        let (Some((table, key)), Ok(values)) = (key, postcard::from_bytes::<Row>(&values)) else {
+        // DROP TYPE ... CASCADE takes a column's constraints away although they have checks to come.
+        let Some((table, key)) = schema.catalog.foreign_keys().find(|(_, key)| key.id == id) else {
+            continue;
+        };
+        let Ok(values) = postcard::from_bytes::<Row>(&values) else {
             fail!(CORRUPT, "a note of a deferred foreign key is damaged");
         };
         let writer = schema.writer(table.id)?;

@@ -134,3 +134,12 @@ SELECT current_schema()
 SELECT current_schemas(false), current_database()
 TABLE t
 CREATE TABLE t (a int)
+
+## a deferred check goes with its column
+CREATE TYPE mood AS ENUM ('calm')
+CREATE TABLE moods (mood mood UNIQUE DEFERRABLE INITIALLY DEFERRED, other int)
+BEGIN
+INSERT INTO moods VALUES ('calm', 1), ('calm', 2)
+DROP TYPE mood CASCADE
+COMMIT
+SELECT * FROM moods ORDER BY other
