@@ -63,11 +63,13 @@ of 16 KB or more, which take the next window's positions. To see it work, a thro
 
 | | All have answered (s) | Longest outage (s) | Given up | Largest batch | Slowest batch |
 |---|---:|---:|---:|---:|---:|
-| With the cut | 18.0, 21.6, 16.3 | 24, **33**, 23 | 0, **62**, 0 | 61 KB | 444 ms |
-| Without | 17.9 | **30.5** | **9** | 48 KB | 306 ms |
+| With the cut | 18.0, 16.3 | 24, 23 | 0, 0 | 56 KB | 444 ms |
+| Without | 17.9, 21.6 | **30.5, 33** | **9, 62** | 61 KB | 306 ms |
 
-**No log collapsed, with the cut or without,** and two of the runs went on for two minutes, through the snapshots that had been put off. The window was hardly ever full, so the cut had nothing to do, and we did not keep it.
-The last changes to snapshots and copies had probably removed the cause. The two misses are the other kind: the load's queue reached 19 s, and a few tries that had failed waited in it twice.
+**No log collapsed, with the cut or without,** and two of the runs went on for two minutes, through the snapshots that had been put off. The last changes to snapshots and copies had probably removed the cause.
+
+The table seems to favour the cut, but it can hardly have acted. The outage is decided in the first 20 s, when that log sent a batch every 15 to 35 ms and so had at most about ten in flight, of the sixteen at which cutting begins.
+We put the difference down to which keys were slow, and did not keep it. In both misses a few tries that had failed waited twice in the load's queue, which reached 19 s.
 
 ## Left
 
