@@ -374,6 +374,7 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 |---|---|---|
 | **A node that was cut from its peers, and could not list their heartbeats, kept its databases for ever** (`storm_of_lasting_faults`, seed 2762) | It gives them up, as one that can list them does | `an_isolated_owner_cannot_list_its_peers` |
 | After retries, a node waited five times as long before it asked about a late decision, and bystanders stalled for 1.5 s (seed 13) | It asks as promptly as before them | `the_stall_is_short_whichever_node_fails` |
+| A request to an owner that was cut from the bucket waited 10 s for its answer, where `chaos` allows 5. We had raised the limit so that a slow bucket is served slowly, and CI judges only the promises | A wait also ends once no write has been answered for 4.25 s. In an outage of the whole bucket, writes in flight therefore get 40003 sooner | `a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered` |
 | A test of `verify` now and then damaged a leftover probe in place of a truncation point, and panicked because that was empty. The test was wrong | It leaves probes out, as `verify` does | `it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost` |
 | COMMIT reported damage after `DROP TYPE ... CASCADE` had removed a constraint with a deferred check | That check is dropped with it | `dependencies.sql` |
 

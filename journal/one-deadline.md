@@ -13,7 +13,7 @@ A request could time out in six ways, each added after some hang and each watchi
 | `overdue.rs` polled every request each 5 s on every node, and `host/waits.rs` traced where it waited and which waits were excused | One net, at the client's node. It is armed only once the request has been told to stop |
 | `Working` frames, and a count of looks for each call | Every call gets a reply. A link fails its calls if it is silent for 2.5 s, or if the frames' numbers show a gap |
 | `Incoming::watch`, a timer for each connection | The same link check, every 100 ms |
-| `within_deadline` polled the log's lag between two limits | A plain timeout |
+| `within_deadline` polled the log's lag between two limits | A plain timeout. [Since then](bugs-found.md#the-last-sweeps) a silent bucket ends it sooner |
 | A grace for the callee's deadline, and a wait for the session to say why | The link check acts one round late, so the session knows first |
 | `host/timers.rs` | Gone |
 | Fixed times for a ping, a reassurance, a redial, silence, silence under locks and a lock's term | One *patience* for each link, and rounds of the check |

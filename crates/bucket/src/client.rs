@@ -192,6 +192,11 @@ impl Bucket {
         self.scheduler.state().fair_gap(self.host.now())
     }
 
+    /// For how long we have been sending writes without an answer to any of them.
+    pub fn silence(&self) -> Duration {
+        self.scheduler.state().silence(self.host.now())
+    }
+
     /// Whether the bucket has lately answered a request only after failing it.
     pub fn needs_retries(&self) -> bool {
         self.scheduler.state().needs_retries(self.host.now())

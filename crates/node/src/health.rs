@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bucket::{LONGEST_WAIT, NARROWEST_LINK};
+use bucket::{Bucket, LONGEST_WAIT, NARROWEST_LINK};
 use front::Cancel;
 use host::Host;
 use protocol::{Log, Members};
@@ -23,10 +23,13 @@ use crate::{
 
 /// How long an answer waits for the bucket or a decision. A payment is two writes in a row.
 pub const ANSWER_DEADLINE: Duration = LONGEST_WAIT.saturating_mul(2);
+/// A slow bucket still answers some writes. After this long without any answer we are cut off, and a client hears so within 5 s.
+const CUT_OFF: Duration = Duration::from_millis(4250);
 
 /// Judges whether the incarnation can work, and bounds every wait for the bucket.
 pub struct Health {
     host: Host,
+    bucket: Bucket,
     log: Arc<Log>,
     members: Arc<Members>,
     /// The bytes of large changes that are being uploaded.
@@ -37,6 +40,7 @@ impl Health {
     pub fn new(cx: &Context) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
             log: cx.log.clone(),
             members: cx.members.clone(),
             staging_bytes: AtomicUsize::default(),
@@ -75,10 +79,19 @@ impl Health {
     /// The request's own deadline cannot end this wait. Once a write is in the log, its client should hear
     /// whether it committed, and only a bucket that does not answer makes that unknown.
     pub async fn within_deadline<T>(&self, wait: impl Future<Output = T>) -> Result<T, Cause> {
-        tokio::select! {
-            biased;
-            done = self.host.timeout(ANSWER_DEADLINE, wait) => done.ok_or(Cause::BucketSlow),
-            () = self.host.stopped() => Err(Cause::Fenced),
+        let (ends, mut wait) = (self.host.now() + ANSWER_DEADLINE, pin!(wait));
+        // A usual wait ends before the first look.
+        let mut look_in = CUT_OFF / 16;
+        loop {
+            tokio::select! {
+                biased;
+                done = self.host.timeout(look_in, &mut wait) => if let Some(done) = done { return Ok(done) },
+                () = self.host.stopped() => return Err(Cause::Fenced),
+            }
+            look_in = CUT_OFF.saturating_sub(self.bucket.silence()).min(ends - self.host.now());
+            if look_in.is_zero() {
+                return Err(Cause::BucketSlow);
+            }
         }
     }
 

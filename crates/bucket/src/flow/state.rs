@@ -239,9 +239,13 @@ impl State {
         self.retried_at.is_some_and(|at| now - at < LONGEST_WAIT)
     }
 
+    pub fn silence(&self, now: Instant) -> Duration {
+        now - self.writing_since.unwrap_or(now)
+    }
+
     /// When the bucket slows suddenly, its silence says so long before any answer does.
     pub fn batch_gap(&self, now: Instant) -> Duration {
-        let silence = (now - self.writing_since.unwrap_or(now)).saturating_sub(2 * self.timing.round_trip);
+        let silence = self.silence(now).saturating_sub(2 * self.timing.round_trip);
         self.fair_gap(now).max(silence.min(SLOWEST) / 2)
     }
 

@@ -27,6 +27,18 @@ pub async fn an_owner_is_cut_from_the_bucket(cluster: &Cluster) -> Step {
     recovers_within(cluster, AFTER_SILENCE, |owner| cluster.bucket.set_reachable(owner, false)).await
 }
 
+/// The owner cannot know whether the write will land, but it must not keep the client waiting to find out.
+pub async fn a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, gateway, _] = cluster.cast()?;
+    cluster.bucket.set_reachable(owner, false);
+    tokio::select! {
+        biased;
+        _ = cluster.serves(gateway, 0) => Ok(()),
+        () = cluster.sleep(secs(5)) => Err(Halt::Wrong("a write had no answer after 5 s".into())),
+    }
+}
+
 /// Both still reach the third node, so neither is replaced. Once the cut has healed, the third is not needed.
 pub async fn two_nodes_are_cut_from_each_other(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -79,6 +79,7 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_paused in watched_trio,
     failover::an_owner_is_cut_from_its_peers in watched_trio,
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
+    failover::a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered in watched_trio,
     failover::two_nodes_are_cut_from_each_other in watched_trio,
     gray::one_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_bucket_has_any_latency in gray::prepare,
