@@ -19,7 +19,8 @@ waits = [min(SNAPSHOT_AFTER, math.sqrt(SNAPSHOT_BYTE_SECONDS / it)) for it in lo
 snapshots = sum(1 / wait for wait in waits)
 puts = LOG_PUTS + snapshots
 in_memory = sum(rate * wait / 2 for rate, wait in zip(logged, waits))
-expiry_lists = sum(math.ceil(HOUR / wait / 1000) for wait in waits) / HOUR
+# Its older manifests, its pins, and its uploads, in eight lanes if it is large. We take one in ten to be.
+expiry_lists = sum(math.ceil(HOUR / wait / 1000) + 1 + (0.9 + 0.1 * 8) for wait in waits) / HOUR
 
 print(f"Snapshots: {snapshots:.0f} a second, with {sum(logged) / snapshots / 1e3:.0f} KB of entries each")
 print(f"A day has {DAY / waits[0]:,.0f} of the busiest database, and {DAY / waits[-1]:,.0f} of the quietest")

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-"""Keeping, sharing and deleting a shard's history. This is a design: the nodes do not do it yet.
+"""Keeping, sharing and deleting a shard's history.
 
 Each manifest names the one before it, and ends with the entries between the two. A moment is read by following that
 chain back to the first manifest at or before it, and applying the entries up to it. The rules:
 
 - The *horizon* is published in the bucket, beside the retention. It never passes the bucket's time less that.
 - An owner that has published a snapshot *expires* history. It takes the manifest that the horizon is read from as
-  its *base*, and then lists the pins. Older manifests are garbage, and so is what they own, and whatever was
-  uploaded before the base's epoch. It spares what the base and the pinned manifests own, confirms, and deletes.
+  its *base*, and then lists the pins. Older manifests are garbage, and so is every upload below the base's *floor*:
+  the epoch and number of the first upload that the base was not past. It spares what the base and the pinned
+  manifests own, confirms, and deletes.
 - A copy borrows the pages of a manifest. It creates a *pin* on that manifest, and then checks that its moment is
   not below the horizon, and that the confirmed owner still reads the moment from that manifest.
   If the source became a copy itself since that manifest, the pin goes on the next, whose entries say so.
@@ -22,6 +23,7 @@ it has fetched never changes. Checked at the end: once the horizon has passed ev
 """
 
 import itertools
+import math
 from typing import NamedTuple
 
 import search
@@ -55,6 +57,7 @@ CASES = {
     "copy-of-new-copy": Case(("copy y x", "drop y", "write x", "copy x z"), snapshots=2, expiries=2),
     "copy-dropped-takeover": Case(("copy y x", "drop y"), snapshots=2, expiries=2, takeovers=1),
     "copy-abandoned": Case(("load y", "copy y x"), snapshots=1, expiries=1, takeovers=1, abandons=1),
+    "copy-over-dropped": Case(("drop x", "copy y x", "drop y"), snapshots=2, expiries=2),
     "restore-in-place": Case(("drop y", "copy y y"), snapshots=3, expiries=3),
 }
 MISTAKES = {
@@ -67,13 +70,14 @@ MISTAKES = {
     "no-confirmation": ("takeover", "a deposed owner deletes"),
     "expire-unpublished": ("abandoned-takeover", "an owner expires before it has a snapshot of its own"),
     "sweep-as-today": ("takeover", "an earlier epoch's upload is an orphan, unless a manifest has it as pages"),
-    "no-sweep": ("abandoned-takeover", "nobody looks for orphans"),
+    "no-sweep": ("abandoned-takeover", "only what older manifests own is deleted, and so no orphan"),
+    "no-floor": ("takeover", "every upload of the base's epoch is garbage, unless the base owns it"),
+    "floor-passes-pending": ("copy-over-dropped", "a floor passes an upload whose entry is still to come"),
     "no-pin": ("copy", "a copy pins nothing"),
     "no-horizon-check": ("copy", "a copy trusts a manifest because it is still there"),
     "no-second-look": ("copy", "a copy checks only the horizon"),
     "unconfirmed-look": ("copy-takeover", "a deposed owner vouches for the manifest"),
     "pins-before-base": ("copy", "the pins are listed before the base is chosen"),
-    "borrowed-is-owned": ("copy-dropped", "a copy deletes the pages that it borrowed"),
     "pins-keep-only-pages": ("copy-of-copy", "a pinned manifest does not keep its own pin"),
     "pins-skip-entries": ("copy-of-new-copy", "a pinned manifest does not keep the pin that its entries own"),
     "own-pins-ignored": ("restore-in-place", "a shard does not look for pins of its own name"),
@@ -112,6 +116,7 @@ class Manifest(NamedTuple):
     image: Image
     previous: tuple | None  # (key, nonce)
     entries: tuple
+    floor: int
 
 
 class Owner(NamedTuple):
@@ -120,7 +125,6 @@ class Owner(NamedTuple):
     newest: Manifest | None = None
     entries: tuple = ()  # Since `newest`.
     nonces: int = 0
-    unpublished: frozenset = frozenset()
     base: Manifest | None = None  # These two are set while it expires.
     pinned: frozenset | None = None
 
@@ -145,6 +149,7 @@ class State(NamedTuple):
     horizon: int = 1
     promised: int = 1  # The oldest moment that has always been within the retention.
     copy: Copy | None = None
+    heeds_pending: bool = True
 
 
 class Missing(Exception):
@@ -205,13 +210,15 @@ def draft(state, owner, rewrites):
     keys = (Key("manifest", owner.shard, owner.epoch, number) for number in itertools.count(first))
     key = next(key for key in keys if all(it.key != key for it in state.manifests))
     stamp = owner.entries[-1].stamp if owner.entries else newest.stamp if newest else 0
-    manifest = Manifest(key, owner.nonces, stamp, image, newest and newest[:2], owner.entries)
+    pending = state.copy and state.copy.pin and state.copy.pin[1:3] == owner[:2] and state.heeds_pending
+    floor = state.copy.pin.number if pending else owner.nonces
+    manifest = Manifest(key, owner.nonces, stamp, image, newest and newest[:2], owner.entries, floor)
     return state, owner._replace(nonces=owner.nonces + 1), manifest
 
 
 def publish(state, owner, rewrites):
     state, owner, manifest = draft(state, owner, rewrites)
-    owner = owner._replace(newest=manifest, entries=(), unpublished=frozenset())
+    owner = owner._replace(newest=manifest, entries=())
     return with_owner(state._replace(manifests=state.manifests | {manifest}), owner)
 
 
@@ -224,7 +231,7 @@ def successor(state, shard):
 class Model:
     def __init__(self, case, mistake):
         self.mistake, self.shards = mistake, sorted({shard for line in case.script for shard in line.split()[1:]})
-        state = State(case, tuple(Owner(shard) for shard in self.shards))
+        state = State(case, tuple(Owner(shard) for shard in self.shards), heeds_pending=mistake != "floor-passes-pending")
         state = commit(state, current(state, "y"), Image((1,)))
         self.start = publish(state, current(state, "y"), rewrites=True)
 
@@ -315,7 +322,7 @@ class Model:
             yield (f"the copy checks {what}", checked) if passes else (f"the copy checks {what}, and gives up", done)
         else:
             rows, reads, _ = copy.loan[1]
-            owns = frozenset({copy.pin}) | (reads if self.mistake == "borrowed-is-owned" else frozenset())
+            owns = frozenset({copy.pin})
             yield "the copy commits", commit(done, owner, Image(rows, reads, owns), replaces=True)
 
     def bucket(self, state):
@@ -340,7 +347,7 @@ class Model:
                 yield what + "publishes", publish(spend(state, "snapshots"), owner, rewrites)
             if state.left.abandons:
                 after, drafted, manifest = draft(spend(state, "abandons"), owner, rewrites)
-                after = with_owner(after, drafted._replace(unpublished=owner.unpublished | manifest.image.owns))
+                after = with_owner(after, drafted)
                 yield what + f"abandons {manifest.key}", after._replace(in_flight=state.in_flight | {manifest})
 
     def bases(self, state, owner):
@@ -376,17 +383,15 @@ class Model:
 
     def garbage(self, state, owner, base, pinned):
         ours = [it for it in state.manifests if it.key.shard == owner.shard]
-        garbage = staged(base.entries)
-        for older in (it for it in ours if it.key < base.key):
-            garbage |= {older.key} | older.image.owns | staged(older.entries)
+        older = [it for it in ours if it.key < base.key]
         uploads = {it for it in state.objects if it.shard == owner.shard}
+        floor = (base.key.epoch, math.inf if self.mistake == "no-floor" else base.floor)
+        garbage = {it.key for it in older} | {it for it in uploads if (it.epoch, it.number) < floor}
         if self.mistake == "sweep-as-today":
             garbage |= {it for it in uploads if it.epoch < owner.epoch}.difference(*(it.image.owns for it in ours))
-        elif self.mistake != "no-sweep":
-            # With no later manifest, all that the base's epoch still needs is in its owner's memory.
-            garbage |= {it for it in uploads if it.epoch < base.key.epoch + (base == owner.newest)}
-        garbage -= base.image.owns | staged(owner.entries) | owner.unpublished
-        garbage -= {state.copy.pin} if state.copy and state.copy.epoch == owner.epoch else set()
+        elif self.mistake == "no-sweep":
+            garbage &= staged(base.entries).union(*({it.key} | it.image.owns | staged(it.entries) for it in older))
+        garbage -= base.image.owns
         for kept in (it for it in ours if it.key in pinned):
             garbage -= {kept.key} | (kept.image.reads if self.mistake == "pins-keep-only-pages" else kept.image.owns)
             garbage -= set() if self.mistake == "pins-skip-entries" else staged(kept.entries)

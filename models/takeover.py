@@ -6,8 +6,8 @@ entries that this holds. The rules for its successor, B:
 
 - It seals A's log, which makes the newest truncation point final.
 - It then sends three requests at once: the create of epoch 1, a read of the snapshot that the point names,
-  and a listing of the shard.
-- It serves only if the lease is its own, and the listing shows that snapshot alone and no later lease.
+  and a listing of the shard's snapshots. That goes newest first, and passes one key at a time.
+- It serves only if the lease is its own, and the first that the listing shows is that snapshot.
 
 A goes on publishing snapshots after the seal. What it confirmed before the seal can be deleted at any time
 after, one object at a time. Either node may hand the shard to C, and B may then be asked for it again.
@@ -52,7 +52,8 @@ class State(NamedTuple):
     # What B's three requests have returned.
     won: bool | None = None
     found: bool | None = None
-    listed: tuple | None = None
+    listed: int | None = None
+    passed: int = 0  # The keys that the listing has found free.
     serving: bool = False
 
 
@@ -87,12 +88,16 @@ class Model:
     def successor(self, s):
         if s.serving:
             if self.case.handovers:
-                asked_again = s._replace(won=None, found=None, listed=None, serving=False)
+                asked_again = s._replace(won=None, found=None, listed=None, passed=0, serving=False)
                 own = self.case.writes + 1
                 yield "B hands over", asked_again._replace(leases=(*s.leases, "C"), manifests=s.manifests | {own})
             return
         if s.listed is None and (s.sealed or self.mistake == "list-before-seal"):
-            yield "B lists", s._replace(listed=(s.manifests, len(s.leases)))
+            key = self.case.writes + 1 - s.passed
+            if key in s.manifests or key < 0:
+                yield f"B's listing shows {key}", s._replace(listed=key)
+            else:
+                yield f"B's listing passes {key}", s._replace(passed=s.passed + 1)
         if not s.sealed:
             yield "B seals", s._replace(sealed=True)
             return
@@ -101,7 +106,7 @@ class Model:
             yield "B claims", s._replace(leases=leases, won=leases[1] == "B")
         if s.found is None:
             yield f"B reads manifest {s.named}", s._replace(found=s.named in s.manifests)
-        is_confirmed = s.listed is not None and s.listed[0] == {s.named} and s.listed[1] <= 2
+        is_confirmed = s.listed == s.named
         if self.mistake in ("no-listing", "own-lease-again"):
             is_confirmed = self.mistake == "no-listing" or is_confirmed or len(s.leases) > 2
         if (s.won or self.mistake == "no-claim" and s.won is not None) and s.found and is_confirmed:

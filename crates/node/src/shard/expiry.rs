@@ -16,7 +16,7 @@ use crate::shared::{Context, Shared};
 
 /// History outstays its retention by up to two rounds, which is a twelfth more of it.
 const ROUNDS_IN_A_RETENTION: u32 = 24;
-/// A shard's expiry is two LISTs and a few GETs, so 40,000 shards then add 2% to month-end's PUTs.
+/// A shard's expiry is usually three LISTs and a few GETs, so 40,000 shards then add under 4% to month-end's PUTs.
 const LONGEST_ROUND: Duration = Duration::from_secs(3600);
 const SHARDS_AT_ONCE: usize = 32;
 /// When to look again at what was still in use, and at the retention, which another node may have changed.
