@@ -400,7 +400,9 @@ async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> R
     sleep(SECOND).await;
     for object in store.list(&folder, None, 1000).await? {
         let mut bytes = store.get(&object.key, None).await?.expect("nobody is deleting").to_vec();
-        bytes[object.size as usize / 2] ^= 1;
+        // The rest of a manifest is history, which a takeover does not read.
+        let head_bytes = u32::from_le_bytes(*bytes.first_chunk().expect("it begins with that"));
+        bytes[head_bytes as usize / 2] ^= 1;
         store.put(&object.key, bytes.into()).await?;
     }
     rig.excuse(down_from);

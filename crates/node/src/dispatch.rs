@@ -71,6 +71,10 @@ impl Handler for Incarnation {
             Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
             Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
+            Notice::RetentionChanged => {
+                let retention = self.shared.retention.clone();
+                self.host.duty(async move { drop(retention.newest().await) });
+            }
         }
     }
 

@@ -43,12 +43,11 @@ pub struct Replay {
 }
 
 impl Past {
-    /// Adds a change that has settled, as it was logged.
+    /// Adds a change that has settled, as it was logged. It cannot take effect before the one that it builds on.
     pub fn push(&mut self, stamp: Stamp, logged: &[u8]) {
-        assert!(stamp >= self.stamp, "stamps never go back");
         if !logged.is_empty() {
-            self.changes.push(stamp, logged);
-            self.stamp = stamp;
+            self.stamp = self.stamp.max(stamp);
+            self.changes.push(self.stamp, logged);
         }
     }
 

@@ -323,7 +323,7 @@ impl PageStore {
                 futures::join!(self.try_disk(move || disk.read(name, &(0..length))), checked);
             let checked = checked?;
             let is_same = |copy: &Bytes| {
-                copy[..CHECKED_BYTES as usize] == checked
+                copy.get(..CHECKED_BYTES as usize) == Some(&checked)
                     && envelope::is_intact(&copy[manifest::LENGTH_BYTES..])
             };
             if let Some(copy) = copy.filter(is_same) {

@@ -71,13 +71,19 @@ async fn verify_names_any_lost_object_that_only_the_past_needs() -> Result<()> {
     cluster.node(0).kill().await;
     printed(&cluster, &["verify"]).await?;
 
-    let (manifests, pages) = (keys(&bucket, "/shop/image/").await, keys(&bucket, "/db/shop/0").await);
-    assert!(manifests.len() >= 3 && pages.len() >= 2, "{manifests:?} {pages:?}");
-    for key in manifests[1..].iter().chain(&pages) {
+    // The small manifests are of no database. One from before the first write is of no moment either.
+    let mut history = bucket.list("", None).await;
+    history.retain(|it| it.key.contains("/db/shop/") && it.size > 1000);
+    assert!(
+        ["/history/", "/pages/"].iter().all(|kind| history.iter().any(|it| it.key.contains(kind))),
+        "{history:?}"
+    );
+    for key in history.iter().map(|it| &it.key) {
         let body = bucket.get(key).await.unwrap();
         bucket.delete(vec![key.clone()]).await;
         let output = command(&cluster, &["verify"]).await?;
-        assert!(!output.status.success() && String::from_utf8(output.stdout)?.contains(key), "{key}");
+        let said = String::from_utf8(output.stdout)?;
+        assert!(!output.status.success() && said.contains(key), "{key} is not in: {said}");
         bucket.put(key, body).await;
     }
     Ok(())

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::Stats;
 
 /// Keys that fit none of these count as `other`.
-const KINDS: [&str; 8] = ["nodes", "log", "truncation", "segment", "decision", "lease", "image", "pages"];
+const KINDS: [&str; 9] =
+    ["cluster", "nodes", "log", "truncation", "segment", "decision", "lease", "image", "pages"];
 
 /// The answer to `GET /_census`.
 pub type Census = BTreeMap<String, Stats>;
@@ -14,7 +15,7 @@ pub type Census = BTreeMap<String, Stats>;
 pub(super) fn kind_of(path: &str, prefix_depth: usize) -> &'static str {
     let mut segments = path.split('/').skip(1 + prefix_depth);
     let word = match (segments.next(), segments.next()) {
-        (Some("nodes"), _) => Some("nodes"),
+        (word @ Some("cluster" | "nodes"), _) => word,
         (_, Some("db")) => Some("lease"),
         (_, Some("history")) => Some("image"),
         (_, word) => word,

@@ -13,6 +13,7 @@ use super::{
     traffic::Traffic,
 };
 use crate::{
+    client::{Connection, Login},
     cluster::{Cache, Cluster},
     units::{duration, size},
 };
@@ -50,7 +51,7 @@ type Sample = [f64; 5];
 const NAMES: [(&str, &str); 5] = [
     ("log objects and segments", ""),
     ("decisions", ""),
-    ("all objects", ""),
+    ("all objects but retention records", ""),
     ("bucket bytes", "MiB"),
     ("resident memory of a node", "MiB"),
 ];
@@ -65,6 +66,10 @@ impl Soak {
         let flags = format!("--memory {0} --cache-size {0}", self.memory);
         let cluster = site.cluster(self.nodes.into(), &flags).await?;
         cold::load(&cluster, &databases, findings).await?;
+        // History grows for as long as it is kept, and would hide whatever else does.
+        let mut administrator =
+            Connection::connect(&cluster.node(0).sql.to_string(), &Login::default()).await?;
+        administrator.query("ALTER SYSTEM SET bucketbound.retention = '1 second'").await?;
         let pool = site::connect(&cluster, self.rate as usize).await?;
         let traffic = Traffic { pool, databases, rate: self.rate, reads: 0.0, skew: 0.0 };
 
@@ -124,8 +129,9 @@ async fn watch(cluster: &Cluster, duration: Duration) -> Result<Vec<Sample>> {
             resident = node.usage()?.resident_bytes.max(resident);
         }
         let logs = objects("log") + objects("segment");
-        let sample =
-            [logs, objects("decision"), all.objects as f64, all.bytes as f64 / MIB, resident as f64 / MIB];
+        // Those stay for ever. There are a few an hour by default, but here thousands.
+        let lasting = all.objects as f64 - objects("cluster");
+        let sample = [logs, objects("decision"), lasting, all.bytes as f64 / MIB, resident as f64 / MIB];
         if number % 12 == 0 {
             let parts =
                 NAMES.iter().zip(sample).map(|((name, unit), value)| format!("{name} {value:.0}{unit}"));

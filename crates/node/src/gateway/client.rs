@@ -18,7 +18,7 @@ use crate::{
     incarnation::Incarnations,
     proof::Proven,
     rpc::{
-        message::{Footing, Reply, Request, Task},
+        message::{Footing, Notice, Reply, Request, Task},
         place::LOCK_PATIENCE,
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
@@ -398,11 +398,16 @@ impl Backend for Client {
 
     async fn set_retention(&mut self, period: Option<Duration>) -> Result<(), SqlError> {
         let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
-        incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(|refusal| match refusal {
-            // The new record may yet land.
-            Refusal::Retry(cause) => Refusal::Unknown(cause).into_error(),
-            refusal => refusal.into_error(),
-        })
+        incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(
+            |refusal| match refusal {
+                // The new record may yet land.
+                Refusal::Retry(cause) => Refusal::Unknown(cause).into_error(),
+                refusal => refusal.into_error(),
+            },
+        )?;
+        let roster = incarnation.members.roster();
+        roster.live.keys().for_each(|&node| incarnation.peers.tell(node, Notice::RetentionChanged));
+        Ok(())
     }
 
     fn is_in_touch(&self) -> bool {

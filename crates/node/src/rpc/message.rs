@@ -249,6 +249,8 @@ pub enum Notice {
     Decided(TxnId, Decision),
     Propose(Proposal),
     Stalled(Box<Stall>),
+    /// A hint to read the retention record again, so that a shorter retention frees its history soon.
+    RetentionChanged,
 }
 
 /// A node's report that `trial` has been taking `delay` for a while.

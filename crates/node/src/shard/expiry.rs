@@ -19,8 +19,11 @@ const ROUNDS_IN_A_RETENTION: u32 = 24;
 /// A shard's expiry is usually three LISTs and a few GETs, so 40,000 shards then add under 4% to month-end's PUTs.
 const LONGEST_ROUND: Duration = Duration::from_secs(3600);
 const SHARDS_AT_ONCE: usize = 32;
-/// When to look again at what was still in use, and at the retention, which another node may have changed.
+/// When to look again at what was still in use.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
+/// We are told when the retention changes, but may not have heard. Going by an old one is never unsafe, because we
+/// cannot move the horizon without finding out.
+const REFRESH_EVERY: Duration = Duration::from_secs(600);
 
 /// Takes our shards in turn, and deletes what no readable moment needs.
 pub struct Expirer {
@@ -54,7 +57,7 @@ impl Expirer {
             let mut shards = self.shards.all();
             shards.retain(|shard| shard.state.lock().expires.is_expected());
             if !shards.is_empty() && self.host.now() >= refresh_at {
-                refresh_at = self.host.now() + LOOK_AGAIN;
+                refresh_at = self.host.now() + REFRESH_EVERY;
                 let _ = retention.newest().await;
             }
             let round = (retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND);

@@ -19,9 +19,9 @@ use crate::{
 
 /// Before each walk, so that the takeovers that clients wait for go first.
 const REST: Duration = Duration::from_secs(30);
-/// A walk takes as long as the retention, within these.
+/// A walk takes a quarter of the retention, within these. The longest adds 1% to an idle node's requests.
 const SHORTEST_WALK: Duration = Duration::from_secs(30);
-const LONGEST_WALK: Duration = Duration::from_secs(3600);
+const LONGEST_WALK: Duration = Duration::from_secs(6 * 3600);
 const SHARDS_AT_ONCE: usize = 4;
 
 pub struct UnownedShards {
@@ -62,9 +62,10 @@ impl UnownedShards {
         let (count, mut is_complete) = (folders.len(), true);
         // A node that restarts often must not always begin with the same names.
         folders.rotate_left(self.host.random() as usize % count);
+        let _ = self.shared.retention.newest().await;
         for folder in folders {
-            let period = self.shared.retention.recent().await.map_or(LONGEST_WALK, |policy| policy.period);
-            let pace = self.host.sleep(period.clamp(SHORTEST_WALK, LONGEST_WALK) / count as u32);
+            let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
+            let pace = self.host.sleep(walk / count as u32);
             let (mut ids, ()) = tokio::join!(biased; protocol::shards_in(&self.bucket, folder), pace);
             ids.retain(|id| self.shards.is_home_of_closed(id));
             let visits = stream::iter(ids).map(|id| self.visit(id)).buffer_unordered(SHARDS_AT_ONCE);

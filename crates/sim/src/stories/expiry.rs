@@ -6,7 +6,7 @@ use super::{Step, trio};
 use crate::{Cluster, Halt, Point, Setup, Verb, millis, secs};
 
 /// A manifest of no pages and no changes takes less.
-const EMPTY_MANIFEST_BYTES: usize = 400;
+const EMPTY_MANIFEST_BYTES: usize = 250;
 
 pub fn keep_for_a_while(setup: &mut Setup) {
     trio(setup);
@@ -17,9 +17,18 @@ pub fn keep_for_a_while(setup: &mut Setup) {
 pub async fn a_dropped_database_is_erased_without_an_owner(cluster: &Cluster) -> Step {
     let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
     let rows = |count| format!("INSERT INTO gone.t SELECT md5(n::text) FROM generate_series(1, {count}) n");
-    let life = ["CREATE DATABASE gone; CREATE TABLE gone.t (note TEXT)", &rows(500), &rows(5), &rows(10)];
-    for (sql, pause) in life.into_iter().zip([0, 1, 1, 0]).chain([("DROP DATABASE gone", 3)]) {
-        connection.query(sql).await.map_err(|_| Halt::Astray)?;
+    // The last rows are few, so that they go through the log.
+    let create = "CREATE DATABASE gone; CREATE TABLE gone.t (note TEXT)".to_owned();
+    let life = [
+        (create, 0),
+        (rows(500), 1),
+        (rows(5), 1),
+        (rows(7), 0),
+        (rows(7), 0),
+        ("DROP DATABASE gone".into(), 3),
+    ];
+    for (sql, pause) in life {
+        connection.query(&sql).await.map_err(|_| Halt::Astray)?;
         cluster.sleep(secs(pause)).await;
     }
     let history = || (cluster.bucket.keys("/db/gone/0"), cluster.bucket.stored_bytes("/db/gone/image/"));
@@ -50,7 +59,7 @@ pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> St
     let (firsts, mut others) =
         (publishing(first), vec![(one, publishing(one)), (another, publishing(another))]);
     cluster.reach(&firsts).await?;
-    let _first_is_deposed = depose(first);
+    let first_is_deposed = depose(first);
     cluster.commit(one).await?;
 
     let successor = |(node, _): &(usize, _)| {
@@ -62,12 +71,14 @@ pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> St
     cluster.workload.stop().await;
     drop(firsts);
     cluster.sleep(millis(300)).await;
-    let _second_is_deposed = depose(second);
+    let second_is_deposed = depose(second);
     cluster.commit(third).await?;
     cluster.sleep(secs(2)).await;
     drop(seconds);
     cluster.sleep(millis(300)).await;
     cluster.machines().for_each(|node| cluster.kill(node));
+    drop((first_is_deposed, second_is_deposed));
     join_all(cluster.machines().map(|node| cluster.join(node))).await;
+    cluster.warm_up().await;
     cluster.commit(third).await
 }
