@@ -154,7 +154,7 @@ async fn a_copy_takes_the_rows_and_nothing_that_belongs_to_a_role_or_a_session()
         ("BEGIN; CREATE DATABASE m4 TEMPLATE m1", "25001"),
         ("ROLLBACK", ""),
         ("SELECT count(*) FROM m2.t", "0"),
-        ("SELECT * FROM m4.t", "3D000"),
+        ("SELECT count(*) FROM pg_database WHERE datname = 'm4'", "0"),
         ("CREATE DATABASE m5 TEMPLATE postgres", ""),
         ("CREATE TABLE m5.t (a int)", ""),
     ] {
