@@ -115,8 +115,13 @@ impl Base {
             manifest::upload_order(&first_lane, key)
                 .is_some_and(|(epoch, number)| pinned.contains(&What::Receipt(epoch, number)))
         };
+        spared.extend(uploads.iter().filter(|key| is_pinned(key)).cloned());
+        // With only one manifest, a shard that lost its owner would never be opened to let go of its pin.
+        if uploads.iter().any(|key| spared.contains(key) && pin_of_receipt(key).is_some()) {
+            spared.extend(manifests.first().map(|(_, listed)| listed.key.clone()));
+        }
         let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, listed)| listed.key));
-        let (kept, keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key) || is_pinned(key));
+        let (kept, keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key));
         Ok(Garbage { keys, has_spared: !kept.is_empty() })
     }
 }

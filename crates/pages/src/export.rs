@@ -64,7 +64,8 @@ impl Past {
                 root.needs().map(|object| later.shelf.key_of(object)).find(|key| !is_stored(key))
             {
                 return Err(PageError::Missing(lost));
-            } else if later.era.stamp <= horizon {
+            } else if later.era.stamp <= horizon || (later.era.height, later.era.tail_bytes) == (0, 0) {
+                // A first snapshot that no changes lead to is a backup's, which has no past.
                 return Ok(());
             }
             let earlier = later.ancestor_if_any(root.ancestors.last().copied()).await?;

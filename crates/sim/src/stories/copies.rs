@@ -75,7 +75,7 @@ impl Cluster {
             let pages = self.bucket.keys("/pages/").into_iter().filter(|key| !key.contains("/db/d"));
             Vec::from_iter(pages.chain(self.bucket.keys("/pins/")))
         };
-        let is_freed = self.until(10 * EXPIRY, async || left().is_empty()).await;
+        let is_freed = self.until(20 * EXPIRY, async || left().is_empty()).await;
         is_freed.then_some(()).ok_or_else(|| Halt::Wrong(format!("{:?} are never deleted", left())))
     }
 }
@@ -108,8 +108,7 @@ async fn outlive_both(cluster: &Cluster, until_copied: impl Sized) -> Step {
     cluster.insist("DROP DATABASE shop; DROP DATABASE copy").await?;
     cluster.sleep(3 * EXPIRY).await;
     cluster.must_hold("heir", &[&rows]).await?;
-    // The new nodes have no other reason to open them soon.
-    cluster.insist("DROP DATABASE heir; DROP DATABASE IF EXISTS copy; DROP DATABASE IF EXISTS shop").await?;
+    cluster.insist("DROP DATABASE heir").await?;
     cluster.must_free_everything().await
 }
 
