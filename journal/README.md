@@ -77,6 +77,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 ## Designed, and not built
 
 - [Reading the past: timestamps, retention, copies and backups](reading-the-past.md)
+- [Copies that share pages, and backups of one moment](copies-and-backups.md)
 
 ## SQL and sessions
 

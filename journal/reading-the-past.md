@@ -124,35 +124,9 @@ every 10 s and at least hourly. The round opens an unowned shard only if it has 
 
 **To erase a merchant,** drop its database and every copy of it, wait for the retention and a round for each link in the chain of copies, and delete the backups.
 
-## Copies
+## Copies, backups and the fleet
 
-| Option | Why not |
-|---|---|
-| Copy the objects | Minutes for a large database |
-| Count references in the source's rows | A dropped source has no rows, and a restore needs just that source |
-| A cluster-wide mark and sweep | It reads every manifest, and races with every owner |
-| **A pin: one empty object that names the copy and the source's manifest** | Chosen |
-
-The copy's first entry holds the source's root, and the changes since that snapshot. Before it commits, the copy creates its pin, and *then* checks two things: its moment is not below the horizon, and
-the confirmed owner still reads that moment from that manifest. The owner chooses its base and *then* lists the pins, so one of the two sees the other.
-
-The pin belongs to the copy as a staged object does. Its manifests own it while they borrow any page, and it is deleted by the rule above. So copies of copies, a crash half way, and restoring `y` from its own
-past need no rules of their own. Pins are listed in one folder, sorted by copy. A small template lies wholly in its manifest, and needs none.
-
-A copy of the present pins as its rehearsal, and then commits as a transaction across both databases, which makes it strictly serializable. A copy gets a new identity, so no grant follows it. By the same
-[identity](a-grant-is-for-one-database.md), a merchant cannot read the past of an earlier database of its name.
-
-A copy's time depends on the changes since the source's snapshot, and not on its size. For a moment just after a bulk load, those can take more than a second.
-
-## Backup, and the fleet
-
-Neither is modelled beyond the read that it rests on. `query` fixes the names, lists them, and reads each as of one moment.
-
-`backup` does the same, but asks each owner for the manifest and the entries. It copies the objects whose nonces the target lacks, which makes it incremental and resumable. It holds nothing in the source:
-if the horizon passes it, it takes a later moment and keeps what it has copied. So the retention must be longer than one increment takes.
-
-The target must hold one whole moment even if an increment is interrupted. So each backup acts as an incarnation there. It claims the databases that changed, and writes a copy's entry for each in a segment.
-It commits by creating its log's final truncation point. Nodes that start on the target sooner seal that log, and serve the backup before. A target that nodes have served takes no further backup.
+[Copies and backups](copies-and-backups.md) have an entry of their own. `query` fixes the names, lists them, and reads each as of one moment.
 
 ## Costs
 

@@ -110,3 +110,29 @@ pub async fn backups_are_killed_and_the_last_is_served(cluster: &Cluster) -> Ste
         false => Err(Halt::Wrong(format!("the backup holds no one moment: {found:?}"))),
     }
 }
+
+/// Owners die or hand over under a run, which must still end, and hold all that was committed before it.
+pub async fn a_backup_outlasts_the_owners(cluster: &Cluster) -> Step {
+    let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+    let (dice, original) = (&cluster.dice, cluster.open_shop().await?);
+    cluster.insist("CREATE DATABASE copy TEMPLATE shop").await?;
+    cluster.workload.start();
+    for _ in 0..2 {
+        cluster.rewrite("shop").await?;
+        let replace = async {
+            let node = dice.pick(&cluster.alive());
+            cluster.sleep(dice.up_to(secs(2))).await;
+            match dice.chance(0.7) {
+                true => cluster.kill(node),
+                false => cluster.shut_down(node).await,
+            }
+            cluster.join(node).await;
+        };
+        if !join!(back_up(cluster, &target, TO_THE_END), replace).0? {
+            return Err(Halt::Wrong("a backup never ends".into()));
+        }
+    }
+    let expected = [cluster.insist(&digest_of("shop")).await?, original];
+    let found = restore(cluster, &target, &["shop", "copy"].map(digest_of)).await.map_err(Halt::Wrong)?;
+    (found == expected).then_some(()).ok_or(Halt::Wrong("the backup holds other rows".into()))
+}

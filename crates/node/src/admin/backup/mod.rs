@@ -55,6 +55,8 @@ impl Backup {
         let mut attempts = 1..;
         let record = loop {
             match self.copy_a_moment(&last, &progress).await {
+                // A rival that has committed deletes what we were building on.
+                Err(_) if self.target.has_record_after(&last).await => return Err(BackupError::Overtaken),
                 // Either is what an expired moment looks like. If an object is really lost, we will find it so again.
                 Err(error @ (BackupError::Expired(_) | BackupError::Damage(PageError::Missing(_))))
                     if attempts.next() < Some(MOMENTS) =>

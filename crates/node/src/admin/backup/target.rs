@@ -192,6 +192,10 @@ impl Target {
         Ok(Some((record, listed.get(1).is_some_and(|second| second.key == first.key.clone() + INSTALLED))))
     }
 
+    pub(super) async fn has_record_after(&self, record: &Record) -> bool {
+        self.bucket.get(&Record::key(record.number + 1)).await.is_some()
+    }
+
     async fn create(&self, record: &Record) -> bool {
         self.bucket.create(&Record::key(record.number), envelope::wrap(record)).await == Created::Ours
     }
