@@ -145,7 +145,7 @@ pub async fn an_owner_dies_between_its_pin_and_its_entry(cluster: &Cluster) -> S
 pub async fn a_write_overtakes_a_copy(cluster: &Cluster) -> Step {
     let before = cluster.open_shop().await?;
     let pinning = cluster.traps.stall(Point::before(Verb::Put, "/pins/"));
-    let is_absent = async |sql: &str| cluster.ask(1, sql).await.is_err_and(|it| it.code() == Some("3D000"));
+    let is_absent = async |sql: &str| cluster.ask(1, sql).await.is_err_and(|it| it.code() == Some("42P01"));
     let overtake = async {
         cluster.reach(&pinning).await?;
         cluster.rewrite("shop").await?;
