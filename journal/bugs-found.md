@@ -390,3 +390,10 @@ These were found by reading, or by [PostgreSQL's regression scripts](fewer-refus
 | Changing a column's type lost the comment on its foreign key | It is kept |
 | `has_column_privilege` answered for columns that do not exist | It looks the column up |
 | A window's `RANGE` over dates that left out the current row differed for `infinity`. It was in the tree for under an hour | Such a frame is refused |
+
+## Copies and backups
+
+| Bug | Fix |
+|---|---|
+| A backup that a rival had overtaken reported a missing manifest, as if the bucket were damaged | It looks for a later record first. `a_backup_is_overtaken` |
+| Two ways for a pin to stay for ever | See [copies and backups](copies-and-backups.md#what-went-wrong) |

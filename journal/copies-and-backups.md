@@ -81,5 +81,6 @@ We have not measured 40,000 databases, or what a backup costs month-end.
 - **A run that a rival had overtaken reported a damaged bucket,** because the rival had deleted the manifest that it was building on. One seed in 1,300 of `backups_are_killed_and_the_last_is_served` showed it. A run that fails now looks for a later record first.
 - **A pin could stay for ever,** and with it an erased merchant's pages, in two ways that we found by reading. An owner that died just after pinning left a name that nobody would open again, so it now logs an empty entry first.
   And a dropped copy that kept its pin for another's sake had one manifest left, which the walk over unowned shards takes to mean that nothing can expire. It now keeps two.
+- **A story could not fail.** `a_write_overtakes_a_copy` waited for 3D000, and a missing database gives 42P01 where it looks like a schema. Its two deliberate mistakes went unnoticed, which is how we knew.
 
-One way is left: a pin's PUT that lands after its receipt has been deleted is never found. It takes a request that is held up for longer than the copy that gave it up. Its key names both databases.
+One way for a pin to stay is left: a PUT that lands after its receipt has been deleted is never found. It takes a request that is held up for longer than the copy that gave it up. Its key names both databases.

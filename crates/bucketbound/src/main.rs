@@ -1,7 +1,8 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `status`, `verify`, `export`, `migrate` and `query`, and no fault can be injected into it.
+//! binary has only `node`, `status`, `verify`, `export`, `backup`, `migrate` and `query`, and no fault can be injected
+//! into it.
 
 mod allocator;
 mod backup;

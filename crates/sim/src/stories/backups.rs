@@ -9,7 +9,7 @@ use node::{Backup, BackupError, Config, Node, NodeId, Source, Target, Visitor};
 use tokio::sync::oneshot;
 
 use super::{Step, copies::digest_of};
-use crate::{Cluster, Halt, SimulatedBucket, Weather, millis, network::CLIENTS, secs};
+use crate::{Cluster, Halt, Point, SimulatedBucket, Verb, Weather, millis, network::CLIENTS, secs};
 
 const MERCHANTS: usize = 4;
 /// Longer than any run takes.
@@ -17,11 +17,20 @@ pub const TO_THE_END: Duration = secs(300);
 
 /// Runs a backup in a process of its own, and kills that after `life`. Returns whether it ended first, and well.
 pub async fn back_up(cluster: &Cluster, target: &Arc<SimulatedBucket>, life: Duration) -> Step<bool> {
-    let process = cluster.executor.start_process(CLIENTS);
+    back_up_on(cluster, CLIENTS, target, life).await
+}
+
+async fn back_up_on(
+    cluster: &Cluster,
+    machine: usize,
+    target: &Arc<SimulatedBucket>,
+    life: Duration,
+) -> Step<bool> {
+    let process = cluster.executor.start_process(machine);
     let host = process.host();
     let [from, to] =
-        [&cluster.bucket, target].map(|it| Bucket::new(host.clone(), it.store(CLIENTS, &process)));
-    let network = cluster.wires.listen(CLIENTS, &process, "backup:0");
+        [&cluster.bucket, target].map(|it| Bucket::new(host.clone(), it.store(machine, &process)));
+    let network = cluster.wires.listen(machine, &process, "backup:0");
     let source = Source::new(&host, &from, Visitor::new(&host, &from, network));
     let backup = Backup { host: host.clone(), source, target: Target::new(&host, &to), concurrency: 2 };
     let (done, ended) = oneshot::channel();
@@ -135,4 +144,26 @@ pub async fn a_backup_outlasts_the_owners(cluster: &Cluster) -> Step {
     let expected = [cluster.insist(&digest_of("shop")).await?, original];
     let found = restore(cluster, &target, &["shop", "copy"].map(digest_of)).await.map_err(Halt::Wrong)?;
     (found == expected).then_some(()).ok_or(Halt::Wrong("the backup holds other rows".into()))
+}
+
+/// Its rival commits, and deletes the manifest that it was about to build on. That is no damage.
+pub async fn a_backup_is_overtaken(cluster: &Cluster) -> Step {
+    let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+    cluster.open_shop().await?;
+    back_up(cluster, &target, TO_THE_END).await?;
+    cluster.rewrite("shop").await?;
+    let slow_machine = CLIENTS - 1;
+    let claim = cluster.traps.stall(Point::before(Verb::Create, "/shop/lease/").by(slow_machine));
+    let overtake = async {
+        cluster.reach(&claim).await?;
+        // Otherwise the slow run might find the rival's manifest staged, and take it for its own.
+        cluster.rewrite("shop").await?;
+        let rival = back_up(cluster, &target, TO_THE_END).await;
+        drop(claim);
+        rival
+    };
+    match join!(back_up_on(cluster, slow_machine, &target, TO_THE_END), overtake) {
+        (Ok(true), Ok(true)) => Err(Halt::Wrong("two backups committed on top of the same one".into())),
+        (slow, rival) => slow.and(rival).map(drop),
+    }
 }
