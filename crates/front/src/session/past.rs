@@ -15,7 +15,8 @@ use crate::{
     settings::{AS_OF, RETENTION, invalid},
 };
 
-const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 366 * 86_400);
+/// A century, of the 360-day years in which intervals are compared.
+const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 360 * 86_400);
 
 impl<B: Backend> Session<'_, B> {
     /// In microseconds since 1970. `None` while the session reads the present.
