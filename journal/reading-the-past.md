@@ -1,6 +1,6 @@
 # Reading the past: timestamps, retention, copies and backups
 
-**This is a modelled design. None of it is built,** and no figure here is measured unless it says so.
+This was modelled first and then built. No figure here is measured unless it says so.
 
 ## The problem
 
@@ -11,7 +11,7 @@ A mistaken DELETE is as durable as a payment, and there is no backup. Restoring 
 - `CREATE DATABASE x TEMPLATE y` to share pages, an incremental backup, and one query over 40,000 databases at one moment in under a minute.
 - All that for at most 3% of month-end's rate, and 10% more PUTs.
 
-Today nothing has a time, `now()` is one node's wall clock, the compactor drops entries that a snapshot covers, and each snapshot deletes the last.
+Before, nothing had a time, `now()` was one node's wall clock, the compactor dropped entries that a snapshot covered, and each snapshot deleted the last.
 
 ## The design in three rules
 
@@ -168,42 +168,5 @@ Each of these looked right at first. We found them on paper, and the models conf
 They do not cover the three together, the limit on fast clocks, the strides, the backup's target, or a copy of the present as a transaction. The retention record's create is one step in them, and so is a listing.
 So the newest-first order of manifests rests on an argument: the listing that counts follows the seal, and after the seal the old owner can confirm no new deletion. Step B1 must check it.
 
-## The order of building
-
-**First, one person changes the formats** in one commit, and raises `bucket::envelope::FORMAT` once. Every stamp is still zero.
-
-| Where | What is added |
-|---|---|
-| `protocol/names.rs` | `Timestamp` |
-| `protocol/wal/entry.rs`, `truncation.rs`, `ownership/lease.rs` | `Entry::stamp`. A `clock` in `Batch`, `TruncationPoint` and `Lease`. A head's length in `Holding` and a handover |
-| `protocol/keys.rs` | `cluster/retention/<n>`, `<hash>/image/<shard>/`, `pins/<copy>/<epoch>-<nonce>-<source>-<manifest>` |
-| `pages/manifest.rs` | A head with the stamp, ancestors, pins and what its entries own, and then the entries. An `Object` may name a lender |
-| `node/rpc/channel.rs`, `message.rs`, `plan.rs` | A clock in each frame, a stamp in `Prepare`, and `as_of` in a part's terms |
-| `bucket/lib.rs`, `stores/` | `Listed::modified` |
-
-Then three can work side by side. Each step brings its stories, and its model's mistakes as edits in `crates/sim/mistakes`.
-
-**A. Time** (`protocol`, `node/txn`, `node/rpc`)
-
-1. The clock, in a new `protocol/clock.rs`, bounded from `membership/members.rs`. Stamps in `wal/history.rs`, `txn/coordinator.rs` and `participant.rs`.
-2. The stored clock: `wal/log.rs`, `compactor.rs`, `recovery/log_recovery.rs` (the bare point of `collect` too), `ownership/takeover.rs` and `shard/placement.rs`. A lease's clock is read after the
-   old log is recovered, or after the shard has stopped serving.
-3. The retention record, in a new `protocol/retention.rs`. `shard/open.rs` reads it, and `gateway/census.rs` raises `fixed`.
-4. Fixing a moment, in a new `node/txn/past.rs`, with its own `Proof`. It waits on `txn/holds.rs`, and gets its image from B2.
-5. `now()` and the exchange of clocks: `front/session/transaction.rs` and `node/rpc/peers.rs`.
-
-**B. History** (`pages`, `node/shard`)
-
-1. The new folder and ranged heads: `ownership/lease.rs`, `pages/archive.rs`, `protocol/audit.rs` and `verify`. Extend `models/takeover.py` first, with a listing that goes newest first, a key at a time.
-2. Entries kept in `shard/state.rs`, counted against memory, and published by `shard/snapshots.rs`. `Acquired` keeps the staged pointers. The image at a moment, in a new `pages/history.rs`, tested in `tests/oracle.rs`.
-3. Expiry in place of `Archive::garbage`, and the round in a new `shard/expiry.rs`. It takes the horizon as an argument until A3 is done. Tests that expect garbage to go must now set a short retention.
-   **Measure month-end here,** against both limits, and a mass restart too.
-4. Pins and borrowed objects: `pages/manifest.rs`, `publish.rs`, `staging.rs` and `store.rs`. Caches are keyed by object number, so a copy needs a fresh shelf.
-
-**C. What users see** (`front`, `sql`, `bucketbound`, `lab`)
-
-1. `migrate`, which needs nothing above.
-2. The checker in `lab/history`: each past read must be a prefix of the serial order, and equal to every other read of its moment. Storms and `chaos` then make such reads.
-3. `as_of`, ALTER SYSTEM and their errors, in `front/settings.rs` and `session/`. Then `query`, and the cost of history in `status`. These need A4.
-4. TEMPLATE, in `sql/define/read/database.rs` and a new `node/txn/copy.rs`, after B4.
-5. `backup`, through `node/admin/visitor.rs`, with a model of its target first. Then the demo and the documents.
+Sixteen mistakes in `crates/sim/mistakes/moments.toml` drop the rules of timestamps from the real nodes. Two rules have none, and rest on the model or on argument: the clock in a takeover's own lease, and
+the clock that a collected log keeps. A successor nearly always hears the same time in some other way.
