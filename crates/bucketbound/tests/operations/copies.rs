@@ -1,6 +1,6 @@
 //! `CREATE DATABASE ... TEMPLATE`, of the present and of the past.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bucket::{Bucket, Listed};
@@ -69,10 +69,17 @@ async fn copies_share_pages_outlive_their_template_and_leave_nothing_behind() ->
     assert_eq!(notes(sql, "grandchild").await, changed);
 
     insist(sql, "DROP DATABASE grandchild").await?;
-    eventually("every page and pin goes", async || {
-        Ok(objects(&cluster, "/pages/").await?.is_empty() && objects(&cluster, "/pins/").await?.is_empty())
-    })
-    .await
+    // Nobody asks for the dropped databases, so they wait for the walk over unowned shards, which ends a minute after
+    // the restart. Then each of the chain's two links takes up to two rounds of ten seconds.
+    let began = Instant::now();
+    loop {
+        let left = [objects(&cluster, "/pages/").await?, objects(&cluster, "/pins/").await?].concat();
+        if left.is_empty() {
+            return Ok(());
+        }
+        assert!(began.elapsed() < 120 * SECOND, "{left:?} are never deleted");
+        tokio::time::sleep(SECOND).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
