@@ -150,6 +150,7 @@ pub async fn a_successor_collects_what_it_replayed(cluster: &Cluster) -> Step {
 pub fn with_prompt_snapshots(setup: &mut Setup) {
     super::watched_trio(setup);
     setup.node.snapshot_after = secs(2);
+    setup.node.protocol.retention = secs(0);
 }
 
 pub fn with_roomy_manifests(setup: &mut Setup) {
