@@ -78,6 +78,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 - [Reading the past: timestamps, retention, copies and backups](reading-the-past.md)
 - [Copies that share pages, and backups of one moment](copies-and-backups.md)
+- [Checking the past, and asking the whole fleet](checking-the-past.md)
 
 ## SQL and sessions
 
