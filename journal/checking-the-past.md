@@ -47,6 +47,7 @@ We ran 15 of the deliberate mistakes against these storms, for up to 100 seeds o
 |---|---|
 | `frames-without-clock`, `whole-stretch`, `forget-replayed`, `believe-the-wall` and `base-after-horizon` by 0, `past-of-the-durable` by 6, `own-stamps` by 20, `pins-are-ignored` by 31, `manifest-drops-pin` by 38, `durable-is-past` by 58 | `ignore-lock`, `fixed-in-memory`, `absent-is-fixed`, `create-in-the-past`, `copy-is-stamped-late` |
 
+`names_are_copied_and_restored_at_random`, which has a model of every row, caught the three that we tried within its first three seeds: `pins-are-ignored`, `one-shelf-across-forks` and `pin-outlives-receipt`.
 Our first storms made two copies a seed. Six clients now make sixteen.
 
 ## `query`

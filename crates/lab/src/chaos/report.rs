@@ -47,11 +47,13 @@ impl Report {
         let findings = check(history);
         let timings: Vec<_> = episodes.iter().map(|episode| episode.timing(history)).collect();
         let promise = |(promise, number)| Promise { promise, violations: findings.broken(number) };
+        // The last is not said to be kept unless something put it to the test.
+        let tested = PROMISES.len() - usize::from(history.past.readings.is_empty());
         Self {
             promises_kept: findings.passed() && crashes.is_empty(),
             bars_met: timings.iter().flatten().all(Timing::meets_bars),
             seconds: history.transactions.iter().map(|it| it.end).max().unwrap_or_default().as_secs_f64(),
-            promises: PROMISES.into_iter().zip(1..).map(promise).collect(),
+            promises: PROMISES.into_iter().take(tested).zip(1..).map(promise).collect(),
             crashes,
             spells: if episodes.is_empty() {
                 spells(outages(&history.transactions, NOTABLE))
