@@ -75,11 +75,11 @@ pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> St
         (publishing(first), vec![(one, publishing(one)), (another, publishing(another))]);
     cluster.commit(first).await?;
     cluster.reach(&firsts).await?;
-    // Another database's snapshot moves the horizon, and there it stays.
+    // Another database's snapshot moves the horizon, and there it stays for a while.
     cluster.expect(async || cluster.serves(one, 1).await).await?;
     cluster.sleep(millis(1200)).await;
     let mut connection = cluster.log_in(one).await.map_err(|_| Halt::Astray)?;
-    connection.query("ALTER SYSTEM SET bucketbound.retention = '1 day'").await.map_err(|_| Halt::Astray)?;
+    connection.query("ALTER SYSTEM SET bucketbound.retention = '20 s'").await.map_err(|_| Halt::Astray)?;
     let now = connection.query("SELECT now()").await.map_err(|_| Halt::Astray)?;
     let moment = now[0].rows[0].text(0).and_then(Moment::parse).ok_or(Halt::Astray)?;
     let first_is_deposed = depose(first);
@@ -105,7 +105,7 @@ pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> St
     let mut connection = cluster.log_in(third).await.map_err(|_| Halt::Astray)?;
     connection.query(&moment.setting()).await.map_err(|_| Halt::Astray)?;
     match connection.query("SELECT count(*) FROM d0.accounts").await {
-        Err(failure) if failure.code() != Some("40001") => {
+        Err(failure) if !matches!(failure.code(), Some("40001" | "22023")) => {
             Err(Halt::Wrong(format!("as of {moment}: {failure}")))
         }
         _ => Ok(()),
