@@ -375,6 +375,7 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **A node that was cut from its peers, and could not list their heartbeats, kept its databases for ever** (`storm_of_lasting_faults`, seed 2762) | It gives them up, as one that can list them does | `an_isolated_owner_cannot_list_its_peers` |
 | After retries, a node waited five times as long before it asked about a late decision, and bystanders stalled for 1.5 s (seed 13) | It asks as promptly as before them | `the_stall_is_short_whichever_node_fails` |
 | A request to an owner that was cut from the bucket waited 10 s for its answer, where `chaos` allows 5. We had raised the limit so that a slow bucket is served slowly, and CI judges only the promises | A wait also ends once no write has been answered for 4.25 s. In an outage of the whole bucket, writes in flight therefore get 40003 sooner | `a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered` |
+| `chaos --hostile 4`, at its default rate, never ended its last attack. Its bucket started without a link, so loopback's buffers took 700 KB of each upload, and went on delivering those that had been given up. They were 142 of 165 connections. The test was wrong, though a node does not reset a connection that it abandons | Its bucket starts with a link, as those of `scale` do | `chaos --hostile 1 --attacks backlog` |
 | A test of `verify` now and then damaged a leftover probe in place of a truncation point, and panicked because that was empty. The test was wrong | It leaves probes out, as `verify` does | `it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost` |
 | COMMIT reported damage after `DROP TYPE ... CASCADE` had removed a constraint with a deferred check | That check is dropped with it | `dependencies.sql` |
 

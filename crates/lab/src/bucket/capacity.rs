@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::units;
 
+/// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
+pub const WIDE_LINK: u64 = 10_000_000_000;
+
 /// A limit that is absent or zero is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]

@@ -26,7 +26,7 @@ use std::{
 };
 
 use anyhow::Context;
-pub use capacity::Capacity;
+pub use capacity::{Capacity, WIDE_LINK};
 pub use census::Census;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};

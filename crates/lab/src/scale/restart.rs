@@ -14,11 +14,11 @@ use tokio::{
 
 use super::{
     Findings, Site,
-    site::{self, WIDE_LINK, audit, census, census_since},
+    site::{self, audit, census, census_since},
 };
 use crate::{
     bench::{Bench, report::Tick},
-    bucket::{Capacity, Census, Faults, Outage},
+    bucket::{Capacity, Census, Faults, Outage, WIDE_LINK},
     cluster::{Cache, Cluster},
     units::{duration, size},
 };

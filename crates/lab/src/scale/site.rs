@@ -18,9 +18,6 @@ use crate::{
     cluster::{self, Cache, Cluster, Storage},
 };
 
-/// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
-pub const WIDE_LINK: u64 = 10_000_000_000;
-
 #[derive(Clone, clap::Args)]
 #[group(skip)]
 pub struct Options {

@@ -25,6 +25,7 @@ use self::{
 };
 use crate::{
     bench::{Bench, Kind, Options, report::StageReport},
+    bucket::WIDE_LINK,
     cluster::Cluster,
     units,
 };
@@ -128,6 +129,8 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
     options.target.node_flags = Some(format!("--memory {} --http-listen 127.0.0.1:0 {threads}", args.memory));
     (options.target.dir, options.target.latency) = (Some(dir.into()), chaos.latency);
     (options.traffic.duration, options.traffic.warm_up) = (duration, duration / 6);
+    // One attack narrows the link.
+    options.target.capacity.bandwidth = Some(WIDE_LINK);
     options.data.seed = Some(seed);
     let mut bench = Bench::start(options).await?;
     let cluster = bench.cluster().context("the cluster is ours")?;

@@ -17,8 +17,13 @@ use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 
 pub use self::{bulk::Bulk, overload::Overload, squeeze::Squeeze, timeline::Second};
-use super::{Site, site::WIDE_LINK};
-use crate::{bench::Bench, bucket::Capacity, cluster::Cluster, scale::Findings};
+use super::Site;
+use crate::{
+    bench::Bench,
+    bucket::{Capacity, WIDE_LINK},
+    cluster::Cluster,
+    scale::Findings,
+};
 
 const MB: f64 = 1e6;
 /// For the nodes to finish rewriting what has just been loaded.
