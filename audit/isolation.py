@@ -176,6 +176,18 @@ BEGIN; CREATE EXTENSION citext SCHEMA other
 DROP FUNCTION other.tell
 ALTER TYPE other.mood ADD VALUE 'bold'
 EXECUTE kept
+MERGE INTO other.secrets USING own ON true WHEN MATCHED THEN DELETE
+MERGE INTO own USING other.secrets s ON true WHEN MATCHED THEN UPDATE SET id = s.word::integer
+MERGE INTO own USING own o ON true WHEN MATCHED THEN UPDATE SET id = (SELECT word::integer FROM other.secrets)
+WITH s AS (TABLE other.secrets) MERGE INTO own USING s ON true WHEN MATCHED THEN UPDATE SET id = word::integer
+UPDATE own SET (id) = (SELECT word::integer FROM other.secrets)
+DELETE FROM other.shown
+BEGIN; CREATE VIEW v AS SELECT * FROM other.secrets; DELETE FROM v
+GRANT SELECT ON other.secrets TO mill
+GRANT SELECT ON own TO neighbour
+REVOKE ALL ON own FROM neighbour
+GRANT SELECT ON ALL TABLES IN SCHEMA other TO mill
+ALTER DEFAULT PRIVILEGES FOR ROLE neighbour IN SCHEMA other GRANT SELECT ON TABLES TO mill
 SET search_path = other; SELECT pg_try_advisory_lock(42)
 SELECT pg_try_advisory_xact_lock(42) FROM other.secrets
 SELECT other.pg_try_advisory_lock(42)
