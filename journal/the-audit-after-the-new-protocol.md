@@ -4,7 +4,67 @@ Since [its last run](independent-check.md), the log acknowledges out of order, o
 reads can be leased, a takeover trusts an index, and peers judge a slow node. Someone who wrote none of that listed the promises again. Rows 1 to 38 still agree
 with the documents. Every figure here is measured, on release builds without LTO, on eight cores of a shared machine of 32. Its load average stands beside each.
 
-## After the last fixes, on 6873659
+## On 0f62c2a, with format 8
+
+Each seed ran once, on the default release build, with six to fourteen cores of a machine whose load average was 12 to 55 (90 at the end of the last run).
+**No run lost, doubled or tore a commit, gave a stale answer, or let one merchant at another's data. Three runs failed, on time or memory, and none of those is mended.**
+
+| Command | Committed | Result |
+|---|---:|---|
+| `audit/run.py --seed 301 --bucket-flags='--bandwidth 20MB --request-limit 2000 --connection-limit 500' -- --collect-eagerly` | 73,659 | Holds, `conflict` and `overload` too. The slowest recovery took 17.8 s, and the slowest refusal 4.2 s |
+| `audit/run.py --gray --seed 302 -- --threads 2` | 46,317 | Holds |
+| `audit/run.py --bystanders --seed 303` | 29,495 | **`stall` fails once: 1.07 s** |
+| `audit/run.py --mass-death --seed 304 -- --threads 2` | 56,352 | Holds. Service was back at most 2.4 s after the bucket was mended |
+| `audit/isolation.py` | | Nothing told apart on 503 routes, now with MERGE, views and GRANT |
+| `audit/succession.py --seed 305` | | No leak in 117 handovers |
+| `audit/restore.py --seed 306` | 6 of 11 loads | Holds in 234 weighings. Three loads were unknown, and the two spoilt ones refused. One pause came just after its COPY had ended. With `--doctor --seed 310` it fails 7 times, as it should |
+| `bucketbound chaos --seed 307` | 211,924 | All five promises kept. **An answer took 9.8 s, of 5 allowed** |
+| `bucketbound chaos --hostile 4 --seed 308` | | **Fails twice.** Outside `backlog`, the others' p99 was at most 1.07 times the calm one. The takeover took 1.4 s, and resident memory peaked at 810 MiB |
+
+| While this lasts | Longest outage, of 20 s allowed |
+|---|---:|
+| 3.5 s is added to one node's bucket requests | 13.7 s |
+| One node's page uploads are reset; are lost | 11.9 s; 11.7 s |
+| A 3 s stall, and later a lost upload; a lost download | 5.0 s; 1.7 s |
+| A blip of 2.4 s under four writers of 8 MB | 6.1 s |
+| Nine nodes split five to four | 7.6 s |
+
+| The victim | Bystanders' longest stall, of 1 s allowed: killed, paused, cut off | Its own databases' outage |
+|---|---|---|
+| None | 0.23 s | |
+| The sequencer | 0.63, **1.07**, 0.67 s | 2.4, 17.4, 14.3 s |
+| The roles' owner | 0.63, 0.95, 0.63 s | 2.2, 15.2, 15.3 s |
+
+### What failed
+
+1. **A handover adds to the sequencer's stall.** Only the busiest database passed 1 s. It was being handed to a node that had restarted 4 s earlier, and a handover must wait for its shard to settle before it
+   spends its own half second. We first suspected the shared processors, but 36 further pauses at a load of 50 stalled for 0.47 to 0.81 s. Of 18 that each followed a restart, one stalled for 1.21 s, again on a database in
+   mid-handover. The audit waits for 2 s without a move before each fault, and nodes wait 3 s before they move anything. We left it so, since that overlap can happen to anyone.
+2. **An owner that has lost the bucket keeps its callers for 10 s.** 5b917d7 doubled `ANSWER_DEADLINE` for the sake of slow links, and `./test` runs `chaos` with `--promises-only`, which hid it. It is no matter of luck:
+   `chaos --seed 309 --faults bucket-cut --together 0 --duration 60s --clients 60 --threads 2` gave 10.0, 10.1 and 9.2 s.
+3. **The scene `backlog` did not end.** With the default `--duration` the link carries 857 kB/s, and some 200 connections shared it evenly. The attacker's 32 MB of uploads timed out, after 45 to 600 s, and began again.
+   The others' p99 was 32 s, and some of their transactions were given up. After ten minutes we lifted the limit by hand, so that the last two stages could run. Earlier runs had `--duration 7s` or `8s`, and so four times the link.
+   We do not know whether older builds fared better.
+4. **Beside the generated statements, a node held 502 MiB beyond its ledger,** of 384 allowed. Each node had three threads. With `--attacks` and no names it was 454 MiB, so the scene before is not the cause.
+   With `--node-threads 2` as well it was 328. So it seems to be each thread's plans and schemas, which neither the ledger nor the bar counts.
+
+By hand, about 150 statements attacked MERGE, writes through views, deferrable and exclusion constraints, and the new functions. No node died and no row was wrong. Two errors are:
+dropping a type with CASCADE, under a deferred duplicate in a column of that type, fails COMMIT with XX001 where PostgreSQL commits. And a deferred duplicate in a table with ON COMMIT DROP gives 55006 for 23505.
+
+By reading only: two snapshots that are stuck count as late for ever, and then no other begins on that node until it needs the memory. And a probe whose node is killed stays in the bucket.
+
+| Changed test | As strict, and can it fail? |
+|---|---|
+| `an_isolated_owner_cannot_list_its_peers`, `an_owner_is_slow_while_two_nodes_vanish` | New. Each fails in 40 seeds of 40 with its rule taken out, and in none with it |
+| ffd5073, `Fault::Disconnected` | Yes. The stand-ins now say what the real client says. `a_lost_reply_has_written` still demands one exact fault, and the stored object |
+| 7fe028a, `cancels.rs` | Stricter: our own COPY is cancelled at once again |
+| 7b13fb9 and 7fe028a, `judge-between-stalls` | Yes. It is the same mistake, in the rule's new words |
+| 16bdd22, a staged COPY whose owner dies | New, and by reading it fails on a torn, doubled or lost load. It does not demand that a kill lands before the COPY ends, and has no reader meanwhile. `restore.py` has readers |
+| `mutated_objects` | Yes. It learnt to unpack Zstandard. It packs its forgeries with LZ4, so only a unit test forges a Zstandard frame |
+| Refusals that became features | Yes. Four were replaced by a neighbour that is still refused, and `DELETE` from a view is now compared with PostgreSQL |
+| d0f8739, the test of `verify` | Yes. A probe holds no data, so it is no victim to damage. Every kind of object must still be found, and `verify` must still accept the bucket with the probe in it |
+
+## After an earlier round of fixes, on 6873659
 
 Each seed ran once. **The audit passes whole, but not behind a finite bucket.** No run lost, doubled or tore a commit, or gave a stale answer.
 
