@@ -86,14 +86,20 @@ went unnoticed. The listing is still needed for a snapshot that has expired, and
 | Keep only snapshots | No more | Each database has its own, so no two make a moment |
 | **The entries ride at the end of the next manifest** | No more | Chosen |
 
-The owner keeps its entries since the last snapshot in memory, as a successor has them after its replay. Logs and segments are deleted exactly as today, and a shard's history is all its own.
+The owner keeps its settled entries since the last snapshot in memory, packed end to end, and they count as dirty bytes. Logs and segments are deleted exactly as before, and a shard's history is all its own.
 
 A moment is read from the last manifest at or before it, plus the entries up to it. If the shard has not changed since, it is simply the settled version. The reader finds that manifest
-by following the chain, never from a listing, which also shows deposed owners' manifests. Each manifest names up to 31 ancestors at each of the strides 1, 32, 1,024 and so on, with their stamps
-and nonces, so three GETs find any moment of a day. A reader that misses an object starts again. It gets "too old" if the horizon has passed its moment, and otherwise reports damage.
+by following the chain, never from a listing, which also shows deposed owners' manifests. Each manifest names up to 16 ancestors at each of the strides 1, 16, 256 and so on, with their stamps
+and nonces. In a day of 576 snapshots, any moment takes at most four round trips and five GETs (counted in `pages/tests/history.rs`). A reader that misses an object starts again. It gets
+"too old" if the horizon has passed its moment, and otherwise reports damage.
 
-Two things must move. A takeover should not fetch the entries, so it reads only a manifest's head, whose length is in its `Holding` or its handover's lease. Without either it guesses 32 KB, and a large
-database then takes one more round trip. And a shard now has 576 to 21,568 manifests, which would swamp both a takeover's listing and `pg_database`. They go to a folder of their own, newest first.
+Two things had to move.
+
+- A takeover should not fetch the entries, so it reads only a manifest's *head*, whose length is in the dead node's index. After a listing it guesses 64 KB, and a larger head takes one more round trip.
+  The design also put the length in a handover's lease. We left that out: it would save one round trip, in the handover of a very large database.
+- A shard now has 576 to 21,568 manifests, which would swamp both a takeover's listing and `pg_database`. They have a folder of their own, newest first. A takeover that starts from a listing so makes
+  two LISTs side by side. One that starts from an index still makes one, of the manifests alone, since a later lease means either that we are sealed or that we left a snapshot. `models/takeover.py` checks that,
+  with a listing that passes one key at a time.
 
 **We do not thin.** Pages are shared in objects that live for about three hours at month-end, so one snapshot an hour keeps nearly all of them:
 
@@ -112,17 +118,32 @@ The **retention record** holds the retention, the horizon and `fixed`. Its versi
 Any node may publish a later horizon, up to the bucket's time less the retention, or its own time if that is earlier. ALTER SYSTEM competes for the same next number, so once it is acknowledged
 nobody goes by the old retention. A moment is refused if it is below the horizon, or older than the retention.
 
-An owner **expires** a shard's history in these steps. As today, it must have published a snapshot of its own.
+An owner that has published a snapshot of its own **expires** a shard's history. It takes the manifest that the horizon is read from as its *base*, works out the garbage, confirms, and deletes.
 
-1. It takes the manifest that the horizon is read from as its *base*.
-2. It lists the pins.
-3. Garbage is every older manifest, what those own, and whatever was uploaded before the base's epoch. It spares what the base, the pinned manifests and its live images own.
-4. It confirms, and deletes.
+| How to find the garbage | For each expiry | Why not |
+|---|---|---|
+| Remember what each snapshot retired, as before | Nothing | A day of keys in memory, which a takeover loses |
+| Read each expired manifest for what it owns. This was the design | A GET for each, 305 a second, and two LISTs | Orphans need a second rule. So does a crash between deleting a manifest and its pages |
+| **Number every upload in its key, and give each manifest a *floor*** | Three LISTs, or ten for a large database | Chosen |
 
-All of that is worked out from the bucket, so it replaces the archive's list of retired objects. The new timer is a paced round of the shards whose home is this node, 24 times in a retention, but at most
-every 10 s and at least hourly. The round opens an unowned shard only if it has a second manifest or a pin, and moves the horizon only if that frees something.
+The floor is the number of the first upload that a manifest is not past. Garbage is every older manifest, and every upload below the base's floor that is not needed by the base, by a pinned manifest or by a live image.
+That one rule replaced the list of retired objects, the list of abandoned uploads, and the sweep for orphans. It keeps no state, so it is as true after a handover as before.
 
-**To erase a merchant,** drop its database and every copy of it, wait for the retention and a round for each link in the chain of copies, and delete the backups.
+A node goes round its open shards 24 times in a retention, but at most every 10 s and at least hourly. It moves the horizon only if that frees something. With a retention of zero, which
+most storms use, the horizon follows the node's own clock, and a snapshot's predecessor goes within a fraction of a second.
+
+After a change of membership, each node also walks through the names, and opens those of its own that have a second manifest and no owner. That takes a quarter of the retention, between 30 s and six hours.
+[The guide](../docs/the-past.md#erase-a-merchant-for-good) says how to erase a merchant.
+
+What we got wrong:
+
+- **The newest manifest never expires, and it ends with the last changes.** So a dropped database would have kept its last rows for ever. It now gets a second, empty manifest at once.
+  An idle database that still exists does keep its last changes, until it is next written to and that expires.
+- **Polling the record every 10 s, and a walk of an hour,** would have taken an idle node from 0.94 requests a second to about 1.2, against a bar of 1. ALTER SYSTEM now tells the peers.
+- **With one key listed, a stray object hides a database.** A folder marker sorts before every manifest. The listing now goes on until it finds a name of ours.
+- **The old story for `inherited-snapshot` caught nothing under the new rule,** since a deposed owner's uploads are above the floor. It takes two deposed owners, and a read of the past.
+
+Records are never deleted. There are a few an hour by default, but one every 10 s from each busy node if the retention is under four minutes.
 
 ## Copies, backups and the fleet
 
@@ -134,14 +155,23 @@ every 10 s and at least hourly. The round opens an unowned shard only if it has 
 
 | At month-end, on 8 nodes | Modelled | Limit |
 |---|---|---|
-| PUTs and LISTs | 11 a second more than 1,145, for expiry: **1%** | 10% |
-| GETs | One for each manifest that expires, 305 a second | |
+| PUTs and LISTs | 41 a second more than 1,145, once history is expiring: **3.6%** | 10% |
+| GETs | Up to five for each expiry, 55 a second | |
 | Uploads | 19 MB/s more, before compression | |
 | Memory | 830 MB of entries in all, and a replay of no more than that for a query of the whole fleet | |
 | Processor | **About 1%.** A guess: encoding and compressing the log was 2% of a profile, and this does it once more | 3% |
 | Reading 40,000 databases, 1,024 at once | **12 s** at six round trips each, or 23 s if none has an owner. The statement's own work is extra | 60 s |
 
-The processor is the figure most likely to be wrong. If it is, the manifest can reuse the frames that the compactor has already compressed.
+We measured one small pair of runs side by side, with debug builds on a busy machine. Two runs of the same build differed by 1.4% in processor time, so this shows no more than that the cost is small.
+Nothing had expired yet. A mass restart has not been measured since.
+
+| `bench --nodes 2 --merchants 500 --rate 1000 --warm-up 10s --duration 40s --node-flags="--snapshot-after 10s"` | Before | With history |
+|---|---|---|
+| Processor time a transaction | 475 us | 472 us |
+| PUTs for a thousand transactions | 177.8 | 174.0 |
+| Payments' p99 | 185 ms | 188 ms |
+| Peak resident memory | 770 MB | 827 MB |
+| In the bucket at the end | 10 MB | 33 MB |
 
 ## The models
 
@@ -149,7 +179,7 @@ The processor is the figure most likely to be wrong. If it is, the manifest can 
 |---|---|---|---|
 | `models/timestamps.py` | 9 | 75,000 | 16 |
 | `models/now.py` | 2 | 3,000 | 5 |
-| `models/retention.py` | 13 | 74,000 | 20 |
+| `models/retention.py` | 14 | 73,000 | 21 |
 
 Each of these looked right at first. We found them on paper, and the models confirm them: `python3 models/retention.py no-second-look` prints one.
 
@@ -159,14 +189,14 @@ Each of these looked right at first. We found them on paper, and the models conf
 | `newest-durable` | A read of the present may skip entries in flight. A read of the past that does so changes later |
 | `claim-without-clock` | A successor learns T and dies having stored nothing. The next reads only that one's log |
 | `absent-is-fixed`, `only-creator-reads` | A database is created in a past that has been read, by a slow node or by its successor |
-| `sweep-as-today` | Today a successor deletes the staged objects that it has replayed. History still needs them |
+| `sweep-as-today` | A successor used to delete the staged objects that it had replayed. History still needs them |
 | `base-from-listing` | A deposed owner's manifest is taken for the base, and what the true chain needs is deleted |
 | `no-nonce` | An abandoned manifest lands in a key that expiry has freed. A reader follows the chain into it, and gets **wrong rows** |
 | `no-second-look`, `pins-before-base` | We first had a copy check only the horizon. But a new snapshot can replace its manifest while its moment stays in range |
 | `pins-skip-entries` | The source is itself a copy, and so far only an entry says so. The first model missed this, because it let a copy take every entry's pages as its own |
 
 They do not cover the three together, the limit on fast clocks, the strides, the backup's target, or a copy of the present as a transaction. The retention record's create is one step in them, and so is a listing.
-So the newest-first order of manifests rests on an argument: the listing that counts follows the seal, and after the seal the old owner can confirm no new deletion. Step B1 must check it.
 
 Sixteen mistakes in `crates/sim/mistakes/moments.toml` drop the rules of timestamps from the real nodes. Two rules have none, and rest on the model or on argument: the clock in a takeover's own lease, and
 the clock that a collected log keeps. A successor nearly always hears the same time in some other way.
+Those of history and expiry are in `history.toml` and `ownership.toml`. The nonce in a link has none, but a test in `pages/tests/history.rs`.
