@@ -37,6 +37,8 @@ const MOST_ROUNDS: usize = 5;
     after_help = "Exits with 0 if every database is current, with 3 if some are behind and nothing else \
                         is wrong, and otherwise with 1. Run it again to resume."
 )]
+// Reading every schema is more work for the nodes than a usual migration, so --status takes fewer at once.
+#[command(mut_arg("concurrency", |arg| arg.default_value_if("status", "true", "64")))]
 pub struct Args {
     /// The files, named like 0001_currency.sql. They are applied in the order of their numbers
     #[arg(env = "BUCKETBOUND_MIGRATIONS")]
