@@ -145,6 +145,19 @@ async fn a_request_that_is_only_slow_finishes() {
     assert!(host.timeout(millis(21_000), bucket.put("key", BODY)).await.is_some());
 }
 
+/// Nothing else is sent, so the bucket seems silent. Every copy would make the crowded link slower still.
+#[tokio::test(start_paused = true)]
+async fn a_lone_slow_batch_is_not_copied_at_every_round_trip() {
+    let sent = Arc::new(AtomicU64::new(0));
+    let counted = sent.clone();
+    let (_, bucket, _) = scripted(move |_, _| {
+        counted.fetch_add(1, Relaxed);
+        Cue::Delay(millis(1_200))
+    });
+    bucket.for_class(Class::Commit).put("key", Bytes::from(vec![0; 60_000])).await;
+    assert!(sent.load(Relaxed) <= 3, "it was sent {sent:?} times");
+}
+
 /// The link is too narrow for any upload to be prompt. They must not take turns at the class's one probe.
 #[tokio::test(start_paused = true)]
 async fn lost_uploads_are_all_repeated_once_a_later_one_has_ended() {

@@ -106,6 +106,7 @@ impl Incarnation {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;
+        let mut is_open = false;
         let admitted = async {
             let opened = self.shards.open(&shard, creates, resolve, task.awaits_opening()).await;
             let shard = match (opened, &task) {
@@ -113,11 +114,16 @@ impl Incarnation {
                 (Err(Refusal::Unready), Task::Coordinate(..)) => None,
                 (opened, _) => Some(opened?),
             };
+            is_open = true;
             self.admit(Stage::Shards, &task).await?;
             Ok(shard)
         };
         let shard = match self.health.unless_canceled(cancel, admitted).await {
             Ok(shard) => shard,
+            // A takeover used up its time. "Timed out" would tell its client not to try again.
+            Err(Refusal::Canceled) if !is_open => {
+                return Response { result: Err(Cause::Moving.into()), heat: None };
+            }
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
         if let Task::Coordinate(plan, waited) = &task {

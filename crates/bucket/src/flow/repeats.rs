@@ -16,6 +16,7 @@ use super::{
     request::{Kind, SMALL_BYTES},
     timing::{SLOWEST, Timing},
 };
+use crate::NARROWEST_LINK;
 
 /// An answer earns one credit, so repeats that are in vain add at most a fifth to the traffic, after a burst of 32.
 const PRICE: usize = 5;
@@ -134,6 +135,10 @@ impl Repeats {
         } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(flight) {
             true
         } else if !request.is_transfer() {
+            // A probe is a whole copy, which still crosses the link once it is given up. So an upload's probes
+            // take no more than the narrowest link carries.
+            let uploaded = if request.verb.has_body() { request.bytes } else { 0 };
+            let gap = gap.max(Duration::from_secs_f64(uploaded as f64 / NARROWEST_LINK));
             is_lost && is_overtaken
                 || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
         } else if alike.newest_prompt > flight.last_sent || self.is_outrun(flight) {

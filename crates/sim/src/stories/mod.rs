@@ -239,6 +239,7 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_writers_node_is_cut_off in watched_trio,
     tenants::a_deadline_outlives_its_node in watched_trio,
     tenants::a_clock_jumps_past_a_deadline in watched_trio,
+    tenants::a_takeover_outlasts_a_time_limit in watched_trio,
     tenants::storm_of_slow_statements in tenants::make_statements_slow,
     tenants::a_slow_report_holds_no_lock in watched_trio,
     tenants::a_slow_part_holds_no_other_lock in watched_trio,

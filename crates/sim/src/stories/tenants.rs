@@ -71,6 +71,20 @@ pub async fn a_clock_jumps_past_a_deadline(cluster: &Cluster) -> Step {
     }
 }
 
+/// The statement never ran, so it is worth sending again.
+pub async fn a_takeover_outlasts_a_time_limit(cluster: &Cluster) -> Step {
+    let ([owner, gateway, third], [table, _]) = (cluster.cast()?, create_tables(cluster).await?);
+    let mut client = cluster.log_in(gateway).await.map_err(|_| Halt::Astray)?;
+    client.query("SET statement_timeout = '2s'").await.map_err(|_| Halt::Astray)?;
+    cluster.kill(owner);
+    [gateway, third].into_iter().for_each(|node| cluster.bucket.set_reachable(node, false));
+    cluster.sleep(secs(1)).await;
+    match client.query(&format!("INSERT INTO {table} VALUES (1)")).await {
+        Err(failure) if failure.code() == Some("40001") => Ok(()),
+        answer => Err(Halt::Wrong(format!("a write that waited for a takeover got {answer:?}"))),
+    }
+}
+
 /// Payments between a healthy database and one whose every statement is endless, in either lock order.
 pub async fn a_slow_part_holds_no_other_lock(cluster: &Cluster) -> Step {
     let tables = create_tables(cluster).await?;
