@@ -399,4 +399,5 @@ These were found by reading, or by [PostgreSQL's regression scripts](fewer-refus
 | Bug | Fix |
 |---|---|
 | A backup that a rival had overtaken reported a missing manifest, as if the bucket were damaged | It looks for a later record first. `a_backup_is_overtaken` |
+| **A copy could lose the pages that it shares.** Its pin was vouched for by an image that stood on an expired snapshot, after an expiry had listed the pins and before it looked for live images. Found by reading | An expiry starts again if its shard has vouched for a pin meanwhile. `a_lent_image_goes_while_pins_are_listed` |
 | Two ways for a pin to stay for ever | See [copies and backups](copies-and-backups.md#what-went-wrong) |

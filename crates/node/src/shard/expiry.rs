@@ -114,7 +114,12 @@ impl Expirer {
             self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
             return Ok(false);
         }
-        let garbage = base.garbage().await?;
+        let vouches = || shard.state.lock().expires.vouches;
+        let (before, garbage) = (vouches(), base.garbage().await?);
+        // Its listing of the pins may have missed that one.
+        if vouches() != before {
+            return Ok(false);
+        }
         let is_done = !garbage.has_spared;
         self.collect(garbage).await;
         shard.state.lock().past().note_expiry(&base);

@@ -104,6 +104,8 @@ pub struct Expires {
     pub at: Option<Timestamp>,
     /// Or at this time, since the last expiry could not finish.
     pub retry_at: Option<Instant>,
+    /// How many pins we have [vouched](crate::txn::lending::Lending::vouch) for.
+    pub vouches: u64,
 }
 
 impl Expires {
@@ -146,7 +148,7 @@ impl Shard {
             existence_changed_at: history.settled().stamp,
             history,
             past,
-            expires: Expires { at: archive.first_stamp().map(Timestamp), retry_at: None },
+            expires: Expires { at: archive.first_stamp().map(Timestamp), ..Expires::default() },
             tenure: Tenure::Serving,
             awaits_copy: false,
             traffic: Traffic { since: now, ..Traffic::default() },

@@ -104,12 +104,18 @@ impl Lending {
     ///
     /// An expiry that has not listed the pins yet will see it. Any other went by a horizon no later than the one that
     /// we read here, and so keeps what that horizon is read from. A successor's comes after our confirmation.
+    ///
+    /// But an image in memory may stand on an older snapshot, which is spared only while that image lasts. So an expiry
+    /// that is under way starts again if we have vouched for anything meanwhile.
     pub async fn vouch(&self, shard: &Shard, moment: Timestamp, pinned: &Pinned) -> Result<Reply, Refusal> {
         let policy = self.timekeeper.consult(self.shared.retention.newest());
         let (policy, ()) = tokio::try_join!(biased; policy, self.prover.confirm())?;
         let (moment, mut effort) = (moment.max(policy.horizon), Effort::on_the_past());
         match self.past.recall(shard, moment, &shard.id.0, &mut effort).await {
-            Ok((_, recalled)) if recalled.image.pinned().as_ref() == Some(pinned) => Ok(Reply::Done),
+            Ok((_, recalled)) if recalled.image.pinned().as_ref() == Some(pinned) => {
+                shard.state.lock().expires.vouches += 1;
+                Ok(Reply::Done)
+            }
             Err(refusal) if effort.lost.is_none() => Err(refusal),
             _ => Err(Cause::Superseded.into()),
         }

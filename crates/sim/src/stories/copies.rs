@@ -129,6 +129,36 @@ pub async fn a_pin_comes_too_late(cluster: &Cluster) -> Step {
     cluster.must_hold("copy", &[&before, &after?]).await
 }
 
+/// The template's owner vouches for a snapshot that only an image in its memory keeps. That image goes while an expiry
+/// waits for its listing of the pins, which was made before the pin.
+pub async fn a_lent_image_goes_while_pins_are_listed(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    let traps = &cluster.traps;
+    let publishing = traps.stall(Point::before(Verb::Create, "/shop/image/"));
+    cluster.insist("UPDATE shop.t SET v = 'changed' WHERE n = 7").await?;
+    cluster.reach(&publishing).await?;
+    // The stalled snapshot falls behind the horizon, and the moment does not.
+    cluster.sleep(secs(30)).await;
+    let (rows, moment) = (cluster.digest("shop").await?, cluster.insist("SELECT now()").await?);
+    cluster.insist("UPDATE shop.t SET v = 'later' WHERE n = 8").await?;
+    let past = format!("SET bucketbound.as_of = '{moment}'");
+    let pinning = traps.stall(Point::before(Verb::Put, "/pins/"));
+    let listing = traps.stall(Point::after(Verb::List, format!("/pins/{}/db/shop/", bucket::spread("shop"))));
+    let expire = async {
+        cluster.reach(&pinning).await?;
+        drop(publishing);
+        cluster.reach(&listing).await.map(|_| drop(pinning))
+    };
+    let restore = format!("{past}; CREATE DATABASE copy TEMPLATE shop");
+    let (copied, expired) = join!(cluster.insist(&restore), expire);
+    copied.and(expired)?;
+    cluster.sleep(secs(4)).await;
+    drop(listing);
+    cluster.insist("DROP DATABASE shop").await?;
+    cluster.sleep(4 * EXPIRY).await;
+    cluster.must_hold("copy", &[&rows]).await
+}
+
 /// Nobody tries the name again, and still the template's pages must go in the end.
 pub async fn an_owner_dies_between_its_pin_and_its_entry(cluster: &Cluster) -> Step {
     cluster.open_shop().await?;

@@ -71,6 +71,7 @@ pub const STORIES: &[Story] = &stories![
     copies::a_copy_of_a_copy_outlives_both in copies::keeping_nothing,
     copies::a_copy_is_copied_before_its_first_snapshot in copies::keeping_nothing,
     copies::a_pin_comes_too_late in copies::keeping_nothing,
+    copies::a_lent_image_goes_while_pins_are_listed in expiry::keep_for_a_while,
     copies::an_owner_dies_between_its_pin_and_its_entry in copies::keeping_nothing,
     copies::a_write_overtakes_a_copy in copies::keeping_everything,
     copies::a_name_is_given_to_a_copy in copies::keeping_everything,
