@@ -222,9 +222,11 @@ impl Copying {
         self.creation.apply(&mut image.clone(), name, false)
     }
 
-    /// To be run on the template. The advisory locks and temporary tables of its sessions stay behind.
-    pub fn preparation() -> Statement {
-        advisory::Change { removes_all: true, ..advisory::Change::default() }.statement()
+    /// To be run on the template. The advisory locks and temporary tables of its sessions stay behind, and so do
+    /// the sequence values that they have been granted.
+    pub fn preparation(&self) -> Statement {
+        let change = advisory::Change { removes_all: true, ..advisory::Change::default() };
+        Statement { seed: self.creation.new_id.0, ..change.statement() }
     }
 
     /// The new database, given the image that the [preparation](Self::preparation) left. It has an identity of its

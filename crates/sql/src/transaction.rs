@@ -134,6 +134,9 @@ impl<'a> Transaction<'a> {
         for clearing in crate::temporary::clearings(&self.schema.catalog, &change, statement) {
             self.statement(&clearing)?;
         }
+        if change.removes_all && !self.schema.catalog.sequences.is_empty() {
+            Counters::renew_all(self.connection, statement)?;
+        }
         Ok(answer)
     }
 

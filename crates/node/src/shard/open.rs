@@ -204,8 +204,7 @@ impl Shards {
             if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
         let (image, past) = replayed.map_err(|error| unreadable(id, error))?;
         let history = History::new(id.clone(), epoch, version, Timestamp(past.stamp()), image);
-        let shard =
-            Arc::new(Shard::new(id.clone(), epoch, lease.for_load, history, past, archive, self.host.now()));
+        let shard = Arc::new(Shard::new(id.clone(), epoch, &lease, history, past, archive, self.host.now()));
 
         let cause = match (lease.handed_over_at, lease.for_load) {
             (Some(_), true) => "it was handed over to even out load",

@@ -11,7 +11,7 @@ use std::{
 use host::{Host, Instant};
 use pages::{Archive, Image, Past, Published, Staging};
 use parking_lot::Mutex;
-use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
+use protocol::{Epoch, History, IncarnationId, Lease, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
     lock::{Guard, Lock},
@@ -42,6 +42,7 @@ pub enum Tenure {
 pub struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
+    holder: IncarnationId,
     /// It was given to us to even out load, and stays though it hashes elsewhere.
     pub for_load: bool,
     pub opened_at: Instant,
@@ -138,7 +139,7 @@ impl Shard {
     pub fn new(
         id: ShardId,
         epoch: Epoch,
-        for_load: bool,
+        lease: &Lease,
         history: History<Image>,
         past: Past,
         archive: Archive,
@@ -166,7 +167,8 @@ impl Shard {
         Self {
             id,
             epoch,
-            for_load,
+            holder: lease.holder,
+            for_load: lease.for_load,
             opened_at: now,
             state: Mutex::new(state),
             staging: archive.staging(),
@@ -225,8 +227,9 @@ impl Shard {
     }
 
     /// Names a stretch of this shard's history in which no version was lost. Call it after taking the tip.
+    /// The epoch alone would not do, since a backup's begin again.
     pub fn era(&self) -> u64 {
-        self.epoch.0.rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
+        (self.holder.0 ^ self.epoch.0).rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
     /// The version that a read would see, as one number.

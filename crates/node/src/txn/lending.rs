@@ -153,7 +153,7 @@ impl Lending {
         effort: &mut Effort,
     ) -> Result<Reply, Refusal> {
         let (proof, recalled) = self.past.recall(shard, moment, part.tenant(), effort).await?;
-        let preparation = Arc::new(Part { statements: vec![Copying::preparation()], ..part.clone() });
+        let preparation = Arc::new(Part { statements: vec![copying.preparation()], ..part.clone() });
         let ran =
             self.runner.run_unlocked(shard, &recalled.image, &preparation, Goal::Rollback, effort).await?;
         let image = ran.image.ok_or_else(|| ran.results.error.expect("a run without an image has failed"))?;

@@ -4,8 +4,12 @@ use futures::{future::LocalBoxFuture, join};
 use host::Stream;
 use lab::{client::Connection, history::database_name};
 
-use super::{Step, payments::Payment};
-use crate::{Cluster, Halt, Point, Verb, millis, secs};
+use super::{
+    Step,
+    backups::{TO_THE_END, back_up, restore},
+    payments::Payment,
+};
+use crate::{Cluster, Halt, Point, SimulatedBucket, Verb, millis, secs};
 
 /// A table whose numbers nothing but its sequence keeps apart, and a node to reach it by.
 struct Tickets<'a> {
@@ -51,6 +55,23 @@ impl<'a> Tickets<'a> {
         Ok(())
     }
 
+    /// Commits a value whose reservation has died with its owner. Nobody draws after that, so only the ceiling
+    /// says that the value is taken.
+    async fn outlive(&self, owner: usize) -> Step {
+        let Self { cluster, node, table } = self;
+        self.draw_interactively().await?;
+        let mut slow = cluster.log_in(*node).await.map_err(|_| Halt::Astray)?;
+        let _log = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(owner));
+        let death = async {
+            cluster.sleep(millis(100)).await;
+            cluster.kill(owner);
+        };
+        let begin = format!("BEGIN; INSERT INTO {table} DEFAULT VALUES");
+        join!(slow.query(&begin), death).0.map_err(|_| Halt::Astray)?;
+        cluster.commit(*node).await?;
+        slow.query("COMMIT").await.map(drop).map_err(|_| Halt::Astray)
+    }
+
     async fn check_distinct(&self, connection: &mut Connection<Box<dyn Stream>>) -> Step {
         let table = &self.table;
         let twice = format!("SELECT n FROM {table} GROUP BY n HAVING count(*) > 1");
@@ -70,6 +91,53 @@ pub async fn a_reservation_dies_with_its_owner(cluster: &Cluster) -> Step {
         cluster.kill(owner);
     };
     tickets.draw_across(death).await
+}
+
+/// The copy's epochs begin again, so it comes to the one in which the reservation was lost.
+pub async fn a_lost_reservation_is_copied(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    Tickets::create(cluster, other, 0).await?.outlive(owner).await?;
+    cluster.insist(&format!("CREATE DATABASE copy TEMPLATE {}", database_name(0))).await?;
+    let copied = Tickets { cluster, node: other, table: "copy.tickets".into() };
+    copied.draw_interactively().await?;
+    copied.check_distinct(&mut cluster.log_in(other).await.map_err(|_| Halt::Astray)?).await
+}
+
+/// So do a backup's. The first node on it serves the second epoch.
+pub async fn a_lost_reservation_is_backed_up(cluster: &Cluster) -> Step {
+    let [first, other, _] = cluster.cast()?;
+    cluster.kill(first);
+    cluster.commit(other).await?;
+    let [second, ..] = cluster.cast()?;
+    let survivor = cluster.alive().into_iter().find(|&node| node != second).ok_or(Halt::Astray)?;
+    let tickets = Tickets::create(cluster, survivor, 0).await?;
+    tickets.outlive(second).await?;
+    let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+    back_up(cluster, &target, TO_THE_END).await?.then_some(()).ok_or(Halt::Astray)?;
+    let table = &tickets.table;
+    let draw = format!("INSERT INTO {table} DEFAULT VALUES RETURNING n");
+    let repeats = format!("SELECT count(*) - count(DISTINCT n) FROM {table}");
+    match &*restore(cluster, &target, &[draw, repeats]).await.map_err(Halt::Wrong)?[1] {
+        "0" => Ok(()),
+        _ => Err(Halt::Wrong(format!("the backup of {table} has a sequence value twice"))),
+    }
+}
+
+/// The database is restored in place, to a moment before the reservation.
+pub async fn a_reservation_is_undone_by_a_restore(cluster: &Cluster) -> Step {
+    cluster.insist("CREATE DATABASE shop; CREATE TABLE shop.tickets (n BIGSERIAL)").await?;
+    let tickets = Tickets { cluster, node: 0, table: "shop.tickets".into() };
+    let moment = cluster.insist("SELECT now()").await?;
+    let mut slow = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    slow.query("BEGIN; INSERT INTO shop.tickets DEFAULT VALUES").await.map_err(|_| Halt::Astray)?;
+    cluster.insist("DROP DATABASE shop").await?;
+    cluster
+        .insist(&format!("SET bucketbound.as_of = '{moment}'; CREATE DATABASE shop TEMPLATE shop"))
+        .await?;
+    // It may be told to retry.
+    let _ = slow.query("COMMIT").await;
+    tickets.draw_interactively().await?;
+    tickets.check_distinct(&mut slow).await
 }
 
 /// It is built on a payment that aborts.

@@ -219,6 +219,15 @@ impl Counters {
         Self::store(connection)
     }
 
+    /// For a copy of the database. No grant is good for it, and it skips whatever a lost reservation gave out.
+    pub fn renew_all(connection: &Connection, statement: &Statement) -> Result<()> {
+        connection.context().counters.begin(statement);
+        Self::load(connection, None)?;
+        let sequences = Vec::from_iter(connection.context().counters.loaded.iter().map(|it| it.0.sequence));
+        sequences.into_iter().for_each(|sequence| connection.context().counters.renew(sequence));
+        Self::store(connection)
+    }
+
     fn renew(&mut self, sequence: Id) {
         let mut counter = *self.get(sequence);
         counter.enter_era(self.era);
