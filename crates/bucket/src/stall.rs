@@ -28,6 +28,11 @@ pub struct Likeness {
 }
 
 impl Likeness {
+    /// The longest that it is worth waiting for a trial of this.
+    pub fn longest_wait(&self) -> Duration {
+        crate::LONGEST_WAIT + Duration::from_secs_f64(self.bytes.min(LARGEST_TRIAL) as f64 / NARROWEST_LINK)
+    }
+
     /// The same without its bulk, so that a narrow link does not slow it.
     pub fn small(&self) -> Self {
         Self { bytes: 0, ..self.clone() }

@@ -185,10 +185,15 @@ impl Watchdog {
     /// Returns once the trial has mostly been prompt for a while. On a bucket that is slow for everyone,
     /// being twice as fast as in the stall has to do.
     async fn get_over(&self, stall: &Stall) {
+        // A stall that was timed across a jump of the clock can be of any length, and a trial can be lost.
+        let limit = match &stall.trial {
+            Trial::Bucket(request) => (stall.delay / 2).clamp(SLOW, request.longest_wait()),
+            Trial::Links => SLOW.max(stall.delay / 2),
+        };
         let mut prompt = 0;
         while prompt < TRIALS {
             *self.last_stall.lock() = Some((stall.clone(), self.host.now()));
-            let time = self.time(&stall.trial, SLOW.max(stall.delay / 2));
+            let time = self.time(&stall.trial, limit);
             let (took, ()) = tokio::join!(biased; time, self.host.sleep(SLOW));
             prompt = if took.is_some() { prompt + 1 } else { prompt.saturating_sub(2) };
         }
