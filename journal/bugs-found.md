@@ -402,3 +402,25 @@ These were found by reading, or by [PostgreSQL's regression scripts](fewer-refus
 | A backup that a rival had overtaken reported a missing manifest, as if the bucket were damaged | It looks for a later record first. `a_backup_is_overtaken` |
 | **A copy could lose the pages that it shares.** Its pin was vouched for by an image that stood on an expired snapshot, after an expiry had listed the pins and before it looked for live images. Found by reading | An expiry starts again if its shard has vouched for a pin meanwhile. `a_lent_image_goes_while_pins_are_listed` |
 | Two ways for a pin to stay for ever | See [copies and backups](copies-and-backups.md#what-went-wrong) |
+
+## Memory outside the ledger
+
+| Bug | Fix |
+|---|---|
+| `chaos --hostile 4 --seed 308 --attacks --node-threads 3`: a node held 454 to 502 MiB beyond its ledger, of 384 allowed | One bound on what all workers keep (`workers_keep_no_more_in_all_however_many_there_are`), which the ledger counts as `plans`. Threads give back their empty pages sooner |
+
+We blamed each thread's plans, and that was mostly wrong. With no bound they came to 55 to 85 MiB on a node, nearly all of it there before the attack. A sampled heap profile found
+some 150 to 200 MiB that were resident and not live, so the larger part is the allocator's. Its 4 MiB pages for blocks of 64 to 512 KiB are a suspect that we have not tried.
+
+Each row is one measured run of that command, with a debug build on eight shared cores, at a load average of 40 to 70. The peak is a spike, so runs differ by tens of MiB.
+
+| Build | Threads | MiB beyond the ledger | Slowdown, with a bar of 1.5 |
+|---|---:|---:|---:|
+| Before | 3 | **495** | 1.26 |
+| The bound alone | 3 | 383 | 1.28 |
+| And two settings of the allocator | 8 | **417** | **1.89** |
+| And pages given back after a long run, and fewer recent blocks kept (which we left out) | 8 | 382 | 1.20 |
+| As committed | 3 | 270, or 344 if `plans` were not counted | **1.69** |
+| As committed | 8 | 300, or 358 | **1.63** |
+
+A compiler was running beside the three runs that missed the bar for slowdown, and beside none of the others. That is the likely cause, but no run on a quiet machine has shown it.

@@ -18,7 +18,13 @@ const IDLE_CHECKS: u32 = 30;
 /// Sets the allocator up for a node that was given `memory_bytes`. It may start the process again.
 pub fn tune_for_node(memory_bytes: u64) {
     if memory_bytes < AMPLE_MEMORY {
-        configure(&[("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")]);
+        // The last two have each thread hold on to fewer pages that others have emptied.
+        configure(&[
+            ("MIMALLOC_PURGE_DELAY", "0"),
+            ("MIMALLOC_ALLOW_THP", "0"),
+            ("MIMALLOC_PAGE_FULL_RETAIN", "0"),
+            ("MIMALLOC_GENERIC_COLLECT", "1000"),
+        ]);
     } else {
         // A delay of a day leaves the decision to us.
         configure(&[("MIMALLOC_PURGE_DELAY", "86400000")]);

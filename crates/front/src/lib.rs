@@ -157,6 +157,11 @@ impl Front {
         self.registry.len() * SEAT_BYTES
     }
 
+    /// What it keeps for statements that read no database.
+    pub fn plan_bytes(&self) -> usize {
+        self.engine.kept_bytes()
+    }
+
     pub fn answer(&self, inquiry: &Inquiry) -> Report {
         self.registry.answer(inquiry, &self.node)
     }

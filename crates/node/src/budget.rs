@@ -9,6 +9,8 @@
 
 /// Code, stacks, connections, plans and SQLite's own memory.
 const RESERVE: usize = 160 << 20;
+/// The part of that for plans, schemas and SQLite's connections. The cache shrinks by what they take beyond it.
+pub const RESERVED_FOR_PLANS: usize = 32 << 20;
 
 pub struct Budget {
     /// Pages that the bucket has too.

@@ -260,8 +260,10 @@ impl Incarnation {
             if self.pins.readers.weigh(engine.pool(), tip_of) {
                 self.pins.lapse_pins();
             }
+            let plans =
+                (engine.kept_bytes() + front.plan_bytes()).saturating_sub(crate::budget::RESERVED_FOR_PLANS);
             // It grows back slowly, since a cache that is emptied every few moments is no use.
-            lent = (lent - lent / 16).max(engine.pool().bytes_held() + front.transit.bytes_held());
+            lent = (lent - lent / 16).max(engine.pool().bytes_held() + front.transit.bytes_held() + plans);
             pages.lend_memory(lent).await;
             self.host.sleep(2 * TICK).await;
         }

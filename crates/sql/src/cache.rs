@@ -9,12 +9,17 @@ pub struct Cache<K, V> {
     young: Map<K, (V, usize)>,
     old: Map<K, (V, usize)>,
     young_bytes: usize,
+    old_bytes: usize,
     capacity_bytes: usize,
 }
 
 impl<K: Hash + Eq, V: Clone> Cache<K, V> {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self { young: Map::default(), old: Map::default(), young_bytes: 0, capacity_bytes }
+        Self { young: Map::default(), old: Map::default(), young_bytes: 0, old_bytes: 0, capacity_bytes }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.young_bytes + self.old_bytes
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {
@@ -22,6 +27,7 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
             return Some(value.clone());
         }
         let (key, (value, bytes)) = self.old.remove_entry(key)?;
+        self.old_bytes -= bytes;
         self.insert(key, value.clone(), bytes);
         Some(value)
     }
@@ -33,7 +39,7 @@ impl<K: Hash + Eq, V: Clone> Cache<K, V> {
         }
         if self.young_bytes + bytes > generation_bytes {
             self.old = std::mem::take(&mut self.young);
-            self.young_bytes = 0;
+            self.old_bytes = std::mem::take(&mut self.young_bytes);
         }
         self.young_bytes += bytes;
         self.young.insert(key, (value, bytes));

@@ -3,25 +3,22 @@
 //! Each thread has a [`Worker`] of its own, so nothing is shared or contended on the way. A worker's
 //! caches change how long a run takes and never what it gives.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 
 use account::{Account, Pool, Terms};
 use pages::{Image, Miss, OnMiss, PageError};
-use parking_lot::Mutex;
 use values::{SqlError, SqlState};
 
 use crate::{
     Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
     database::{self, Management},
+    seats::Seats,
     syntax,
     worker::Worker,
 };
 
-/// Threads beyond this many take turns with the same workers.
-const SEATS: usize = 64;
+/// Between runs, all workers together may keep a third as much as the pool has for runs.
+const POOL_BYTES_PER_KEPT_BYTE: usize = 3;
 /// For an engine outside a node.
 const DEFAULT_POOL_BYTES: usize = 1 << 30;
 
@@ -92,14 +89,9 @@ pub enum Stop {
 /// Runs statements on images. Holds the plans and SQLite connections that databases with the same
 /// schema share. Nothing in it belongs to one database, and no result depends on what it caches.
 pub struct Engine {
-    seats: Box<[Seat]>,
+    seats: Seats,
     pool: Arc<Pool>,
 }
-
-/// Empty while its worker is out. Aligned so that no two share a cache line.
-#[derive(Default)]
-#[repr(align(128))]
-struct Seat(Mutex<Option<Box<Worker>>>);
 
 impl Default for Engine {
     fn default() -> Self {
@@ -110,11 +102,16 @@ impl Default for Engine {
 impl Engine {
     /// Its runs draw their memory, scratch files and written pages from `pool`.
     pub fn new(pool: Arc<Pool>) -> Self {
-        Self { seats: (0..SEATS).map(|_| Seat::default()).collect(), pool }
+        Self { seats: Seats::new(pool.size_in_bytes() / POOL_BYTES_PER_KEPT_BYTE), pool }
     }
 
     pub fn pool(&self) -> &Arc<Pool> {
         &self.pool
+    }
+
+    /// Roughly what its plans, schemas and connections take.
+    pub fn kept_bytes(&self) -> usize {
+        self.seats.kept_bytes()
     }
 
     /// An empty image is a database that does not exist, except for `postgres`, which always does.
@@ -164,6 +161,10 @@ impl Engine {
             reservation: options.budget.is_none().then(|| self.pool.reservation(payer)),
         });
         let done = work();
+        if options.budget.is_none() {
+            // A thread for long work may now be idle for seconds.
+            pages::heap::release_own_pages();
+        }
         account.close()?;
         Ok(done)
     }
@@ -173,16 +174,7 @@ impl Engine {
         options: &RunOptions,
         work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static SEAT: usize = THREADS.fetch_add(1, Ordering::Relaxed) % SEATS);
-        let Seat(seat) = &self.seats[SEAT.with(|seat| *seat)];
-        // Threads for long work come and go, and must not each leave a worker behind.
-        let spare = || self.seats.iter().rev().find_map(|Seat(other)| other.lock().take());
-        let own = seat.lock().take();
-        let mut worker = own.or_else(spare).unwrap_or_default();
-        let done = self.on_account(options, || work(&mut worker));
-        *seat.lock() = Some(worker);
-        done?
+        self.seats.lend(|worker| self.on_account(options, || work(worker)))?
     }
 }
 

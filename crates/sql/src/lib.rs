@@ -7,7 +7,7 @@
 //! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
 //! | `syntax`, `grammar`, `bind` | Parse a template and type it against a `catalog`, giving a `plan` |
 //! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
-//! | `engine`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
+//! | `engine`, `seats`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
 //!
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
 //! draw again, `advisory` keeps advisory locks,
@@ -37,6 +37,7 @@ mod plan;
 mod run;
 pub mod scan;
 mod schema;
+mod seats;
 mod sequence;
 mod sqlite;
 mod staging;

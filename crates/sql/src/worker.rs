@@ -28,6 +28,8 @@ use crate::{
 
 /// At 100 to 300 KiB each, once used.
 const CONNECTIONS: usize = 128;
+/// What one takes before its first run.
+const NEW_CONNECTION_BYTES: usize = 100 << 10;
 /// What SQLite may keep between runs in one connection, and in all of them. Each has a page cache of up
 /// to 2 MiB, and a few hundred bytes of SQL can leave it with a prepared statement of many more.
 const CONNECTION_BYTES: isize = 16 << 20;
@@ -45,7 +47,9 @@ const STEPS_PER_TEMPLATE_BYTE: usize = 2;
 pub struct Worker {
     /// The most recently used is last.
     connections: Vec<Pooled>,
-    caches: Caches,
+    /// The schemas that they kept alive when one was last loaded.
+    schema_bytes: usize,
+    pub caches: Caches,
 }
 
 struct Pooled {
@@ -86,6 +90,14 @@ impl Pooled {
 }
 
 impl Worker {
+    /// Roughly what it keeps between runs.
+    pub fn bytes(&self) -> usize {
+        let Caches { schemas, trees, plans } = &self.caches;
+        let connection = |pooled: &Pooled| NEW_CONNECTION_BYTES.saturating_add_signed(pooled.bytes);
+        let connections: usize = self.connections.iter().map(connection).sum();
+        connections + self.schema_bytes + schemas.bytes() + trees.bytes() + plans.bytes()
+    }
+
     /// Does `work` on an image that is not empty, and returns its result with the image it committed.
     pub fn transact<T>(
         &mut self,
@@ -152,11 +164,16 @@ impl Worker {
 
     fn drop_old_schemas(&mut self) {
         let (mut seen, mut bytes) = (Set::default(), 0);
+        self.schema_bytes = 0;
         let too_many = self.connections.iter().rposition(|pooled| {
             let schema = pooled.ready_for.as_ref().map(|(_, schema)| schema);
             bytes +=
                 schema.filter(|schema| seen.insert(Arc::as_ptr(schema))).map_or(0, |schema| schema.bytes);
-            bytes > ALL_SCHEMAS_BYTES && seen.len() > 1
+            let is_too_many = bytes > ALL_SCHEMAS_BYTES && seen.len() > 1;
+            if !is_too_many {
+                self.schema_bytes = bytes;
+            }
+            is_too_many
         });
         self.connections.drain(..too_many.map_or(0, |at| at + 1));
     }

@@ -75,12 +75,19 @@ unsafe impl GlobalAlloc for Measured {
     }
 }
 
+unsafe extern "C" {
+    fn mi_thread_init();
+    fn mi_collect(force: bool);
+}
+
+/// Lets go of this thread's empty pages. The allocator would keep them until the thread is next busy.
+pub fn release_own_pages() {
+    // SAFETY: any thread may call this at any time.
+    unsafe { mi_collect(false) }
+}
+
 /// Gives the system all the memory that has been freed, without waiting for the allocator's own delay.
 pub fn release_free_memory() {
-    unsafe extern "C" {
-        fn mi_thread_init();
-        fn mi_collect(force: bool);
-    }
     // SAFETY: any thread may call these at any time. A thread that has no heap yet would collect nothing.
     unsafe {
         mi_thread_init();
