@@ -159,3 +159,4 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [A bucket that is finite](finite-bucket.md)
 - [A load generator that is cheap, honest, and checks every answer](load-generator.md)
 - [Setting PostgreSQL up as a fair rival](postgres-as-a-rival.md)
+- [Benchmarks of earlier builds](earlier-benchmarks.md)

@@ -27,7 +27,7 @@ anyone has heard of. A write that turns out to change nothing has run on the tip
 
 ## Measured
 
-Three runs each, alternately, on a 32-core EPYC. [docs/performance.md](../docs/performance.md#now) has the commands. **The two rules were not measured apart,** and the new build has much else besides.
+Three runs each, alternately, on a 32-core EPYC. [The earlier benchmarks](earlier-benchmarks.md#after-the-out-of-order-log) have the commands. **The two rules were not measured apart,** and the new build has much else besides.
 
 | | `4406a42` | `b40ac0a` |
 |---|---|---|

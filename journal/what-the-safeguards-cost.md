@@ -30,7 +30,7 @@ We had once tried glibc's allocator in the same hope, and it was slower. The ide
 
 At `48e2c0f`, in release builds, the medians of three runs are **3.5% dearer than the old at 60,000 tx/s, 9% at 120,000, and 11% with a slow tail**. The bar of 3% is
 missed, though we cannot say how much of that is the accounts'. Both rates are carried as before. With a slow tail, the p99 of payments is worse in every pair, by 20 to 150 ms,
-and that of reads and writes is not. We have not found why: the rules for hedging a record are the first place to look. [Every run](../docs/performance.md#since-the-safeguards).
+and that of reads and writes is not. We have not found why: the rules for hedging a record are the first place to look. [Every run](earlier-benchmarks.md#since-the-safeguards).
 
 ## Overload: goodput or prompt refusals
 
