@@ -146,3 +146,46 @@ At 60,000 tx/s, with `ce5be55`. [fleet.md](../docs/fleet.md) has the machines, h
 The trade-offs are in the journal: [early release](early-release.md),
 [the batch window, log depth and resends](window-depth-and-resends.md), [forwarding](gathering-peer-writes.md),
 [chains of verdicts](chains-of-verdicts.md) and [overload](overload.md).
+
+## Restarting every node
+
+These came before the runs in [docs/scale.md](../docs/scale.md#restarting-every-node), which describes the case.
+
+Since the second table, [misses are smaller, connections are shared by need, and background work gives way](where-a-restart-waits.md). These are the runs from the sharing of
+connections on, each on the build of its moment, with `--node-flags "--threads 2"` but for the last. No node was fenced, and every answer was right. The last was stopped after 43 s, beside a compiler, and was not audited.
+
+| Size | Round | All have answered (s) | Longest outage under load (s) | Given up | Caught up after (s) |
+|---|---|---:|---:|---:|---:|
+| A tenth | Empty disks | 11.2 | 8.8 | 0 | 35 |
+| A tenth | A second restart 3 s into the first | 16.5 | 16.3 | 0 | 49 |
+| A twenty-fifth | Empty disks, after a hundred earlier restarts | 16.1 | 13.9 | 0 | 40 |
+| A tenth | The slow sixth: three runs that held | 17.7, 14.2, 15.6 | 24, 17, 13 | 0 | **Not in 75**, 78, 52 |
+| A tenth | The slow sixth: three that did not, each with a node's log on that sixth | 16.4, 21.9, 18.5 | **43, 52, 52** | **5,346, 21,463, 5,291** | **Not in 100 to 120** |
+| A third, on 16 nodes | Empty disks | 16.6 | Not reported. The queue reached 17 | **At least 9** | Not seen |
+
+The earlier runs follow. Each row is one run, with misses in bold. No node was fenced in any. The load gives a transaction up after 30 s. A database's outage includes its transactions' wait for one of the load's connections, and a retry waits again.
+
+| Size | Round | All have answered (s) | Longest outage under load (s) | Given up | Caught up after (s) | Load average |
+|---|---|---:|---:|---:|---:|---:|
+| Full: 50 nodes, 40,000 databases, 10 GB, 30,000 tx/s | Empty disks | **20.1** | **42** | **3,779** | 86 | 53, alone |
+| | Then the slow sixth | **40** | **161** | **2.1 million** | **Not in 170** | 76, alone |
+| A tenth, on 5 nodes | Their old disks | 12.0 | 8.4 | 0 | 32 | 111 |
+| | At once after that, empty disks | **29** | **50** | **4,410** | 98 | 106 |
+| | Then a second restart 3 s into the first | **34** | **58** | **1,109** | 142 | 78 |
+| | Then the slow sixth | **The busiest, not in 60** | | | | 110 |
+| A tenth, on 5 nodes | The slow sixth, as the first restart | **34** | **99** | **162,000** | **Not in 120** | 65 |
+| A tenth, on 20 nodes | Empty disks | **23** | **41** | **354** | 108 | 123 |
+| A twenty-fifth, on 2 nodes | Empty disks, after a hundred earlier restarts | 18.9 | **26** | 0 | 46 | 119 |
+
+```sh
+bucketbound scale restart --rounds empty,slow --round-limit 170s    # the full size: 11 minutes of 32 cores
+bucketbound scale restart --nodes 5 --merchants 4000 --size 1GB --rate 3000 --askers 200 --bandwidth 20MB --connection-limit 400 --round-limit 150s
+```
+
+The builds were without LTO. The smaller runs shared the machine, and all but the one that began with the slow sixth came before the last changes to the prefetcher and to reading large chunks of log. The run that stopped for the busiest database was not audited. In the
+others every answer was right. 200 nodes were not run at full size on one machine, and [on 200 machines they failed](../docs/fleet.md#restarting-200-machines).
+
+- **With empty disks,** half of the databases had answered after 12.6 s, and the load's queue was 19 s long at the most. What was given up is 0.15% of what was offered until it had caught up.
+  The nodes fetched 640 MB of manifests, 710 MB of logs and 11.4 GB of pages. Before this work the same case took 75 s, and gave up a million.
+- **With the slow sixth,** the cluster committed 10,000 to 20,000 tx/s of the 30,000 to the end, while the link was mostly idle. Prefetching and snapshots
+  filled that sixth's 20 MB/s, in both directions.

@@ -73,7 +73,7 @@ Offered 180,000 for 10 s, 144,000 and 161,000 commit, against 112,000 and 117,00
 **We claim 120,000, and miss 160,000.** The rule was fixed beforehand: the lowest of the rates that three rounds held. Those were 140,000, 120,000 and 120,000.
 
 - On a quiet host 140,000 held once, at 223 ms, with 8 seconds of the 150 over the limit. 150,000 all committed, at 418 ms. So there the ceiling lies between them, at 28 to 29 busy cores.
-- In the second round the host took two cores on average, and 130,000 fell seconds behind and gave up 49,964 transactions. The rule then kept the third round at 120,000, though the host was quiet again.
+- In the second round the host took one or two cores on average, and 130,000 fell seconds behind and gave up 49,964 transactions. The rule then kept the third round at 120,000, though the host was quiet again.
 - The old build held 120,000 in its two quiet runs and collapsed in the busy one. The new one did not meet so busy a host at that rate. So these runs show a cheaper transaction and 42 ms less at the p99 more firmly than a higher number.
 
 160,000 needs the nodes at about 140 µs (modelled: 28 cores, less 35 µs for the generator and the bucket). They take 159 at 150,000.
