@@ -71,3 +71,23 @@ bucketbound bench --addresses $NODES --merchants 40000 --customers 100000 --pref
 # Once the merchants are loaded. Every account opens with 100,000,000,000 cents, so this must print 0.
 bucketbound query --url postgres://$NODES --databases 'm?????' 'SELECT sum(cents) - count(*) * 100000000000 FROM balances' | awk -F, '{ total += $2 } END { print total }'
 ```
+
+## What two readers found
+
+Two people who had written none of this then read it in order to break it, one the storage and one what clients can reach. No merchant reached another's data in about 250 probes, and no write got through under `as_of`.
+
+| Bug | Fix | Story, and seeds that failed before |
+|---|---|---|
+| **An acknowledged restore could lose its pages.** An owner vouched for a pin from an image in memory after an expiry had listed the pins, and the image then went. It takes a slow listing and a short retention | That expiry starts again | `a_lent_image_goes_while_pins_are_listed`, 28 of 100 |
+| **A sequence repeated a value** after a restore under an open transaction, in a copy made after a reservation was lost, and in a restored backup | A copy's counters begin a new life, and an era depends on the lease's holder | `a_reservation_is_undone_by_a_restore`, `a_lost_reservation_is_copied` and `a_lost_reservation_is_backed_up`, 56 of 60 |
+
+The models missed the first because they have no images in memory. **These are left,** found by reading and not reproduced unless we say so:
+
+- Expiry spares only pinned manifests that are older than its base. One that is off the chain and newer could lose objects, after late manifests from three deposed owners in a row.
+- If one shard's snapshots keep failing while its writes succeed, its changes pile up until every writer on the node must wait.
+- A pin whose PUT lands after its receipt was deleted keeps its snapshot from being erased.
+- On a cluster that began as a backup, `verify` does not report pages without a database.
+- Seen: `SELECT now()` waits a second for a paused peer, whatever `statement_timeout` is. And as a startup option, `as_of=now` is taken for 1970.
+
+**Some tests are weaker than they were.** The 15% of storms that have default tuning now keep a day, and so delete no pages. `scale soak` runs with a short retention, and not the default.
+`damage.rs` no longer bounds a large database's LISTs. And history is in the denominator of `scale restart`'s share of snapshots fetched again.
