@@ -379,6 +379,7 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | A new node sent its one batch eight times over a crowded link, since the bucket seemed silent, and another node's database waited 2 s (`storm_on_a_finite_bucket`, seed 1399) | An upload's probes take no more than 64 kB/s. **That cures this seed's cause, and no more is shown:** in 640 seeds each, two waits passed a second without it, and one with a first version of it. Sparing bulk uploads their copies on a congested link gave two, and both changes together failed seed 1609 | `a_lone_slow_batch_is_not_copied_at_every_round_trip` |
 | A statement whose time ran out while its database was being taken over got 57014, which means "do not retry" (`storm`, seed 31914, on a clock that ran 15 times too fast) | After a second of that it gets 40001. So does one that is cancelled then | `a_takeover_outlasts_a_time_limit` |
 | A node whose clock jumped during a request took that for a stall of 235 s. After it was replaced, it waited half as long for one lost trial, and stayed cordoned meanwhile (`storm_of_audits`, seed 1099) | The wait for a trial has the usual bound | That seed only |
+| **A dead node's databases stayed out while another dead node's log could not be read,** if one of its objects shared that log's key prefix (`one_log_hangs_and_another_node_dies`, seed 56, and about one seed in 60). The request waited behind a hundred that hung. Their repeats counted as tries of the prefix, so none was let past the full window | Repeats do not count, and a slow prefix's folders take turns. Our first fix, the turns alone, changed nothing | `a_folder_that_never_answers_does_not_shut_out_its_prefix`, which needs both |
 | A test of `verify` now and then damaged a leftover probe in place of a truncation point, and panicked because that was empty. The test was wrong | It leaves probes out, as `verify` does | `it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost` |
 | COMMIT reported damage after `DROP TYPE ... CASCADE` had removed a constraint with a deferred check | That check is dropped with it | `dependencies.sql` |
 

@@ -78,7 +78,8 @@ impl Bucket {
 
     fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
         let prefix = xxh3_64(key.split('/').next().unwrap_or(key).as_bytes());
-        Request { class: self.class, rank: self.rank, verb, prefix, bytes, keys }
+        let folder = xxh3_64(key.rsplit_once('/').map_or(key, |(folder, _)| folder).as_bytes());
+        Request { class: self.class, rank: self.rank, verb, prefix, folder, bytes, keys }
     }
 
     /// For an object that is small, or at least expected to be.

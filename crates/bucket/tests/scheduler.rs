@@ -53,13 +53,13 @@ impl Drop for Attempt {
     }
 }
 
-/// It stores nothing, and never answers about a key that begins with `sick`.
+/// It stores nothing, and never answers about a key that contains `sick`.
 struct Finite(Host, Arc<Mutex<Link>>);
 
 impl Finite {
     fn carry<T: Default>(&self, key: &str, bytes: usize) -> Reply<T> {
         let (host, now, is_sick, mut link) =
-            (self.0.clone(), self.0.now(), key.starts_with("sick"), self.1.lock());
+            (self.0.clone(), self.0.now(), key.contains("sick"), self.1.lock());
         if link.connections.is_some_and(|most| link.in_flight[0] >= most) {
             link.refused += 1;
             return Box::pin(async { Err(Fault::Disconnected("the connection was reset".into())) });
@@ -281,6 +281,16 @@ async fn a_few_sick_keys_do_not_stop_the_others() {
             assert!(*answers.lock() > least, "{} answers of {bytes} bytes", answers.lock());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_never_answers_does_not_shut_out_its_prefix() {
+    let (host, bucket, _) = finite(Link::default());
+    let _heartbeat = flood(bucket.for_class(Class::Heartbeat), 1, "key", 1);
+    let _sick = flood(bucket.clone(), 500, "1e/sick/key", 1);
+    host.sleep(10 * SECOND).await;
+    let took = timed(&host, bucket.put("1e/well/key", Bytes::new())).await;
+    assert!(took < 7 * SECOND, "it took {took:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,8 +34,15 @@ pub enum Path {
 #[derive(Default)]
 pub struct SlowPrefix {
     pub tried_at: Instant,
+    pub tried_folder: u64,
     /// Its smallest requests get through a full link promptly, so until then such an answer proves nothing.
     pub late_until: Instant,
+}
+
+impl SlowPrefix {
+    pub fn note_try(&mut self, request: &Request, now: Instant) {
+        (self.tried_at, self.tried_folder) = (now, request.folder);
+    }
 }
 
 pub struct Windows {
@@ -106,7 +113,12 @@ impl Admission {
             if self.lane(&waiter) != lane {
                 self.insert(place, waiter);
             } else if !waiter.granted.is_closed() {
-                self.slow_prefixes.entry(waiter.request.prefix).and_modify(|it| it.tried_at = now);
+                // A repeat does not count as a try, because keys that never answer are repeated without end.
+                if let Some(prefix) = self.slow_prefixes.get_mut(&waiter.request.prefix)
+                    && !waiter.is_repeat
+                {
+                    prefix.note_try(&waiter.request, now);
+                }
                 self.clocks[lane.0 as usize] = self.turn(lane.0);
                 return Some((waiter, lane.2));
             }
@@ -133,16 +145,19 @@ impl Admission {
     }
 
     /// A waiter whose slow prefix has not been tried for a long time. It may pass a full window, or a prefix
-    /// that has recovered could wait for ever behind keys that never answer.
+    /// that has recovered could wait for ever behind keys that never answer. The prefix's folders take turns
+    /// at this, because the fault may lie with one of them.
     fn longest_untried(&self, now: Instant) -> Option<(Place, Lane)> {
         let lanes = self.lanes.iter().filter(|(lane, _)| self.blocking(lane) != Some(Limit::Connections));
         let waiters = lanes.flat_map(|(lane, waiters)| waiters.iter().map(move |waiter| (*lane, waiter)));
         let slow = waiters.filter_map(|(lane, (place, it))| {
-            Some((self.slow_prefixes.get(&it.request.prefix)?.tried_at, *place, lane))
+            let prefix = self.slow_prefixes.get(&it.request.prefix)?;
+            let turn = it.request.folder.wrapping_sub(prefix.tried_folder).wrapping_sub(1);
+            Some((prefix.tried_at, turn, *place, lane))
         });
         slow.min()
             .filter(|&(tried_at, ..)| now - tried_at > LONGEST_WAIT)
-            .map(|(_, place, lane)| (place, lane))
+            .map(|(.., place, lane)| (place, lane))
     }
 
     /// The limit that keeps a lane waiting. Each lane has a reserve that no full window can take from it.

@@ -94,6 +94,8 @@ pub struct Request {
     pub verb: Verb,
     /// A hash of the key's first segment, by which a bucket divides its keys among its servers.
     pub prefix: u64,
+    /// A hash of the key without its last segment.
+    pub folder: u64,
     /// The body, or the range asked for. Zero if the size is not known.
     pub bytes: usize,
     /// How many keys it lists or deletes.

@@ -184,7 +184,7 @@ impl State {
         {
             self.admission.hold(&request, Path::Usual, -1);
             self.admission.hold(&request, Path::Slow, 1);
-            self.admission.slow_prefixes.entry(request.prefix).or_default().tried_at = now;
+            self.admission.slow_prefixes.entry(request.prefix).or_default().note_try(&request, now);
             flight.path = Path::Slow;
         }
         if flight.retry_at.is_none() && self.can_wait(flight, now) {
