@@ -162,16 +162,22 @@ Records are never deleted. There are a few an hour by default, but one every 10 
 | Processor | **About 1%.** A guess: encoding and compressing the log was 2% of a profile, and this does it once more | 3% |
 | Reading 40,000 databases, 1,024 at once | **12 s** at six round trips each, or 23 s if none has an owner. The statement's own work is extra | 60 s |
 
-We measured one small pair of runs side by side, with debug builds on a busy machine. Two runs of the same build differed by 1.4% in processor time, so this shows no more than that the cost is small.
-Nothing had expired yet. A mass restart has not been measured since.
+We measured `0f62c2a`, which keeps no history, against `b8d9597`, alternately on one 32-core machine. Nothing had expired yet, and a mass restart has not been measured since.
 
-| `bench --nodes 2 --merchants 500 --rate 1000 --warm-up 10s --duration 40s --node-flags="--snapshot-after 10s"` | Before | With history |
+```sh
+bucketbound bench --nodes 8 --rate 120000 --duration 60s --warm-up 3s --patience 2s
+```
+
+| Three runs each | Before | With history |
 |---|---|---|
-| Processor time a transaction | 475 us | 472 us |
-| PUTs for a thousand transactions | 177.8 | 174.0 |
-| Payments' p99 | 185 ms | 188 ms |
-| Peak resident memory | 770 MB | 827 MB |
-| In the bucket at the end | 10 MB | 33 MB |
+| Committed tx/s | 119,835, 119,961, 119,935 | 119,941, 119,893, 119,887 |
+| Nodes' processor time a transaction (µs) | 158, 159, 161 | 167, 163, 166 |
+| PUTs for a thousand transactions | 8.3, 8.5, 8.4 | 8.5, 8.3, 8.5 |
+| Slowest kind's p99 (ms) | **333**, 191, **253** | 224, **319**, 215 |
+| Core-seconds taken by the machine's host | 324, 217, 219 | 207, 305, 200 |
+
+Every answer was right. **Processor time rose by 4%, where we had guessed 1%.** It is what limits the rate, so the limit of 3% is probably missed, though we did not search for either build's ceiling.
+The other fixes between the two builds are in that figure too. The host was busy throughout, and each build's worst p99 came in the run where it took most.
 
 ## The models
 

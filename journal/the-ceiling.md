@@ -84,4 +84,4 @@ The second run at 140,000 ended with an error from one of the audit's queries, o
 The run's length fits the 60 s for which the audit repeats a query. **It counts as a miss, and its answers are unchecked.**
 
 Seven of the eight other long runs, of both builds, also took about a minute more than their load and traffic, and the eighth took 6 s more. So something usually holds the audit or the shutdown up for nearly
-a minute after a long run. We have not found what.
+a minute after a long run. We have not found what. In one later run of `0f62c2a` that did so, it was the audit: 60.3 s, where five others took 3 s.
