@@ -4,6 +4,38 @@ Since [its last run](independent-check.md), the log acknowledges out of order, o
 reads can be leased, a takeover trusts an index, and peers judge a slow node. Someone who wrote none of that listed the promises again. Rows 1 to 38 still agree
 with the documents. Every figure here is measured, on release builds without LTO, on eight cores of a shared machine of 32. Its load average stands beside each.
 
+## On b8d9597, with the past
+
+The runs have not ended yet.
+
+Rows 1 to 45 still agree with the documents, but for one thing that they do not say: a timeout or a cancel that ends a wait of over a second for a takeover now gets 40001, not 57014. These promises are new:
+
+| # | Promise | Check |
+|---|---|---|
+| 46 | A past moment holds whole transactions, and all that an earlier one does. It reads the same from every node, after restarts and through `query` | `past.py`, `chaos` |
+| 47 | `SELECT now()` is after every acknowledged commit, and before every later transaction | `past.py`, `chaos` |
+| 48 | A copy holds one moment of its template, and outlives it | `past.py`, `chaos` |
+| 49 | A backup holds one moment of the cluster, and nodes can start on it | `past.py` |
+| 50 | A staged COPY comes all at once or not at all | `restore.py` |
+| 51 | Under `as_of` nothing is written, and rights are those of the present | Not audited |
+| 52 | A backup that is killed leaves its target whole. No sequence repeats a value in a copy or a backup | Not audited |
+| 53 | A dropped database is erased some hours after the retention | Not audited |
+| 54 | `migrate` commits each file in each database whole and exactly once | Not audited |
+
+Rows 51 to 54 rest on their authors' tests. Only `chaos` skews clocks and lets history expire under a reader.
+
+| Changed test | As strict, and can it fail? By reading only |
+|---|---|
+| `a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered` | New. It fails on the old wait of 10 s. Any early answer passes, a refused login too, so it does not show that the write reached the log |
+| `a_takeover_outlasts_a_time_limit` | New. It fails on 57014. Any 40001 passes, also one for an owner that cannot be reached. It sends no payment and no cancel. Neither story has a deliberate mistake to show that it reaches its race |
+| `a_lone_slow_batch_is_not_copied_at_every_round_trip` | New. It allows three copies in 1.2 s, where the old rule sent one each round trip |
+| e5080ca, `chaos --hostile` | The same bars, load and link. **But it is kinder:** small socket buffers no longer deliver much of an abandoned upload. A node still does not reset such a connection, and no test now shows what that costs |
+| The simulator's and `chaos`'s older tests keep no past | Yes. They delete as early as before. The 15% of storms with default tuning [no longer delete pages](checking-the-past.md#what-two-readers-found), and that link has three more tests that are weaker |
+| The checker, for reads of the past | Yes. Only a read under `as_of` may miss a write, and a new pass judges those |
+| `trust-the-index`, `inherited-snapshot` | Each must still be caught, by a new story. `an_index_is_older_than_its_databases_last_owner` is left with no mistake to catch |
+| `a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else` | Yes. The changed bit is now in the part that a takeover reads |
+| f25c100, a dropped chain of copies | **Looser:** 120 s, not 60. It is a new test, and the documents allow hours |
+
 ## On 0f62c2a, with format 8
 
 Each seed ran once, on the default release build, with six to fourteen cores of a machine whose load average was 12 to 55 (90 at the end of the last run).
