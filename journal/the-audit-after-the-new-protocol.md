@@ -6,7 +6,30 @@ with the documents. Every figure here is measured, on release builds without LTO
 
 ## On b8d9597, with the past
 
-The runs have not ended yet.
+Each command ran once, on 32 cores. The first eight ran four at a time, at a load average of 6 to 24. The two after them ran alone, until the last but one was started beside the stuck `backlog`.
+**No run lost, doubled or tore a commit, gave a stale answer, changed a past moment, or let one merchant at another's data. Three runs failed, and none of those is mended.**
+
+| Command | Committed | Result |
+|---|---:|---|
+| `audit/run.py --seed 1 --bucket-flags='--bandwidth 20MB --request-limit 2000 --connection-limit 500' -- --collect-eagerly` | 77,099 | **`overload` fails 6 times: refusals took up to 18.3 s, of 5 allowed.** The slowest recovery took 17.2 s |
+| `audit/run.py --gray` | 49,587 | Holds. The longest outage was 11.9 s |
+| `audit/run.py --mass-death` | 55,785 | Holds. Service was back at most 3.2 s after the bucket was mended |
+| `audit/isolation.py` | | Nothing told apart on 503 routes |
+| `audit/succession.py` | | No leak in 109 handovers |
+| `audit/restore.py` | 7 of 11 loads | Holds in 277 weighings. Two loads were unknown, and the two spoilt ones refused |
+| `audit/past.py` | 1,407 | Holds in 230 readings of 67 moments, 22 copies and a backup |
+| `bucketbound chaos`, which drew seed 283750 | 191,060 | All six promises kept, with 14,867 reads of the past and 162 copies. The slowest timed answer took 4.0 s |
+| `audit/run.py --bystanders` | 30,340 | The longest stall was 0.73 s, and the longest outage 17.6 s. **`coverage` fails once** |
+| `bucketbound chaos --hostile 4`, which drew seed 536293 | | **Fails three times.** Outside `backlog`, the others' p99 was at most 1.03 times the calm one. The takeover took 1.3 s |
+| `bucketbound chaos --seed 309 --faults bucket-cut --together 0 --duration 60s --clients 60 --threads 2` | 24,591 | Holds. Answers took at most 4.6 s, where 0f62c2a took 10.1 s |
+| `bucketbound chaos --hostile 4 --seed 536293 --attacks`, which leaves out the scenes | | Holds. Slowdown 1.02, 752 MiB resident, and 299 beyond the ledger |
+
+1. **Six payments under overload were refused after 8.6 to 18.3 s.** All crossed the database `d1`, and all heard at one instant that they depended on an aborted transaction. No node logged a fence or a forced decision.
+   The other 752 refusals took at most 4.4 s. Commits in that flood took up to 17.1 s. By reading, a payment that is rewound after its first second is not run again. We did not find what aborted.
+2. **One fault missed its aim.** The roles were handed to another node 0.3 s before their owner was to be killed. So that case was not tested, and no promise was broken.
+3. **The scene `backlog` still did not end.** After ten minutes we lifted the limit by hand. The others' p99 was 32 s, and some of their transactions were given up. e5080ca did not cure it: nodes' sockets still
+   queued up to 1.9 MB each. At one look, 95 closed connections held 70 MB for a link of 857 kB/s, and 101 open ones held 79 MB.
+4. **A node took 1,194 MiB, of 1,024 allowed,** and held 645 MiB beyond its ledger, of 384. Each had eight threads. Those peaks came after `backlog`, but the scene `idler` had reached 486 beyond the ledger before it.
 
 Rows 1 to 45 still agree with the documents, but for one thing that they do not say: a timeout or a cancel that ends a wait of over a second for a takeover now gets 40001, not 57014. These promises are new:
 
@@ -29,7 +52,7 @@ Rows 51 to 54 rest on their authors' tests. Only `chaos` skews clocks and lets h
 | `a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered` | New. It fails on the old wait of 10 s. Any early answer passes, a refused login too, so it does not show that the write reached the log |
 | `a_takeover_outlasts_a_time_limit` | New. It fails on 57014. Any 40001 passes, also one for an owner that cannot be reached. It sends no payment and no cancel. Neither story has a deliberate mistake to show that it reaches its race |
 | `a_lone_slow_batch_is_not_copied_at_every_round_trip` | New. It allows three copies in 1.2 s, where the old rule sent one each round trip |
-| e5080ca, `chaos --hostile` | The same bars, load and link. **But it is kinder:** small socket buffers no longer deliver much of an abandoned upload. A node still does not reset such a connection, and no test now shows what that costs |
+| e5080ca, `chaos --hostile` | The same bars, load and link. It was meant to be kinder, by delivering less of an abandoned upload. A node still does not reset such a connection, and the run above shows that the test can still fail |
 | The simulator's and `chaos`'s older tests keep no past | Yes. They delete as early as before. The 15% of storms with default tuning [no longer delete pages](checking-the-past.md#what-two-readers-found), and that link has three more tests that are weaker |
 | The checker, for reads of the past | Yes. Only a read under `as_of` may miss a write, and a new pass judges those |
 | `trust-the-index`, `inherited-snapshot` | Each must still be caught, by a new story. `an_index_is_older_than_its_databases_last_owner` is left with no mistake to catch |
