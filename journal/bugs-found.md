@@ -375,7 +375,7 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | **A node that was cut from its peers, and could not list their heartbeats, kept its databases for ever** (`storm_of_lasting_faults`, seed 2762) | It gives them up, as one that can list them does | `an_isolated_owner_cannot_list_its_peers` |
 | After retries, a node waited five times as long before it asked about a late decision, and bystanders stalled for 1.5 s (seed 13) | It asks as promptly as before them | `the_stall_is_short_whichever_node_fails` |
 | A request to an owner that was cut from the bucket waited 10 s for its answer, where `chaos` allows 5. We had raised the limit so that a slow bucket is served slowly, and CI judges only the promises | A wait also ends once no write has been answered for 4.25 s. In an outage of the whole bucket, writes in flight therefore get 40003 sooner | `a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered` |
-| `chaos --hostile 4`, at its default rate, never ended its last attack. Its bucket started without a link, so loopback's buffers took 700 KB of each upload, and went on delivering those that had been given up. They were 142 of 165 connections. The test was wrong, though a node does not reset a connection that it abandons | Its bucket starts with a link, as those of `scale` do | `chaos --hostile 1 --attacks backlog` |
+| `chaos --hostile 4`, at its default rate, never ended its last attack. Its bucket started without a link, so loopback's buffers took 700 KB of each upload, and went on delivering those that had been given up. They were 142 of 165 connections. We blamed the test, though a node does not reset a connection that it abandons | **Not fixed.** Its bucket now starts with a link, as those of `scale` do, and [the attack still does not end](the-audit-after-the-new-protocol.md#on-b8d9597-with-the-past) | `chaos --hostile 1 --attacks backlog` |
 | A new node sent its one batch eight times over a crowded link, since the bucket seemed silent, and another node's database waited 2 s (`storm_on_a_finite_bucket`, seed 1399) | An upload's probes take no more than 64 kB/s. **That cures this seed's cause, and no more is shown:** in 640 seeds each, two waits passed a second without it, and one with a first version of it. Sparing bulk uploads their copies on a congested link gave two, and both changes together failed seed 1609 | `a_lone_slow_batch_is_not_copied_at_every_round_trip` |
 | A statement whose time ran out while its database was being taken over got 57014, which means "do not retry" (`storm`, seed 31914, on a clock that ran 15 times too fast) | After a second of that it gets 40001. So does one that is cancelled then | `a_takeover_outlasts_a_time_limit` |
 | A node whose clock jumped during a request took that for a stall of 235 s. After it was replaced, it waited half as long for one lost trial, and stayed cordoned meanwhile (`storm_of_audits`, seed 1099) | The wait for a trial has the usual bound | That seed only |

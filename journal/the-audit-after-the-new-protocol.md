@@ -31,7 +31,7 @@ Each command ran once, on 32 cores. The first eight ran four at a time, at a loa
    queued up to 1.9 MB each. At one look, 95 closed connections held 70 MB for a link of 857 kB/s, and 101 open ones held 79 MB.
 4. **A node took 1,194 MiB, of 1,024 allowed,** and held 645 MiB beyond its ledger, of 384. Each had eight threads. Those peaks came after `backlog`, but the scene `idler` had reached 486 beyond the ledger before it.
 
-Rows 1 to 45 still agree with the documents, but for one thing that they do not say: a timeout or a cancel that ends a wait of over a second for a takeover now gets 40001, not 57014. These promises are new:
+Rows 1 to 45 still agree with the documents, but for one change: a timeout or a cancel that ends a wait of over a second for a takeover now gets 40001, not 57014. These promises are new:
 
 | # | Promise | Check |
 |---|---|---|
