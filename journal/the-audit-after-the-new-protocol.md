@@ -29,6 +29,8 @@ Each command ran once, on 32 cores. The first eight ran four at a time, at a loa
 2. **One fault missed its aim.** The roles were handed to another node 0.3 s before their owner was to be killed. So that case was not tested, and no promise was broken.
 3. **The scene `backlog` still did not end.** After ten minutes we lifted the limit by hand. The others' p99 was 32 s, and some of their transactions were given up. e5080ca did not cure it: nodes' sockets still
    queued up to 1.9 MB each. At one look, 95 closed connections held 70 MB for a link of 857 kB/s, and 101 open ones held 79 MB.
+   Resetting abandoned connections is not enough. With `SO_LINGER` at 0 on every socket, one run of `chaos --hostile 4 --attacks backlog` had no closed connections left, but 66 open ones held 39 MB,
+   and the scene had not ended after four minutes. So the nodes also have too many uploads in flight.
 4. **A node took 1,194 MiB, of 1,024 allowed,** and held 645 MiB beyond its ledger, of 384. Each had eight threads. Those peaks came after `backlog`, but the scene `idler` had reached 486 beyond the ledger before it.
 
 Rows 1 to 45 still agree with the documents, but for one change: a timeout or a cancel that ends a wait of over a second for a takeover now gets 40001, not 57014. These promises are new:
