@@ -402,6 +402,7 @@ These were found by reading, or by [PostgreSQL's regression scripts](fewer-refus
 |---|---|
 | A backup that a rival had overtaken reported a missing manifest, as if the bucket were damaged | It looks for a later record first. `a_backup_is_overtaken` |
 | **A copy could lose the pages that it shares.** Its pin was vouched for by an image that stood on an expired snapshot, after an expiry had listed the pins and before it looked for live images. Found by reading | An expiry starts again if its shard has vouched for a pin meanwhile. `a_lent_image_goes_while_pins_are_listed` |
+| **`CREATE DATABASE shop TEMPLATE shop` told of a DROP that had not committed.** Its 3D000 left as a refusal, which needs no proof. Found by reading | It waits for the proof. `a_name_is_copied_from_itself_during_its_drop`, of which 60 seeds in 60 failed before |
 | Two ways for a pin to stay for ever | See [copies and backups](copies-and-backups.md#what-went-wrong) |
 
 ## Memory outside the ledger

@@ -92,8 +92,13 @@ impl Copies {
         let lock = self.health.unless_canceled(cancel, lock).await?;
         lock.set_rank(Rank::SLOW);
         let tip = shard.tip(self.host.now())?;
-        let answer = copying.answer(&tip.state, &shard.id.0);
-        let appends = answer.is_ok() && tip.state.is_empty() && *shard.id.0 != *ALWAYS_THERE;
+        let is_free = tip.state.is_empty() && *shard.id.0 != *ALWAYS_THERE;
+        let answer = match is_free && part.terms.as_of.is_none() && copying.template == shard.id.0 {
+            // This error rests on our tip, so it waits for the proof like any other answer.
+            true => Err(Refusal::NoSuchShard(shard.id.clone()).into_error()),
+            false => copying.answer(&tip.state, &shard.id.0),
+        };
+        let appends = answer.is_ok() && is_free;
         let ticket = match appends {
             true => self.create(shard, part, &tip, ShardId(copying.template), cancel).await?,
             false => tip.read(&self.log),
@@ -117,9 +122,6 @@ impl Copies {
         cancel: &Cancel,
     ) -> Result<Ticket, Refusal> {
         let is_of_present = part.terms.as_of.is_none();
-        if is_of_present && template == shard.id {
-            return Err(absent(template));
-        }
         let closed = is_of_present.then(|| Closed::new(shard));
         let request = Task::Lend(Arc::new(Part { shard: template.clone(), ..part.clone() }));
         let Forked { moment, fork, .. } = match self.ask(&template, request, cancel).await? {
@@ -178,7 +180,7 @@ impl Copies {
         match self.health.unless_canceled(cancel, ask).await {
             Ok((_, reply)) => Ok(reply),
             // Our caller would take that to be said of the new database.
-            Err(Refusal::NoSuchShard(template)) => Err(absent(template)),
+            Err(absent @ Refusal::NoSuchShard(_)) => Err(absent.into_error().into()),
             Err(refusal) => Err(refusal),
         }
     }
@@ -190,8 +192,4 @@ impl Copies {
             self.shared.host.spawn(async move { pages.delete_pin(&prefix, &pin).await });
         }
     }
-}
-
-fn absent(template: ShardId) -> Refusal {
-    Refusal::NoSuchShard(template).into_error().into()
 }

@@ -223,3 +223,29 @@ pub async fn a_name_is_given_to_a_copy(cluster: &Cluster) -> Step {
     cluster.sleep(2 * EXPIRY).await;
     cluster.must_hold("shop", &[&rows]).await
 }
+
+/// The name looks free to its owner, but the DROP that freed it is undecided, and may never commit.
+pub async fn a_name_is_copied_from_itself_during_its_drop(cluster: &Cluster) -> Step {
+    cluster.open_shop().await?;
+    // A login would wait for the DROP, which changes the roles too.
+    let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let undecided = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
+    let copy = async {
+        cluster.sleep(secs(1)).await;
+        let refusal = session.query("CREATE DATABASE shop TEMPLATE shop").await.err();
+        (refusal, cluster.world.now())
+    };
+    let decide = async {
+        cluster.sleep(secs(2)).await;
+        drop(undecided);
+        cluster.world.now()
+    };
+    match join!(cluster.ask(1, "DROP DATABASE shop"), copy, decide) {
+        (_, (Some(refusal), refused_at), decided_at)
+            if refusal.code() == Some("3D000") && refused_at < decided_at =>
+        {
+            Err(Halt::Wrong("a client heard of a DROP that had not committed".into()))
+        }
+        _ => Ok(()),
+    }
+}

@@ -75,6 +75,7 @@ pub const STORIES: &[Story] = &stories![
     copies::an_owner_dies_between_its_pin_and_its_entry in copies::keeping_nothing,
     copies::a_write_overtakes_a_copy in copies::keeping_everything,
     copies::a_name_is_given_to_a_copy in copies::keeping_everything,
+    copies::a_name_is_copied_from_itself_during_its_drop in copies::keeping_everything,
     backups::backups_are_killed_and_the_last_is_served in copies::keeping_everything,
     backups::a_backup_is_overtaken in copies::keeping_everything,
     backups::a_backup_outlasts_the_owners in copies::keeping_everything,
