@@ -381,6 +381,8 @@ The audit found the first two, and a comparison with PostgreSQL the third. Their
 | A node whose clock jumped during a request took that for a stall of 235 s. After it was replaced, it waited half as long for one lost trial, and stayed cordoned meanwhile (`storm_of_audits`, seed 1099) | The wait for a trial has the usual bound | That seed only |
 | **A dead node's databases stayed out while another dead node's log could not be read,** if one of its objects shared that log's key prefix (`one_log_hangs_and_another_node_dies`, seed 56, and about one seed in 60). The request waited behind a hundred that hung. Their repeats counted as tries of the prefix, so none was let past the full window | Repeats do not count, and a slow prefix's folders take turns. Our first fix, the turns alone, changed nothing | `a_folder_that_never_answers_does_not_shut_out_its_prefix`, which needs both |
 | A test of `verify` now and then damaged a leftover probe in place of a truncation point, and panicked because that was empty. The test was wrong | It leaves probes out, as `verify` does | `it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost` |
+| `verify` passed without a dropped database's newest manifest, in 18 of 96 runs side by side. The log still held its changes, so nothing was lost. The test was wrong: it took an earlier manifest for the load's, and so never waited for the DROP's | Each wait is for that change's own snapshot. None of 96 runs failed | `verify_names_any_lost_object_that_only_the_past_needs` |
+| A payment got 40001, "the bucket is not answering in time", from a bucket with no latency: once in the suite, and in 2 of 24 runs side by side. Probably a busy machine held a log up past the vote deadline | **Not fixed,** and that cause is not shown. Nothing had committed | `a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting` |
 | COMMIT reported damage after `DROP TYPE ... CASCADE` had removed a constraint with a deferred check | That check is dropped with it | `dependencies.sql` |
 
 ## Restoring, and fewer refusals

@@ -1,7 +1,7 @@
 //! What `status` and `verify` say about history.
 
 use anyhow::Result;
-use bucket::Bucket;
+use bucket::{Bucket, Listed};
 use host::Host;
 use lab::{client::Connection, cluster::Cluster};
 use serde_json::Value;
@@ -29,11 +29,15 @@ async fn live_and_die(cluster: &Cluster) -> Result<(Bucket, Connection)> {
     let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
     let mut client = connect(cluster, 0).await?;
     let load = "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT md5(n::text) AS note FROM generate_series(1, 32768) n";
-    for change in [load, "UPDATE shop.t SET note = md5(note)", "DROP DATABASE shop"] {
-        let before = keys(&bucket, "/shop/image/").await.len();
+    let newest = async || bucket.list("", None).await.into_iter().find(|it| it.key.contains("/shop/image/"));
+    for (change, leaves_rows) in
+        [(load, true), ("UPDATE shop.t SET note = md5(note)", true), ("DROP DATABASE shop", false)]
+    {
+        let before = newest().await.map(|it| it.key);
         insist(&mut client, change).await?;
-        eventually("it has a snapshot", async || Ok(keys(&bucket, "/shop/image/").await.len() > before))
-            .await?;
+        // Small manifests come before the load too. If one passed for the load's, every later wait would end early.
+        let is_its_own = |it: Listed| (it.size > 1000) == leaves_rows && Some(it.key) != before;
+        eventually("it has a snapshot", async || Ok(newest().await.is_some_and(is_its_own))).await?;
     }
     Ok((bucket, client))
 }
