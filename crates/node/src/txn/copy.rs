@@ -93,11 +93,11 @@ impl Copies {
         lock.set_rank(Rank::SLOW);
         let tip = shard.tip(self.host.now())?;
         let is_free = tip.state.is_empty() && *shard.id.0 != *ALWAYS_THERE;
-        let answer = match is_free && part.terms.as_of.is_none() && copying.template == shard.id.0 {
+        let mut answer = copying.answer(&tip.state, &shard.id.0);
+        if answer.is_ok() && is_free && part.terms.as_of.is_none() && copying.template == shard.id.0 {
             // This error rests on our tip, so it waits for the proof like any other answer.
-            true => Err(Refusal::NoSuchShard(shard.id.clone()).into_error()),
-            false => copying.answer(&tip.state, &shard.id.0),
-        };
+            answer = Err(Refusal::NoSuchShard(shard.id.clone()).into_error());
+        }
         let appends = answer.is_ok() && is_free;
         let ticket = match appends {
             true => self.create(shard, part, &tip, ShardId(copying.template), cancel).await?,
