@@ -1,5 +1,7 @@
 # Spare workers stand by, and what else was tried to make a transaction cheaper
 
+Standby has since been removed, because [it stranded requests](bug-standby-strands-a-request.md).
+
 ## The problem
 
 A transaction cost 260-279 µs of node CPU at 60,000 tx/s, and we wanted 190. At saturation the same code cost about 183, so a third of the cost

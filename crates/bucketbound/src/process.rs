@@ -21,7 +21,7 @@ const BLOCKING_THREADS: usize = 32;
 #[group(skip)]
 #[command(next_help_heading = "Process")]
 pub struct Args {
-    /// The most threads that serve requests. Fewer are used while the load allows [default: one per core]
+    /// How many threads serve requests [default: one per core]
     #[arg(long, global = true, env = "BUCKETBOUND_THREADS")]
     threads: Option<NonZeroUsize>,
     /// What to log: a level, or a filter such as `info,protocol=debug`

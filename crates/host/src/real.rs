@@ -12,8 +12,7 @@ use crate::{Instant, Machine, workers::Workers};
 
 static WORKERS: OnceLock<Arc<Workers>> = OnceLock::new();
 
-/// Builds the process's one runtime for serving requests. Of its `threads`, only as many are used as the load
-/// needs. End it with `shutdown_background`, because dropping it would wait for the others.
+/// Builds the process's one runtime for serving requests.
 pub fn start_runtime(builder: &mut Builder, threads: usize) -> std::io::Result<Runtime> {
     let (runtime, workers) = Workers::start(builder, threads)?;
     assert!(WORKERS.set(workers).is_ok(), "a process has one runtime that serves requests");
