@@ -72,3 +72,12 @@ async fn the_example() {
                     bakery has 4000 cents\nmill has 16000 cents";
     assert_eq!(printed, expected);
 }
+
+#[tokio::test]
+#[ignore = "needs the drivers"]
+async fn the_example_reports_a_failure_only_once_no_earlier_try_can_commit() {
+    let platform = Platform::start().await;
+    let mut client = platform.client(0, installed("python/bin/python"));
+    let node = platform.cluster.node(0).pid().to_string();
+    run(client.arg(programs().join("billing_in_doubt.py")).arg(node)).await;
+}
