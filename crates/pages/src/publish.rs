@@ -7,7 +7,7 @@
 //! An object leaves the snapshot when that count is zero. Nothing here changes what the archive
 //! knows, so a draft can be abandoned at any await.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bucket::envelope;
 use futures::{StreamExt, stream};
@@ -22,6 +22,7 @@ use crate::{
     manifest::{Object, Place, Root, Section},
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
+    spare,
     staging::{Staged, StagedPage},
     store::Urgency,
     upload::Uploader,
@@ -64,8 +65,11 @@ impl<'a> Draft<'a> {
         let mut draft = Self { shelf, image, previous, root, superseded: Vec::new() };
 
         let cut_off = previous.map_or(0, |(snapshot, _)| snapshot.page_count).saturating_sub(page_count);
-        draft.displace(changed.iter().copied().chain((1..=cut_off).map(|past| page_count + past))).await?;
-        let carried = draft.root.inline.iter().copied().filter(|&number| number <= page_count);
+        let spare = draft.spare_pages();
+        let mut displaced: BTreeSet<_> = spare.clone().collect();
+        displaced.extend(changed.iter().copied().chain((1..=cut_off).map(|past| page_count + past)));
+        draft.displace(displaced.into_iter()).await?;
+        let carried = draft.root.inline.iter().copied().filter(|it| *it <= page_count && !spare.contains(it));
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
         let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
         if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
@@ -78,6 +82,12 @@ impl<'a> Draft<'a> {
         let pin = previous.and_then(|(snapshot, root)| snapshot.held_by.as_deref().or(root.pin.as_ref()));
         (draft.root.lenders, draft.root.pin) = (shelf.lenders.clone(), pin.filter(|_| borrows).cloned());
         Ok(draft)
+    }
+
+    /// They have no place. But they may have had one, in a database of the same name that has been dropped.
+    fn spare_pages(&self) -> Range<PageNumber> {
+        let spare = spare::pages(&self.image.0.header);
+        spare.start..spare.end.min(self.image.page_count().saturating_add(1))
     }
 
     /// Notes that pages, given in order, no longer have the place that they had.
@@ -146,6 +156,7 @@ impl<'a> Draft<'a> {
     ) {
         let Some(previous) = self.previous else { return };
         let page_count = self.image.page_count().min(previous.0.page_count);
+        let displaced = &displaced.iter().copied().chain(self.spare_pages()).collect();
         let reads: Vec<_> =
             victims.iter().map(|victim| survivors(previous, victim, displaced, page_count)).collect();
         let mut reads = stream::iter(reads).buffered(PARALLEL_BATCHES);

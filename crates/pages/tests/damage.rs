@@ -235,3 +235,29 @@ async fn a_manifest_on_the_disk_is_not_taken_for_another_of_the_same_key_and_siz
     }
     assert_eq!(sizes[0], sizes[1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn pages_that_a_new_database_keeps_spare_lose_the_places_that_a_dropped_one_gave_them() {
+    for (seed, spare) in (0..).zip([3, 8, 15, 40]) {
+        let world = World::new(seed, Tuning::tiny());
+        let mut owner = world.open(&world.node(1 << 20), 1).await.unwrap();
+        let begin = "CREATE TABLE same (a); INSERT INTO same VALUES (1)";
+        owner.write(begin).await;
+        owner.write(&common::table(300)).await;
+        owner.publish().await;
+
+        // As a successor replays it: one delta, without the page that the two have in common.
+        let dropped = owner.tip.clone();
+        owner.tip = dropped.truncated();
+        owner.write(begin).await;
+        let delta = owner.tip.with_spare_roots(spare).delta_from(&dropped);
+        owner.tip = dropped;
+        owner.tip.apply(&delta).unwrap();
+        let expected = exported(&owner).await;
+        owner.publish().await;
+
+        let reopened = world.open(&world.node(1 << 20), 2).await.unwrap();
+        reopened.audit().await.unwrap();
+        assert!(exported(&reopened).await == expected);
+    }
+}
