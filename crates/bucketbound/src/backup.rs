@@ -3,7 +3,7 @@
 use anyhow::Context;
 use bucket::{Class, FORMAT_KEY};
 use host::Host;
-use node::{Backup, BackupReport, ClusterKey, Source, Target};
+use node::{Backup, BackupError, BackupReport, ClusterKey, Source, Target};
 use serde_json::json;
 use values::Zone;
 
@@ -32,7 +32,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { location, to, concurrency, json } = args;
     let host = Host::real();
     let from = location.open_cluster(&host).await?.for_class(Class::Bulk);
-    let source = Source::new(&host, &from, visitor(&host, &from).await?);
+    let visitor = visitor(&host, &from).await?;
+    // For a copy of a bucket, the original's nodes would say what the original holds.
+    visitor.serving().await.ok_or(BackupError::NoNodes)?;
+    let source = Source::new(&host, &from, visitor);
     let target = open_target(&host, &location.beside(&to), &ClusterKey::read(&from).await?).await;
     let target = target.with_context(|| format!("refusing {to}"))?;
 

@@ -1,7 +1,8 @@
 //! `export`: one database as a plain SQLite file, with every commit acknowledged before it began.
 //!
 //! On a running cluster the owner publishes a snapshot, and we read that from the bucket. On a
-//! stopped one we recover the database as its next owner would. Neither way fences anyone.
+//! stopped one we recover the database as its next owner would. Neither way fences anyone, so the second
+//! counts only if nothing that it read has changed meanwhile.
 
 use std::{
     io,
@@ -20,8 +21,15 @@ use crate::{
     progress,
 };
 
-/// A snapshot is collected under us only if its shard changes owner.
+/// A snapshot is collected under us only if its shard changes owner, and a node that was silent may answer later.
 const ATTEMPTS: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the cluster is running, but the database's owner is out of reach: export from a machine that can dial the \
+     nodes' peer ports, or export from a backup"
+)]
+struct OutOfReach;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,9 +59,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for attempt in 1.. {
         match copy(&visitor, &location.inspector(&host)?, &shard, draft.path()).await {
             Err(error)
-                if attempt < ATTEMPTS && matches!(error.downcast_ref(), Some(PageError::Missing(_))) =>
+                if attempt < ATTEMPTS
+                    && (error.is::<OutOfReach>()
+                        || matches!(error.downcast_ref(), Some(PageError::Missing(_)))) =>
             {
-                tracing::warn!(%error, "the snapshot may have been collected, so we start again");
+                tracing::warn!(%error, "the bucket may have changed under us, so we start again");
             }
             copied => {
                 copied?;
@@ -89,14 +99,20 @@ async fn copy(visitor: &Visitor, inspector: &Inspector, shard: &ShardId, path: &
         let mut file = bar.wrap_async_write(tokio::fs::File::create(path).await?);
         image.export(&mut file).await.map_err(unwrap_page_error)
     };
-    match visitor.borrow_snapshot(shard).await? {
-        Some(loan) => {
-            visitor.holding(loan, async { write(inspector.newest_snapshot(shard).await?).await }).await
+    let refusal = match visitor.borrow_snapshot(shard).await {
+        Ok(Some(loan)) => {
+            return visitor
+                .holding(loan, async { write(inspector.newest_snapshot(shard).await?).await })
+                .await;
         }
-        None => {
-            tracing::info!("no node answers, so we recover the database from the bucket alone");
-            write(inspector.recover(shard).await?.0).await
-        }
+        Ok(None) => None,
+        // It may be from the nodes of a bucket that this is a copy of.
+        Err(refusal) => Some(refusal),
+    };
+    tracing::info!("no node answers for the database, so we recover it from the bucket alone");
+    match inspector.undisturbed(inspector.recover(shard)).await {
+        Some(recovered) => write(recovered?.0).await,
+        None => Err(refusal.map_or(OutOfReach.into(), Into::into)),
     }
 }
 

@@ -9,11 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bucket::{Bucket, FORMAT_KEY, Listed, envelope::Corrupt};
 use futures::{StreamExt, stream};
 use host::{Host, Map, Set};
-use node::{ClusterKey, Inspector, Target};
+use node::{ClusterKey, Inspector, Target, until_heartbeat};
 use pages::{PAGE_SIZE, PageError, SnapshotName};
 use parking_lot::Mutex;
 use protocol::{Audit, Damage, Epoch, ShardId, SnapshotId, keys};
@@ -77,30 +77,27 @@ impl From<Corrupt> for Problem {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    const ADVICE: &str = "stop every node, or verify a copy of the bucket";
     let host = Host::real();
     let bucket = args.location.open_cluster(&host).await?;
     // Without the key we cannot ask, and it will be reported below.
-    if let Ok(visitor) = visitor(&host, &bucket).await {
-        let running = visitor.statuses(0).await.into_iter().find(|(_, status)| status.is_some());
-        if let Some((address, _)) = running {
-            anyhow::bail!(
-                "the node at {address} is running: stop every node, or verify a copy of the bucket"
-            );
-        }
+    if let Ok(visitor) = visitor(&host, &bucket).await
+        && let Some(address) = visitor.serving().await
+    {
+        bail!("the node at {address} is running: {ADVICE}");
     }
-    let scratch = tempfile::tempdir_in(&args.scratch);
-    let scratch = scratch.with_context(|| format!("cannot write in {}", args.scratch.display()))?;
-
-    let mut report = Report::default();
+    // A node may be running where we cannot dial it. One heartbeat could be the last of a node that was just killed.
+    let running = async {
+        until_heartbeat(&host, &bucket).await;
+        until_heartbeat(&host, &bucket).await;
+    };
     let listed = list_everything(&bucket).await;
-    report.problems.extend(missing_from_backup(&Target::new(&host, &bucket), &listed).await?);
-    let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
-    let stored = listed.iter().map(|object| object.key.clone()).collect();
-    let audit = check_objects(bucket, listed, &mut report).await?;
-    let inspector = args.location.inspector(&host)?;
-    decide_prepares(&audit, &inspector, &mut report).await;
-    check_databases(audit, inspector, stored, &begun, scratch.path(), &mut report).await?;
-    report.problems.sort();
+    let report = tokio::select! {
+        report = examine(&args, &host, bucket.clone(), listed.clone()) => report?,
+        () = running => bail!("a node is running, though it does not answer: {ADVICE}"),
+    };
+    let is_meaningful = report.problems.is_empty() || list_everything(&bucket).await == listed;
+    ensure!(is_meaningful, "the bucket has changed meanwhile, so a node or a backup is running: {ADVICE}");
 
     match args.json {
         true => println!("{}", serde_json::to_string_pretty(&report)?),
@@ -109,6 +106,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let bad: BTreeSet<_> = report.problems.iter().map(|problem| &problem.object).collect();
     ensure!(bad.is_empty(), "objects that are damaged or missing: {}", bad.len());
     Ok(())
+}
+
+async fn examine(args: &Args, host: &Host, bucket: Bucket, listed: Vec<Listed>) -> anyhow::Result<Report> {
+    let scratch = tempfile::tempdir_in(&args.scratch);
+    let scratch = scratch.with_context(|| format!("cannot write in {}", args.scratch.display()))?;
+
+    let mut report = Report::default();
+    report.problems.extend(missing_from_backup(&Target::new(host, &bucket), &listed).await?);
+    let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
+    let stored = listed.iter().map(|object| object.key.clone()).collect();
+    let audit = check_objects(bucket, listed, &mut report).await?;
+    let inspector = args.location.inspector(host)?;
+    decide_prepares(&audit, &inspector, &mut report).await;
+    check_databases(audit, inspector, stored, &begun, scratch.path(), &mut report).await?;
+    report.problems.sort();
+    Ok(report)
 }
 
 async fn list_everything(bucket: &Bucket) -> Vec<Listed> {
@@ -120,7 +133,7 @@ async fn list_everything(bucket: &Bucket) -> Vec<Listed> {
     // A node that dies while it probes the bucket leaves these.
     listed.retain(|object| kind(object) != "probe");
     // In the order of their keys, they would all be under one prefix at a time, and S3 would throttle us.
-    listed.sort_by_cached_key(|object| bucket::spread(&object.key));
+    listed.sort_by_cached_key(|object| (bucket::spread(&object.key), object.key.clone()));
     listed
 }
 

@@ -42,7 +42,7 @@ use shared::Shared;
 pub use admin::{
     backup::{Backup, BackupError, BackupReport, Source, Target},
     inspector::Inspector,
-    visitor::{Loan, Visitor},
+    visitor::{Loan, Visitor, until_heartbeat},
 };
 pub use config::{Config, Tuning};
 pub use gateway::client::Client;

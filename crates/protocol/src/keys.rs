@@ -52,7 +52,7 @@ pub(crate) fn retention(number: u64) -> String {
     format!("{RETENTION}{:020}", u64::MAX - number)
 }
 
-pub(crate) fn log(writer: IncarnationId) -> String {
+pub fn log(writer: IncarnationId) -> String {
     folder("log", writer, 0)
 }
 

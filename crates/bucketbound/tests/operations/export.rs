@@ -1,13 +1,18 @@
 //! `export`, read back by a SQLite that knows nothing of ours.
 
-use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{
+    Arc,
+    atomic::{AtomicI64, Ordering::SeqCst},
+};
 
 // SQLite is compiled to call a function of this crate.
 use pages as _;
 
 use anyhow::Result;
+use bucket::Bucket;
 use futures::future::join_all;
-use lab::cluster::Cluster;
+use host::Host;
+use lab::cluster::{Cluster, Options, Port, Storage};
 use rusqlite::Connection as Sqlite;
 
 use crate::support::*;
@@ -101,5 +106,65 @@ async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to
         "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'name', 'term') WHERE type = 'index'",
     )?;
     assert!(sql::file::check_integrity(&cluster.dir().join("shop.sqlite"))[0].contains("missing from index"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_the_bucket_is_not_taken_for_its_running_original() -> Result<()> {
+    let (dir, copy_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let connection = &mut connect(&cluster, 0).await?;
+    insist(connection, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1 AS n").await?;
+    exported(&cluster, "shop", "snapshot").await?;
+    insist(connection, "INSERT INTO shop.t VALUES (2)").await?;
+
+    let storage =
+        Storage::External { url: "s3://bucketbound/copy".into(), variables: cluster.variables("copy") };
+    let copy = Cluster::start(Options { storage, ..options(copy_dir.path(), 0, &[]) }).await?;
+    let [from, to] =
+        [cluster.store()?, copy.store()?].map(|store| Bucket::new(Host::real(), Arc::new(store)));
+    cluster.node(0).pause().await;
+    for object in from.list("", None).await {
+        if let Some(body) = from.get(&object.key).await {
+            to.put(&object.key, body).await;
+        }
+    }
+    cluster.node(0).resume();
+    insist(connection, "INSERT INTO shop.t VALUES (4)").await?;
+
+    assert_eq!(ask::<i64>(&exported(&copy, "shop", "copied").await?, "SELECT sum(n) FROM t"), 3);
+    let (verified, refusal) = tokio::try_join!(
+        printed(&copy, &["verify"]),
+        complaint(&copy, &["backup", "--to", "s3://bucketbound/backup"])
+    )?;
+    assert!(verified.contains("Sound databases: 1.") && refusal.contains("no node"), "{verified}{refusal}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped() -> Result<()> {
+    let (dir, closed) = (tempfile::tempdir()?, Port::any()?);
+    let mut options = options(dir.path(), 1, &[]);
+    options.nodes[0].advertise = Some(closed.address().to_string());
+    let cluster = Cluster::start(options).await?;
+    let connection = &mut connect(&cluster, 0).await?;
+    insist(connection, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1 AS n").await?;
+
+    let write = async |_| -> Result<()> {
+        let connection = &mut connect(&cluster, 0).await?;
+        loop {
+            insist(connection, "UPDATE shop.t SET n = n + 1").await?;
+        }
+    };
+    let refusal = tokio::select! {
+        failed = futures::future::try_join_all((0..8).map(write)) => return failed.map(drop),
+        refusal = complaint(&cluster, &["export", "shop"]) => refusal?,
+    };
+    assert!(refusal.contains("out of reach"), "{refusal}");
+    assert!(!cluster.dir().join("shop.sqlite").exists());
+
+    // An idle owner changes nothing that the export reads.
+    insist(connection, "CREATE TABLE shop.last AS SELECT 7 AS n").await?;
+    assert_eq!(ask::<i64>(&exported(&cluster, "shop", "idle").await?, "SELECT n FROM last"), 7);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucket::{Bucket, Store};
-use host::Host;
+use host::{Host, TICK};
 use pages::{Archive, CacheConfig, Image, PageError, PageStore};
 use protocol::{
     Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights,
@@ -18,6 +18,8 @@ use crate::shard::storage::Snapshotted;
 const CACHE_BYTES: usize = 256 << 20;
 
 pub struct Inspector {
+    host: Host,
+    rehearsal: Arc<Rehearsal>,
     bucket: Bucket,
     pages: Arc<PageStore>,
     recovery: LogRecovery,
@@ -43,10 +45,13 @@ impl Rights for Alone {
 
 impl Inspector {
     pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
-        let bucket = Bucket::new(host.clone(), Arc::new(Rehearsal::new(host, store)));
+        let rehearsal = Arc::new(Rehearsal::new(host, store));
+        let bucket = Bucket::new(host.clone(), rehearsal.clone());
         let resolver = Resolver::new(host, &bucket, &Decisions::new(host, &bucket));
         let caches = CacheConfig { memory_bytes: CACHE_BYTES, disk: None };
         Self {
+            host: host.clone(),
+            rehearsal,
             pages: PageStore::new(host.clone(), bucket.clone(), caches),
             recovery: LogRecovery::new(
                 host,
@@ -60,7 +65,23 @@ impl Inspector {
         }
     }
 
-    /// What the shard's next owner would serve. A name that has never had a lease is empty.
+    /// Runs `work`, which recovers shards. `None` if a node has written meanwhile to what it read, so that neither
+    /// its result nor its error would mean anything.
+    pub async fn undisturbed<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        // The work might chase the end of a live log for ever.
+        let disturbance = async {
+            while !self.rehearsal.is_outdated().await {
+                self.host.sleep(10 * TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = work => (!self.rehearsal.is_outdated().await).then_some(done),
+            () = disturbance => None,
+        }
+    }
+
+    /// What the shard's next owner would serve, if no node is writing. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
         let (recovery, snapshots) = (&self.recovery, &Snapshotted(&self.pages));
         match (Takeover {

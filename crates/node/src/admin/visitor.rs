@@ -1,11 +1,14 @@
 //! Calls to running nodes, each on a connection of its own.
+//!
+//! A copy of a bucket has the original's key and heartbeats, so the original's nodes answer for it too. That a node
+//! serves *this* bucket shows only in what it writes here.
 
 use std::{io, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, Network, Stream, TICK};
-use protocol::{Clock, IncarnationId, Members, ShardId};
+use protocol::{Clock, IncarnationId, Members, ShardId, keys};
 use tokio::io::{ReadHalf, WriteHalf};
 use values::SqlError;
 
@@ -23,6 +26,8 @@ use crate::{
 
 /// A snapshot may have much to upload.
 const TASK_PATIENCE: Duration = Duration::from_secs(20);
+/// A node whose heartbeat takes longer has lost its lease.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Visitor {
     host: Host,
@@ -59,6 +64,15 @@ impl Visitor {
         nodes.into_iter().zip(answers).filter_map(|(node, it)| it.map(|_| node)).collect()
     }
 
+    /// The address of a node that answers, unless none does, or they serve another bucket.
+    pub async fn serving(&self) -> Option<Arc<str>> {
+        let (_, address) = self.running().await.into_iter().next()?;
+        self.host
+            .timeout(HEARTBEAT_PATIENCE, until_heartbeat(&self.host, &self.bucket))
+            .await
+            .map(|()| address)
+    }
+
     async fn status(&self, node: &Node, shards: usize) -> Option<NodeStatus> {
         match self.host.timeout(HANG_UP_AFTER, self.call(node, None, Request::Status { shards })).await? {
             Ok(Reply::Status(status)) => Some(*status),
@@ -67,7 +81,7 @@ impl Visitor {
     }
 
     /// Has the shard's owner publish a snapshot that holds every commit so far, and spare it.
-    /// `None` if no node is running.
+    /// `None` if no node answers, or the one that does is not seen to write to this bucket.
     pub async fn borrow_snapshot(&self, shard: &ShardId) -> Result<Option<Loan>, SqlError> {
         let began = self.host.now();
         loop {
@@ -76,7 +90,7 @@ impl Visitor {
                 return Ok(None);
             }
             match self.borrow_from(&running, shard).await {
-                Ok(loan) => return Ok(Some(loan)),
+                Ok(loan) => return Ok(loan),
                 // One try may be lost on an owner that has failed, and the next on the takeover.
                 Err(Refusal::Retry(_)) if self.host.now() - began < 3 * TASK_PATIENCE => {
                     self.host.sleep(TICK).await
@@ -86,21 +100,25 @@ impl Visitor {
         }
     }
 
-    async fn borrow_from(&self, running: &[Node], shard: &ShardId) -> Result<Loan, Refusal> {
+    async fn borrow_from(&self, running: &[Node], shard: &ShardId) -> Result<Option<Loan>, Refusal> {
         let mut owner = &running[self.host.random() as usize % running.len()];
         // Any node knows the shard's home, and the home knows its holder.
         for resolve in [false, true, true] {
+            // The owner confirms that it still is the owner, with a write to its log.
+            let log = keys::log(owner.0);
+            let before = self.bucket.list(&log, None).await;
             match self.ask(owner, shard, Task::Snapshot { fresh: true }, resolve).await {
                 Err(Refusal::Elsewhere(holder)) => {
                     owner = running.iter().find(|node| node.0 == holder).ok_or(Cause::Unreachable)?;
                 }
                 Err(refusal) => return Err(refusal),
+                Ok(_) if self.bucket.list(&log, None).await == before => return Ok(None),
                 Ok(_) => {
                     let loan =
                         Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
                     // Without the pin, the snapshot may still last long enough.
                     let _ = self.pin(&loan, Footing::Tip).await;
-                    return Ok(loan);
+                    return Ok(Some(loan));
                 }
             }
         }
@@ -149,6 +167,14 @@ impl Visitor {
         let (reader, writer) = tokio::io::split(stream);
         let (inbox, outbox) = (Inbox::new(reader, &self.clock), Outbox::new(&self.clock));
         Ok(Line { host: self.host.clone(), node: node.clone(), is_greeted: false, inbox, outbox, writer })
+    }
+}
+
+/// Ends when some node has written a heartbeat to this bucket.
+pub async fn until_heartbeat(host: &Host, bucket: &Bucket) {
+    let first = bucket.list(keys::NODES, None).await;
+    while bucket.list(keys::NODES, None).await == first {
+        host.sleep(2 * TICK).await;
     }
 }
 

@@ -1,0 +1,21 @@
+# `export` left out acknowledged commits or never ended, and `verify` refused a copy
+
+**How it showed.** With the peer port closed, `export` of a running cluster lacked an acknowledged payment, blamed a sound bucket, or
+chased the log until the load stopped. On a copy of a running cluster's bucket it gave old rows, and `verify` refused to start.
+
+**Cause.** Both took "a node answers" for "this bucket is being written". If none answered, `export` recovered the database with seals
+that it kept in memory. Those stop no writer, and hid the decision that the sequencer wrote in their place. A copy has the original's key
+and heartbeats, so the original's nodes answered for it.
+
+**Fix.** The tools go by what is written to this bucket.
+
+- `export` takes an owner's snapshot only if that owner's log here has moved during the request.
+- A recovery in memory counts only if every listing that it made is still the same at its end. It is given up as soon as one differs.
+  The nodes are then asked again, and after five tries the command says that they are running and out of reach.
+- `verify` and `backup` take the cluster for running only once a heartbeat arrives here. `verify` also stops when heartbeats arrive from
+  nodes that it cannot dial, and reports no damage in a bucket that changed while it ran.
+
+**Cost.** `backup` begins up to 4 s later, and `verify` 15 s later on the copy of a running cluster. `export` makes a few more listings.
+
+**Tests.** `a_copy_of_the_bucket_is_not_taken_for_its_running_original` and
+`a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped`, in `operations`.
