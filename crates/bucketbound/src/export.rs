@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (host, shard) = (Host::real(), ShardId(database.as_str().into()));
     let visitor = visitor(&host, &location.open_cluster(&host).await?).await?;
     for attempt in 1.. {
-        match copy(&visitor, &location.inspector(&host)?, &shard, draft.path()).await {
+        match copy(&visitor, &location.inspector(&host).await?, &shard, draft.path()).await {
             Err(error)
                 if attempt < ATTEMPTS
                     && (error.is::<OutOfReach>()

@@ -63,8 +63,8 @@ impl Location {
         })
     }
 
-    pub fn inspector(&self, host: &Host) -> anyhow::Result<Inspector> {
-        Ok(Inspector::new(host, self.store()?))
+    pub async fn inspector(&self, host: &Host) -> anyhow::Result<Inspector> {
+        Ok(Inspector::new(host, self.store()?).finishing_backup().await?)
     }
 }
 

@@ -117,7 +117,7 @@ async fn examine(args: &Args, host: &Host, bucket: Bucket, listed: Vec<Listed>) 
     let begun = shards_with_pages(listed.iter().filter(|object| !pages::implies_commit(&object.key)));
     let stored = listed.iter().map(|object| object.key.clone()).collect();
     let audit = check_objects(bucket, listed, &mut report).await?;
-    let inspector = args.location.inspector(host)?;
+    let inspector = args.location.inspector(host).await?;
     decide_prepares(&audit, &inspector, &mut report).await;
     check_databases(audit, inspector, stored, &begun, scratch.path(), &mut report).await?;
     report.problems.sort();
@@ -258,7 +258,11 @@ async fn check_databases(
     let bar = progress::bar("Checking databases", "pos", shards.len() as u64);
     let check = |(number, shard): (usize, ShardId)| {
         let (checker, file) = (checker.clone(), scratch.join(number.to_string()));
-        tokio::spawn(async move { (checker.check(&shard, file).await, shard) })
+        tokio::spawn(async move {
+            let checked = checker.check(&shard, file).await;
+            checker.inspector.release(&shard).await;
+            (checked, shard)
+        })
     };
     let mut checks = stream::iter(shards.into_iter().enumerate()).map(check).buffer_unordered(AT_ONCE);
     while let Some(checked) = checks.next().await {

@@ -139,3 +139,29 @@ async fn a_backup_that_is_killed_is_resumed_or_finished_by_the_first_node() -> R
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_killed_after_its_commit_is_exported_and_verified_as_a_node_would_serve_it()
+-> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (sql, target) = (&mut connect(&source, 0).await?, target_of(&source, restored_dir.path()).await?);
+    insist(sql, "CREATE DATABASE slow; CREATE TABLE slow.t AS SELECT 0 AS cents").await?;
+    back_up(&source).await?;
+    insist(sql, "UPDATE slow.t SET cents = 300").await?;
+    let prefix = protocol::keys::shard(&protocol::ShardId("slow".into()));
+    interrupt(&source, &target, &pages::imported_as(1).key(&prefix), "cluster/backup/").await?;
+
+    printed(&target, &["export", "slow"]).await?;
+    let file = rusqlite::Connection::open(target.dir().join("slow.sqlite"))?;
+    assert_eq!(file.query_row("SELECT cents FROM t", (), |row| row.get::<_, i64>(0))?, 300);
+
+    let bucket = Bucket::new(Host::real(), Arc::new(target.store()?));
+    let staged = &bucket.list(&format!("{}/backup/{prefix}", bucket::spread("slow")), None).await[0].key;
+    let mut body = bucket.get(staged).await.unwrap().to_vec();
+    body[40] ^= 1;
+    bucket.put(staged, body.into()).await;
+    let said = String::from_utf8(command(&target, &["verify"]).await?.stdout)?;
+    assert!(said.contains(&format!("BAD {staged}")) && said.contains("which harms slow"), "{said}");
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! Recovering shards as a successor would, over a store that keeps our writes to itself.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bucket::{Bucket, Store};
 use host::{Host, TICK};
@@ -12,7 +12,8 @@ use protocol::{
 use stores::Rehearsal;
 use tracing::Instrument;
 
-use crate::shard::storage::Snapshotted;
+use super::backup::{BackupError, Copied, Target};
+use crate::shard::storage::{Snapshotted, trouble};
 
 /// Pages are read once and in order, so this is mostly for indexes.
 const CACHE_BYTES: usize = 256 << 20;
@@ -23,6 +24,9 @@ pub struct Inspector {
     bucket: Bucket,
     pages: Arc<PageStore>,
     recovery: LogRecovery,
+    backup: Target,
+    /// What a node would install before it served the bucket.
+    uninstalled: BTreeMap<ShardId, Copied>,
     /// What we seal here is sealed in memory only.
     pub resolver: Arc<Resolver>,
 }
@@ -60,8 +64,23 @@ impl Inspector {
                 IncarnationId(host.random()),
                 &resolver,
             ),
+            backup: Target::new(host, &bucket),
+            uninstalled: BTreeMap::new(),
             bucket,
             resolver,
+        }
+    }
+
+    /// For a bucket that may hold a backup whose run was killed after its commit. Each of that backup's databases is
+    /// installed, in memory, when it is recovered.
+    pub async fn finishing_backup(self) -> Result<Self, BackupError> {
+        Ok(Self { uninstalled: self.backup.uninstalled().await?, ..self })
+    }
+
+    /// Frees what was installed in memory for a shard.
+    pub async fn release(&self, shard: &ShardId) {
+        if let Some(copied) = self.uninstalled.get(shard) {
+            self.bucket.delete(vec![pages::imported_as(copied.epoch.0).key(&keys::shard(shard))]).await;
         }
     }
 
@@ -83,6 +102,9 @@ impl Inspector {
 
     /// What the shard's next owner would serve, if no node is writing. A name that has never had a lease is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
+        if let Some(copied) = self.uninstalled.get(shard) {
+            self.backup.install_one(shard, copied).await.map_err(trouble)?;
+        }
         let (recovery, snapshots) = (&self.recovery, &Snapshotted(&self.pages));
         match (Takeover {
             bucket: self.bucket.clone(),

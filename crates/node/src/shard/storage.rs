@@ -47,7 +47,7 @@ impl Snapshots for Snapshotted<'_> {
     }
 }
 
-fn trouble(error: PageError) -> Damage {
+pub fn trouble(error: PageError) -> Damage {
     match error {
         PageError::Missing(key) => Damage::Missing(key),
         PageError::Corrupt(corrupt) => corrupt.into(),

@@ -16,7 +16,8 @@ use host::Host;
 use pages::{Image, PageError};
 use protocol::{Epoch, ShardId, Timestamp, Version, keys};
 
-use self::target::{Copied, Record};
+pub(super) use self::target::Copied;
+use self::target::Record;
 pub use self::{
     source::Source,
     target::{BackupError, Target},

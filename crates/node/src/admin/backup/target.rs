@@ -74,7 +74,7 @@ pub(super) struct Record {
 
 /// One version of a database, or of a name that no longer holds one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Copied {
+pub(in crate::admin) struct Copied {
     /// The stamp of the source's last write to it.
     pub changed_at: Timestamp,
     pub epoch: Epoch,
@@ -109,6 +109,17 @@ impl Copied {
     fn staged_key(&self, shard: &ShardId) -> String {
         format!("{}{:016x}", self.staged_as(shard), self.nonce)
     }
+}
+
+/// Checks a staged manifest as what it is to become. `Ok(false)` if the key is not of one.
+fn check_staged(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
+    let installed_as = || {
+        let (prefix, name) = key.split_once('/')?.1.strip_prefix("backup/")?.rsplit_once('/')?;
+        let epoch = u64::from_str_radix(name.split_once('-')?.0, 16).ok()?;
+        Some(pages::imported_as(epoch).key(&format!("{prefix}/")))
+    };
+    let Some(installed_as) = installed_as() else { return Ok(false) };
+    pages::check_object(&installed_as, body).map_err(|corrupt| Corrupt::new(key, corrupt.problem))
 }
 
 /// Its cache is for the indexes and changed pages of the databases that are in progress.
@@ -182,6 +193,18 @@ impl Target {
         }
     }
 
+    /// The versions that the newest backup has committed, and may not have installed. It writes nothing.
+    pub(in crate::admin) async fn uninstalled(&self) -> Result<BTreeMap<ShardId, Copied>, BackupError> {
+        match self.read_newest().await? {
+            Some((Record { number: 0, .. }, _)) => Err(BackupError::Unfinished),
+            Some((Record { number, mut databases, .. }, false)) => {
+                databases.retain(|_, copied| copied.record == number);
+                Ok(databases)
+            }
+            _ => Ok(BTreeMap::new()),
+        }
+    }
+
     /// Also says whether it is installed.
     async fn read_newest(&self) -> Result<Option<(Record, bool)>, BackupError> {
         let listed = self.bucket.list_page(RECORDS, None, 2).await;
@@ -213,7 +236,10 @@ impl Target {
         let begins = copied.staged_as(shard);
         let claim = lease.create(&self.bucket, shard, copied.epoch);
         let (_, staged) = futures::join!(claim, self.bucket.list_page(&begins, None, 1));
-        u64::from_str_radix(&staged.first()?.key[begins.len()..], 16).ok()
+        // To commit a damaged one would spoil the backup that the target holds.
+        let key = &staged.first()?.key;
+        check_staged(key, &self.bucket.get(key).await?).ok()?;
+        u64::from_str_radix(&key[begins.len()..], 16).ok()
     }
 
     pub(super) async fn stage(&self, shard: &ShardId, copied: &Copied, manifest: Bytes) {
@@ -240,11 +266,17 @@ impl Target {
     }
 
     /// Deletes nothing of a later epoch, since we may have slept while other runs or nodes went on.
-    async fn install_one(&self, shard: &ShardId, copied: &Copied) -> Result<(), BackupError> {
-        let Some(manifest) = self.bucket.get(&copied.staged_key(shard)).await else {
+    pub(in crate::admin) async fn install_one(
+        &self,
+        shard: &ShardId,
+        copied: &Copied,
+    ) -> Result<(), PageError> {
+        let key = copied.staged_key(shard);
+        let Some(manifest) = self.bucket.get(&key).await else {
             // Someone has finished the work, unless the bucket has lost the manifest.
-            return Ok(self.pages.expect_installed(&keys::shard(shard), copied.epoch.0).await?);
+            return self.pages.expect_installed(&keys::shard(shard), copied.epoch.0).await;
         };
+        check_staged(&key, &manifest)?;
         self.pages.install(&keys::shard(shard), copied.epoch.0, manifest).await?;
         let folder = staging_folder(shard);
         let later = format!("{folder}{:016x}", copied.epoch.next().0);
@@ -255,9 +287,10 @@ impl Target {
 
     /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own.
     pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
-        match key.starts_with(RECORDS) && !key.ends_with(INSTALLED) {
+        match key.starts_with(RECORDS) {
+            true if key.ends_with(INSTALLED) => Ok(true),
             true => Record::decode(key, body).map(|_| true),
-            false => Ok(key.starts_with(RECORDS) || key.split('/').nth(1) == Some("backup")),
+            false => check_staged(key, body),
         }
     }
 }
