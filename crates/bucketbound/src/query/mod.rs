@@ -2,6 +2,9 @@
 //!
 //! The past does not change, so a database whose node fails is simply asked again. Its rows are held
 //! back until the last has come, which is why none is ever printed twice.
+//!
+//! Each database gets a login of its own. Only there does the statement have that database's stored settings, and so
+//! mean what it does to the database's own clients.
 
 mod output;
 mod statement;
@@ -10,19 +13,16 @@ use std::{io::stdout, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use postgres_protocol::escape::{escape_identifier, escape_literal};
+use postgres_protocol::escape::escape_literal;
 use sql::ALWAYS_THERE;
 use tokio::{
     sync::{mpsc, oneshot},
     task::{JoinSet, spawn_blocking},
 };
 
-use self::{
-    output::{Format, Printer, Spool},
-    statement::Statement,
-};
+use self::output::{Format, Printer, Spool};
 use crate::{
-    client::{self, Error, Server, Session, printable},
+    client::{self, Error, Server, printable},
     progress,
 };
 
@@ -50,8 +50,9 @@ pub struct Args {
 
 struct Query {
     server: Server,
-    statement: Statement,
-    moment: String,
+    statement: String,
+    /// The moment is given at login, since a database may have been dropped by now.
+    options: String,
     format: Format,
 }
 
@@ -59,7 +60,7 @@ struct Query {
 type Turn = (String, oneshot::Receiver<Result<Spool, Error>>);
 
 pub async fn run(args: Args) -> Result<()> {
-    let statement = Statement::new(&args.sql)?;
+    statement::check(&args.sql)?;
     let server = args.client.connect("query").await?;
     let moment = moment(&server, args.as_of.as_deref()).await?;
     let names = client::matching(&server, &args.client.databases, &setting(&moment)).await?;
@@ -68,7 +69,8 @@ pub async fn run(args: Args) -> Result<()> {
     eprintln!("Reading {count} databases as of {moment}");
 
     let format = if args.json { Format::Json } else { Format::Csv };
-    let query = Arc::new(Query { server, statement, moment, format });
+    let options = format!("-c bucketbound.as_of={}", moment.replace(' ', "\\ "));
+    let query = Arc::new(Query { server, statement: args.sql, options, format });
     let workers = args.client.concurrency.get().min(count);
     let (names, (order, turns)) = (Arc::new(Mutex::new(names.into_iter())), mpsc::channel(AHEAD * workers));
     let _workers = JoinSet::from_iter((0..workers).map(|_| query.clone().work(names.clone(), order.clone())));
@@ -84,7 +86,11 @@ pub async fn run(args: Args) -> Result<()> {
 async fn moment(server: &Server, given: Option<&str>) -> Result<String> {
     let time = given.map_or("now()".into(), |time| format!("{}::timestamptz", escape_literal(time)));
     let mut session = server.session(ALWAYS_THERE);
-    let rows = session.query(&format!("SELECT {time}")).await.context("cannot choose a moment")?;
+    // Any other style would be read in different ways by databases with different settings.
+    let rows = session
+        .query(&format!("SET DateStyle = ISO; SELECT {time}"))
+        .await
+        .context("cannot choose a moment")?;
     let moment = rows.first().context("the server gave no time")?.exact(0);
     session.query(&setting(&moment)).await?;
     Ok(moment)
@@ -100,26 +106,15 @@ impl Query {
         names: Arc<Mutex<impl Iterator<Item = String>>>,
         order: mpsc::Sender<Turn>,
     ) {
-        let mut pooled = self.server.session(ALWAYS_THERE);
         while let Ok(place) = order.reserve().await {
             let (answer, rows) = oneshot::channel();
             // Under one lock, so that the turns are in the order of the names.
             let Some(name) = names.lock().next().inspect(|name| place.send((name.clone(), rows))) else {
                 return;
             };
-            let _ = answer.send(self.ask(&name, &mut pooled).await);
+            let mut session = self.server.session(&name).with_options(&self.options);
+            let _ = answer.send(session.stream(&self.statement, || Spool::new(&name, self.format)).await);
         }
-    }
-
-    async fn ask(&self, name: &str, pooled: &mut Session<'_>) -> Result<Spool, Error> {
-        let (text, spool) = (&self.statement.text, || Spool::new(name, self.format));
-        if self.statement.needs_own_connection {
-            // The moment is given at login, since the database may have been dropped by now.
-            let options = format!("-c bucketbound.as_of={}", self.moment.replace(' ', "\\ "));
-            return self.server.session(name).with_options(&options).stream(text, spool).await;
-        }
-        let (as_of, database) = (setting(&self.moment), escape_identifier(name));
-        pooled.stream(&format!("{as_of}SET search_path = {database}; {text}"), spool).await
     }
 }
 

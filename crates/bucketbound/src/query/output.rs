@@ -1,6 +1,9 @@
 //! Rows as CSV or JSON, held back in bounded memory until their database's turn.
 
-use std::io::{self, BufWriter, Seek, Write};
+use std::{
+    collections::BTreeSet,
+    io::{self, BufWriter, Seek, Write},
+};
 
 use tempfile::SpooledTempFile;
 use tokio_postgres::{SimpleQueryMessage, SimpleQueryRow};
@@ -70,7 +73,16 @@ impl<W: Write> Printer<W> {
     }
 
     /// Refuses rows that would stand under the wrong headings, as those of `SELECT *` may in mid-migration.
+    /// Also those in which one JSON key would hide another.
     pub fn admit(&self, spool: Spool) -> Result<Spool, String> {
+        let mut seen = BTreeSet::new();
+        if let (Format::Json, Some(name)) =
+            (self.format, spool.columns.iter().find(|&name| !seen.insert(name)))
+        {
+            return Err(printable(&format!(
+                "\"{name}\" would be in each object twice: rename the column with AS"
+            )));
+        }
         match (&spool.rows, &self.first) {
             (Err(error), _) => Err(format!("cannot keep its rows in a temporary file: {error}")),
             (_, Some((first, columns))) if *columns != spool.columns => {

@@ -142,19 +142,21 @@ async fn a_large_result_takes_little_memory_and_a_broken_connection_repeats_no_r
     let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
     create_merchants(&cluster, MERCHANTS).await?;
 
-    // It hangs up after 25 MB, in the middle of a connection's third database.
+    // It hangs up on every third connection after 5 MB, in the middle of its database.
     static CUTS: AtomicUsize = AtomicUsize::new(0);
     let (proxy, node) = (TcpListener::bind("127.0.0.1:0").await?, cluster.node(0).sql);
     let address = proxy.local_addr()?;
     tokio::spawn(async move {
+        let mut limits = [u64::MAX, u64::MAX, 5_000_000].into_iter().cycle();
         while let (Ok((mut client, _)), Ok(mut node)) = (proxy.accept().await, TcpStream::connect(node).await)
         {
+            let limit = limits.next().unwrap();
             tokio::spawn(async move {
                 let ((mut requests, mut to_client), (answers, mut to_node)) = (client.split(), node.split());
-                let mut answers = answers.take(25_000_000);
+                let mut answers = answers.take(limit);
                 tokio::select! {
                     _ = copy(&mut requests, &mut to_node) => {}
-                    _ = copy(&mut answers, &mut to_client) => { CUTS.fetch_add(1, SeqCst); }
+                    _ = copy(&mut answers, &mut to_client) => { CUTS.fetch_add(usize::from(answers.limit() == 0), SeqCst); }
                 }
             });
         }
@@ -176,5 +178,32 @@ async fn a_large_result_takes_little_memory_and_a_broken_connection_repeats_no_r
         }
     }
     assert!(lines.next_line().await?.is_none() && child.wait().await?.success() && CUTS.load(SeqCst) > 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_means_what_it_does_to_a_client_of_each_database() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    create_merchants(&cluster, 3).await?;
+    for (database, schema) in [("m00", "billing"), ("m01", "postgres")] {
+        let create = format!("CREATE SCHEMA {schema}; CREATE TABLE {schema}.balances AS SELECT 7 AS cents");
+        insist(&mut log_in(&cluster, 0, "postgres", database).await?, &create).await?;
+    }
+    let settings =
+        "ALTER DATABASE m00 SET search_path = billing; ALTER DATABASE m02 SET TimeZone = 'Asia/Tokyo'";
+    insist(&mut connect(&cluster, 0).await?, settings).await?;
+
+    let sql = "SELECT cents, '2027-01-31 20:00+00'::timestamptz::date AS day FROM balances";
+    let (_, rows, said) = run(&cluster, &[], sql).await?;
+    assert_eq!(
+        rows, "database,cents,day\nm00,7,2027-01-31\nm01,7,2027-01-31\nm02,1000,2027-02-01\n",
+        "{said}"
+    );
+
+    for sql in ["SELECT cents AS database FROM balances", "SELECT sum(cents), sum(-cents) FROM balances"] {
+        let (code, rows, said) = run(&cluster, &["--json"], sql).await?;
+        assert!(code == 1 && rows.is_empty() && said.contains("in each object twice"), "{rows}{said}");
+    }
     Ok(())
 }
