@@ -51,15 +51,18 @@ impl Fleet {
         Arc::new(Self { server, files, databases: Mutex::default(), sample: Mutex::default(), concurrency })
     }
 
-    /// Gives the matching databases that are new to us, in order, and forgets those that have been dropped.
+    /// Gives the matching databases that are new to us or seem sound, in order, and forgets those that have been
+    /// dropped. The sound ones have to be read again, since a name may hold another database by now.
     pub async fn list(&self, patterns: &[String]) -> Result<Vec<String>> {
         let names = client::matching(&self.server, patterns, "").await?;
         let mut databases = self.databases.lock();
         let mut known = std::mem::take(&mut *databases);
-        let mut new = Vec::new();
+        let mut to_read = Vec::new();
         for name in names {
+            if known.get(&name).is_none_or(|database| database.standing.trouble.is_none()) {
+                to_read.push(name.clone());
+            }
             let database = known.remove(&name).unwrap_or_else(|| {
-                new.push(name.clone());
                 let trouble = Some(Trouble::Unknown("the run ended before it was read".into()));
                 Database {
                     standing: Standing { trouble, ..Standing::default() },
@@ -69,7 +72,7 @@ impl Fleet {
             });
             databases.insert(name, database);
         }
-        Ok(new)
+        Ok(to_read)
     }
 
     pub fn among(&self, names: &[String], is_wanted: impl Fn(&Standing) -> bool) -> Vec<String> {

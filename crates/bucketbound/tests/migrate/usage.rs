@@ -239,3 +239,22 @@ async fn a_file_builds_an_index_larger_than_memory_allows_once() -> Result<()> {
     fleet.migrate("--status").await.exits(0);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_database_that_is_replaced_after_its_visit_is_migrated_again() -> Result<()> {
+    let fleet = Fleet::small(2).await?;
+    fleet.write("1_credit.sql", &format!("SELECT pg_advisory_xact_lock(1); {CREDIT}"));
+    let login = lab::client::Login { database: "m02".into(), ..Default::default() };
+    let mut holder = lab::client::Connection::connect(&fleet.cluster.node(0).sql.to_string(), &login).await?;
+    insist(&mut holder, "SELECT pg_advisory_lock(1)").await?;
+
+    let run = fleet.spawn(&fleet.cluster.sql_addresses(), "");
+    let recorded = "SELECT count(schema_hash) FROM m01.bucketbound_migrations";
+    eventually("m01 is migrated", async || Ok(fleet.sql(recorded).await.is_ok_and(|it| it == "1"))).await?;
+    fleet.sql("DROP DATABASE m01").await?;
+    fleet.create("m01").await?;
+    drop(holder);
+    run.ended().await.exits(0);
+    assert_eq!(fleet.balances().await?, [1, 1]);
+    Ok(())
+}
