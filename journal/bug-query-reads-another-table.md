@@ -9,7 +9,7 @@
 **Fix.** Every database gets a login. To log in only where something is stored would need `pg_access`, which only the administrator may
 read, and would miss the role's schema. `--json` refuses columns whose names would repeat in an object.
 
-**Cost.** A login for each database: COST.
+**Cost.** A login for each database: 4,000 took 2.5 to 2.7 s, against 1.4 to 1.6 (a test build, two nodes, no passwords, a busy machine).
 
 **Tests.** `a_statement_means_what_it_does_to_a_client_of_each_database`, in `past`. The proxy in `a_large_result_takes_little_memory...`
 used to cut a connection in its third database. It now cuts every third connection in its only one.

@@ -12,7 +12,10 @@ use anyhow::Result;
 use bucket::Bucket;
 use futures::future::join_all;
 use host::Host;
-use lab::cluster::{Cluster, Options, Port, Storage};
+use lab::{
+    bucket::Faults,
+    cluster::{Cluster, Options, Port, Storage},
+};
 use rusqlite::Connection as Sqlite;
 
 use crate::support::*;
@@ -150,6 +153,11 @@ async fn a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped() 
     let connection = &mut connect(&cluster, 0).await?;
     insist(connection, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1 AS n").await?;
 
+    // From so far away, no pause of the writers is long enough for a recovery.
+    cluster
+        .control()?
+        .set_faults_on("operator", "", Faults { delay: SECOND / 4, ..Faults::default() })
+        .await?;
     let write = async |_| -> Result<()> {
         let connection = &mut connect(&cluster, 0).await?;
         loop {
@@ -162,6 +170,8 @@ async fn a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped() 
     };
     assert!(refusal.contains("out of reach"), "{refusal}");
     assert!(!cluster.dir().join("shop.sqlite").exists());
+
+    cluster.clear_faults().await?;
 
     // An idle owner changes nothing that the export reads.
     insist(connection, "CREATE TABLE shop.last AS SELECT 7 AS n").await?;
