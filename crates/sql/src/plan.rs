@@ -272,6 +272,8 @@ pub struct Unique {
 /// A foreign key, seen from a row of the table that has it.
 pub struct Link {
     pub key: ForeignKey,
+    /// Whether a value must be cast to be compared with the parent's.
+    pub is_cast: bool,
     pub parent_exists: Sql,
     pub sibling_exists: Sql,
 }

@@ -60,6 +60,18 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
     })
 }
 
+/// Text for dates and times depends on settings, and 'today' on the clock.
+pub(crate) fn is_stable(from: Type, to: Type) -> bool {
+    use Type::*;
+    match (from.element().unwrap_or(from), to.element().unwrap_or(to)) {
+        (from, to) if from == to => false,
+        (Date | Timestamp, Date | Time | Timestamp) | (Time | Interval, Time | Interval) => false,
+        (from, to) => [from, to]
+            .iter()
+            .any(|ty| ty.holds_moments() || matches!(ty, Interval | Money) || ty.subtype().is_some()),
+    }
+}
+
 /// The cast to a type and its modifier, or 42846. One that has nothing to do is [`Native::Identity`].
 pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<Function> {
     use Type::*;
@@ -70,14 +82,6 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
         || matches!((from, to), (Int2, Int4 | Int8) | (Int4 | Oid, Int8) | (Float4, Float8))
         || matches!((from, to), (Unknown | Text | Varchar | Name | Char, Text | Varchar | Bpchar))
         || matches!((from, to), (Text | Varchar, Citext) | (Enum(_), Text | Varchar));
-    // Text for dates and times depends on settings, and 'today' on the clock.
-    let stable = match (from.element().unwrap_or(from), to.element().unwrap_or(to)) {
-        (from, to) if from == to => false,
-        (Date | Timestamp, Date | Time | Timestamp) | (Time | Interval, Time | Interval) => false,
-        (from, to) => [from, to]
-            .iter()
-            .any(|ty| ty.holds_moments() || matches!(ty, Interval | Money) || ty.subtype().is_some()),
-    };
     // The two differ only in how they apply a modifier, and one expression should have one name.
     let explicit = context == Coercion::Explicit || typmod == Typmod::NONE;
     Ok(Function {
@@ -87,7 +91,7 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
         result: to,
         typmod,
         strict: true,
-        volatility: if stable { Volatility::Stable } else { Volatility::Immutable },
+        volatility: if is_stable(from, to) { Volatility::Stable } else { Volatility::Immutable },
         native: (same_cell && typmod == Typmod::NONE).then_some(Native::Identity),
         body: if explicit { |call| run(call, true) } else { |call| run(call, false) },
     })

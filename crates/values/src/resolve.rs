@@ -81,6 +81,7 @@ pub(crate) struct Overload<Body> {
     result: Slot,
     strict: bool,
     volatility: Volatility,
+    casts_to_text: bool,
     native: Option<Native>,
     body: Option<Body>,
 }
@@ -102,6 +103,12 @@ impl<Body> Overload<Body> {
         if stable {
             self.stable();
         }
+    }
+
+    /// The body casts its arguments to text, and so is stable if one of those casts is.
+    pub fn casts_to_text(&mut self) -> &mut Self {
+        self.casts_to_text = true;
+        self
     }
 
     pub fn volatile(&mut self) {
@@ -183,6 +190,7 @@ impl<Body: Copy> Table<Body> {
             result: Slot::parse(result),
             strict: true,
             volatility: Volatility::Immutable,
+            casts_to_text: false,
             native: None,
             body,
         })
@@ -247,6 +255,8 @@ impl<Body: Copy> Table<Body> {
             Slot::Range => element.range().ok_or_else(|| refusal(name, args)),
             Slot::Array | Slot::CompatibleArray => element.array().ok_or_else(|| refusal(name, args)),
         };
+        let is_stable =
+            overload.casts_to_text && args.iter().any(|&ty| crate::cast::is_stable(ty, Type::Text));
         Ok(Routine {
             name,
             args: (0..args.len()).map(|at| concrete(overload.slot(at), args[at])).collect::<Result<_>>()?,
@@ -254,7 +264,7 @@ impl<Body: Copy> Table<Body> {
             result: concrete(overload.result, Type::Unknown)?,
             typmod: Typmod::NONE,
             strict: overload.strict,
-            volatility: overload.volatility,
+            volatility: if is_stable { Volatility::Stable } else { overload.volatility },
             native: overload.native,
             body,
         })

@@ -109,9 +109,10 @@ impl Binder<'_> {
         let differs = |time, zone| ty.parse_text(text, &Env::new(time, zone, 0)).as_ref() != Ok(&value);
         let by_time = differs(YEAR_MICROSECONDS + 1, Zone::UTC);
         let by_zone = differs(0, Zone::named("Pacific/Chatham")?);
-        match self.stored {
+        // PostgreSQL reads a function's query at each call, and other definitions once.
+        match self.stored.filter(|_| !self.is_in_function) {
             None if by_time || by_zone => {
-                self.reads_in_zone |= by_zone;
+                self.reads_in_zone |= by_zone && !self.is_in_function;
                 let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
                 Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
             }

@@ -166,7 +166,7 @@ impl Binder<'_> {
                     // SQLite takes this into the subquery, but would not infer it across an outer join.
                     replace(
                         &condition.sql,
-                        &format!("({} AND {} = {})", condition.sql, key.collated(), value.sql),
+                        &format!("({} AND {} = {})", condition.sql, key.collated(), value.collated()),
                     );
                 }
             }
@@ -195,9 +195,10 @@ impl Binder<'_> {
             let filters = joins.conditions.iter().filter(|it| it.filters(entry) && is_of(&it.sql, own));
             let filters = join(filters.map(|it| &*it.sql).chain(["1"]), " AND ");
             for (at, (condition, key, other)) in joining.into_iter().enumerate() {
-                columns += &format!(", {} AS \"key {at}\"", key.sql);
+                // No column is stored under a name with two spaces.
+                columns += &format!(", {} AS \"join key {at}\"", key.collated());
                 // Without the `+`, a column would lend the comparison an affinity that the index lacks.
-                let key = layout::collate(&format!("{own}.\"key {at}\""), key.ty);
+                let key = layout::collate(&format!("{own}.\"join key {at}\""), key.ty);
                 replace(&condition.sql, &format!("({key} = +{})", other.collated()));
             }
             replace(

@@ -349,6 +349,11 @@ impl<'a> Binder<'a> {
         format!("s{}", self.sources)
     }
 
+    /// The same for a member of a WITH, which must not hide a table.
+    fn new_member(&mut self) -> String {
+        format!("\"with {}\"", self.new_source())
+    }
+
     /// Notes an entry of a FROM, with its name and the client's alias for it.
     fn note_entry(&mut self, sql: &str, table: Option<Id>, names: [&str; 2]) {
         if let Some(labelled) = &mut self.labelled {

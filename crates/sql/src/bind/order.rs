@@ -44,7 +44,7 @@ impl SortKey {
 
     fn sql(&self) -> String {
         let key = match (&self.ranks, self.output) {
-            (Some(arms), _) => format!("CASE {} {arms} END", self.value.sql),
+            (Some(arms), _) => format!("CASE {} {arms} END", self.value.collated()),
             (None, Some(output)) => (output + 1).to_string(),
             (None, None) => key_sql(&self.value),
         };

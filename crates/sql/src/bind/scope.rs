@@ -59,7 +59,7 @@ impl Field {
 pub enum Place<'a> {
     /// In SQLite, under this alias.
     Source(&'a str),
-    /// In SQLite, unqualified, as in the definition of an index.
+    /// In SQLite, unqualified, as in the definition of an index. A subquery could capture such a name.
     Bare,
     /// In the row at hand, from this position on.
     Input(usize),

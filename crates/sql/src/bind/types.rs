@@ -52,7 +52,11 @@ impl Binder<'_> {
     /// What orders as the value does.
     pub(super) fn ranked(&self, value: Typed) -> Result<Typed> {
         let Some(arms) = self.ranks(value.ty)? else { return Ok(value) };
-        Ok(Typed { ty: Type::Int4, domain: None, ..value.within(format!("(CASE {} {arms} END)", value.sql)) })
+        Ok(Typed {
+            ty: Type::Int4,
+            domain: None,
+            ..value.within(format!("(CASE {} {arms} END)", value.collated()))
+        })
     }
 
     /// The value of an enum that has this rank.
@@ -122,7 +126,7 @@ impl Binder<'_> {
     pub(super) fn row_null_test(&mut self, row: &Typed, test: &str) -> Result<String> {
         if test == "IS" {
             let empty = format!("'({})'", ",".repeat(self.catalog.fields(row.ty).len().saturating_sub(1)));
-            return Ok(format!("(coalesce({}, {empty}) = {empty})", row.sql));
+            return Ok(format!("(coalesce({}, {empty}) = {empty})", row.collated()));
         }
         let is_full =
             self.builtin("pg_row_is_full", vec![Typed { ty: Type::Text, ..row.within(row.sql.clone()) }])?;

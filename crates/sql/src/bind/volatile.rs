@@ -82,7 +82,7 @@ impl Binder<'_> {
 
     /// SQLite skips the outputs that nothing reads, unless they are a WITH member's. PostgreSQL does not.
     fn as_member(&mut self, query: Query, mode: &str) -> Query {
-        let (member, source, sql) = (self.new_source(), self.new_source(), query.fenced_sql());
+        let (member, source, sql) = (self.new_member(), self.new_source(), query.fenced_sql());
         let rest = format!(" FROM (WITH {member} AS {mode}({sql}) SELECT * FROM {member}) {source}");
         query.read_as(seen_as(&source, &query.outputs), rest)
     }

@@ -113,7 +113,7 @@ impl Binder<'_> {
     }
 
     fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
-        let name = format!("\"with {}\"", self.new_source());
+        let name = self.new_member();
         let (references, copied_bytes) = (self.references(), self.copied_bytes);
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
         let (sql, is_fenced) = match union.filter(|(_, _, step)| mentions(step, &member.name)) {

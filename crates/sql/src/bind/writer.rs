@@ -158,26 +158,33 @@ impl Binder<'_> {
         Ok(connect(&pairs.collect::<Result<Vec<_>>>()?, "AND"))
     }
 
+    /// A child's values as they are compared: each is cast to the type of the key that it refers to, where `=` alone
+    /// might cast the key.
+    fn referring(&mut self, child: &Table, place: Place, key: &ForeignKey) -> Result<Vec<Typed>> {
+        let parent = self.catalog.table(key.parent);
+        let like_key = |(value, &at): (Typed, &usize)| match parent.columns[at].ty {
+            ty if is_one_family(value.ty, ty) => Ok(value),
+            ty => self.coerce(value, ty, values::Coercion::Implicit),
+        };
+        values(child, place, &key.columns).into_iter().zip(&key.parent_columns).map(like_key).collect()
+    }
+
     /// That a row of `child` refers to a row of the key's parent.
     pub fn refers(&mut self, child: (&Table, Place), key: &ForeignKey, parent: Place) -> Result<Typed> {
-        let parent = values(self.catalog.table(key.parent), parent, &key.parent_columns);
-        // A value is cast to the type of the key that it refers to, where `=` alone might cast the key.
-        let like_key = |(value, key): (Typed, &Typed)| match is_one_family(value.ty, key.ty) {
-            true => Ok(value),
-            false => self.coerce(value, key.ty, values::Coercion::Implicit),
-        };
-        let child = values(child.0, child.1, &key.columns).into_iter().zip(&parent).map(like_key);
-        let child = child.collect::<Result<_>>()?;
-        self.equal(parent, child)
+        let child = self.referring(child.0, child.1, key)?;
+        self.equal(values(self.catalog.table(key.parent), parent, &key.parent_columns), child)
     }
 
     fn link(&mut self, table: &Table, key: &ForeignKey) -> Result<Link> {
         let exists = |table, condition: Typed| {
             finish(&format!("SELECT 1 FROM {} t WHERE {}", layout::table(table), condition.sql))
         };
-        let same = self.equal(values(table, STORED, &key.columns), values(table, AT_HAND, &key.columns))?;
+        let (stored, at_hand) = (self.referring(table, STORED, key)?, self.referring(table, AT_HAND, key)?);
+        let is_cast = stored.iter().zip(&key.columns).any(|(value, &at)| value.ty != table.columns[at].ty);
+        let same = self.equal(stored, at_hand)?;
         Ok(Link {
             key: key.clone(),
+            is_cast,
             parent_exists: exists(
                 self.catalog.table(key.parent),
                 self.refers((table, AT_HAND), key, STORED)?,

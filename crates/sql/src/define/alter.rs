@@ -13,7 +13,6 @@ use super::{
 };
 use crate::{
     Object,
-    bind::Place,
     catalog::{Column, Fill, Id, IndexKind, Key, Name, Part, Relation, Table},
     objects::Declared,
     run::Inputs,
@@ -233,7 +232,7 @@ impl Definer<'_> {
         let table = self.catalog.table(id);
         let (column, name) = (&table.columns[position], layout::table(table));
         let mut binder = self.binder();
-        let generated = binder.generated(column, table, Place::Bare)?;
+        let generated = binder.generated(column, table, STORED)?;
         let (varies, value) = (
             generated.is_some() || column.domain.is_some(),
             generated.map_or_else(|| binder.fill(column), Ok)?,
@@ -253,7 +252,7 @@ impl Definer<'_> {
             layout::column_definition(table, position)
         ))?;
         if shared.is_none() {
-            self.run(&format!("UPDATE {name} SET {} = {}", layout::column(table, position), value.sql))?;
+            self.run(&format!("UPDATE {name} AS t SET {} = {}", layout::column(table, position), value.sql))?;
         }
         if column.not_null && default == "NULL" {
             self.validate_not_null(table, position, &STORED.value(table, position).sql)?;

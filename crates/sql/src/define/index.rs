@@ -1,6 +1,6 @@
 //! Indexes, in the catalog and in SQLite.
 
-use values::{Category, Result, SqlError, SqlState, Type, fail};
+use values::{Category, Result, SqlError, SqlState, Type, Volatility, fail};
 
 use super::{
     Definer, Purpose, STORED, invent,
@@ -158,6 +158,15 @@ impl Definer<'_> {
     pub(super) fn store_index(&self, table: &Table, index: &Index) -> Result<()> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
+        let filter = binder.index_filter(table, index, Place::Bare)?;
+        // It was immutable when it was defined, but a column's type or a function may have changed since.
+        if binder.volatility() != Volatility::Immutable {
+            fail!(
+                INVALID_OBJECT_DEFINITION,
+                "functions in index \"{}\" must be marked IMMUTABLE",
+                index.name
+            );
+        }
         for (value, key) in keys.iter().zip(&index.keys) {
             match index.method.is_built() {
                 true => check_ordered(value.ty)
@@ -181,10 +190,7 @@ impl Definer<'_> {
             value + if key.descending { " DESC" } else { "" }
         };
         let keys = keys.into_iter().map(spell).collect::<Vec<_>>().join(", ");
-        let (unique, filter) = (
-            if index.is_unique() && !index.deferral.deferrable { "UNIQUE " } else { "" },
-            binder.index_filter(table, index, Place::Bare)?,
-        );
+        let unique = if index.is_unique() && !index.deferral.deferrable { "UNIQUE " } else { "" };
         self.runner.connection.offer_root()?;
         self.sqlite(&format!(
             "CREATE {unique}INDEX {} ON {} ({keys}){filter}",

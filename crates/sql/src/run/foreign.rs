@@ -101,14 +101,22 @@ pub fn orphan(child: &Table, key: &ForeignKey) -> SqlError {
 }
 
 impl Changer<'_> {
-    /// Notes what a change asks of foreign keys. A parent found now will do: should the statement
-    /// remove it later, that change is noted too.
+    /// Notes what a change asks of foreign keys, in PostgreSQL's order: first the actions on the row's children,
+    /// and then its own checks.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
         if self.statement.and_then(|it| it.settings.as_ref()).is_some_and(|it| it.ignores_foreign_keys) {
             return Ok(());
         }
+        let loses_key = |old: &&Row| {
+            table.children.iter().any(|child| is_respelt(table, &child.key.parent_columns, old, new.as_ref()))
+        };
+        if let Some(old) = old.as_ref().filter(loses_key) {
+            self.unsettled.push_back(Unsettled::Parent(table.clone(), old.clone(), new.clone()));
+        }
         for (index, link) in table.parents.iter().enumerate().filter(|(_, link)| !link.key.ignores_child) {
-            let mut moved = new.as_ref().filter(|new| differs(table, &link.key.columns, new, old.as_ref()));
+            // Values that are equal in the child's type may differ in the parent's.
+            let has_moved = if link.is_cast { is_respelt } else { differs };
+            let mut moved = new.as_ref().filter(|new| has_moved(table, &link.key.columns, new, old.as_ref()));
             if let (false, None, Some(old), Some(new)) = (link.key.validated, moved, &old, &new)
                 && self.rewrites_orphan(table, link, old, new)?
             {
@@ -117,19 +125,12 @@ impl Changer<'_> {
             if old.is_none() || moved.is_some() {
                 self.note_pending(&link.key, Mark::Child)?;
             }
-            // If another part removes the parent, this row is an orphan before any cascade can take it along.
-            let may_lose_parent = self.is_among_parts && link.key.parent != table.id;
+            // If the parent goes later, this row is an orphan before the cascade can take it along.
             if let Some(new) = moved
-                && (may_lose_parent || !self.runner.exists(&link.parent_exists, new)?)
+                && (self.may_lose_parents || !self.runner.exists(&link.parent_exists, new)?)
             {
                 self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
             }
-        }
-        let loses_key = |old: &Row| {
-            table.children.iter().any(|child| is_respelt(table, &child.key.parent_columns, old, new.as_ref()))
-        };
-        if let Some(old) = old.filter(loses_key) {
-            self.unsettled.push_back(Unsettled::Parent(table.clone(), old, new));
         }
         Ok(())
     }
@@ -154,6 +155,7 @@ impl Changer<'_> {
     }
 
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
+        self.may_lose_parents = true;
         while let Some(unsettled) = self.unsettled.pop_front() {
             account::spend(1)?;
             match unsettled {

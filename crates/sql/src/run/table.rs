@@ -48,8 +48,8 @@ pub struct Changer<'a> {
     pub unsettled: VecDeque<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
     pub noted: Vec<(Id, Mark)>,
-    /// Whether the changes at hand come from several parts of a statement.
-    pub is_among_parts: bool,
+    /// Whether the statement may yet remove a parent that a row finds when it is written.
+    pub may_lose_parents: bool,
     /// In a statement of several parts, the tables of its upserts, each with the rows that were in their way.
     pub upserted: BTreeMap<Id, BTreeSet<Vec<u8>>>,
 }
@@ -68,7 +68,7 @@ impl<'a> Changer<'a> {
             statement: None,
             unsettled: VecDeque::new(),
             noted: Vec::new(),
-            is_among_parts: false,
+            may_lose_parents: false,
             upserted: BTreeMap::new(),
         }
     }

@@ -72,7 +72,7 @@ impl Changer<'_> {
 
     pub(super) fn apply_together(&mut self, changes: Later) -> Result<()> {
         let mut changed = BTreeSet::new();
-        self.is_among_parts = true;
+        self.may_lose_parents = true;
         for (table, change) in changes {
             if let Change::Update { old, .. } | Change::Delete(old) = &change
                 && !changed.insert((table.id, identity(table, old)))
@@ -100,7 +100,6 @@ impl Changer<'_> {
                 applied => applied?,
             }
         }
-        self.is_among_parts = false;
         Ok(())
     }
 
@@ -121,6 +120,9 @@ impl Changer<'_> {
 
     fn write(&mut self, mut progress: Progress) -> Result<u64> {
         let write = progress.write;
+        let only_adds = matches!(write.kind, WriteKind::Insert(..))
+            && write.on_conflict().is_none_or(|clause| clause.update.is_none());
+        self.may_lose_parents = !only_adds && !write.table.children.is_empty();
         let mut waiting = Vec::new();
         self.candidates(write, |changer, change, others| {
             if write.on_conflict().is_none() {

@@ -16,8 +16,8 @@ const KEYWORDS: &str = include_str!("keywords.txt");
 pub fn add(table: &mut Scalars) {
     table.add("quote_ident(text) -> text", |call| Ok(quote_identifier(call[0].text()).into()));
     for ty in ["text", "anyelement"] {
-        table.add(&format!("quote_literal({ty}) -> text"), quote_value);
-        table.add(&format!("quote_nullable({ty}) -> text"), quote_value).takes_nulls();
+        table.add(&format!("quote_literal({ty}) -> text"), quote_value).casts_to_text();
+        table.add(&format!("quote_nullable({ty}) -> text"), quote_value).takes_nulls().casts_to_text();
     }
     // What a client would be sent, which is not always what a cast gives.
     table

@@ -15,10 +15,12 @@ use crate::{
 
 pub fn add(table: &mut Scalars) {
     for operands in ["text, text", "text, anynonarray", "anynonarray, text"] {
-        table.add(&format!("||({operands}) -> text"), |call| {
-            let [left, right] = [0, 1].map(|at| convert(&call[at], call.types[at], Type::Text, call.env));
-            join([left?.text(), right?.text()], "")
-        });
+        table
+            .add(&format!("||({operands}) -> text"), |call| {
+                let [left, right] = [0, 1].map(|at| convert(&call[at], call.types[at], Type::Text, call.env));
+                join([left?.text(), right?.text()], "")
+            })
+            .casts_to_text();
     }
     table.add("concat(any...) -> text", |call| join(outputs(call, 0), "")).takes_nulls().stable();
     table

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use values::{
-    Function, Result, SqlState, Type, Value, aggregate, common_type, function, is_aggregate, is_set_function,
-    set_function,
+    Env, Function, Result, SqlState, Type, Value, Volatility, Zone, aggregate, common_type, function,
+    is_aggregate, is_set_function, set_function,
 };
 
 use crate::{
@@ -264,4 +264,29 @@ async fn every_name_in_postgres_catalog_is_known() {
         Oracle::start().await.ask(sql).await.unwrap().into_iter().flatten().flatten().collect();
     names.retain(|name| !values::is_builtin(name));
     assert!(names.is_empty(), "{names:?}");
+}
+
+/// An index may store what an immutable function gives, so no session and no moment may change that.
+#[tokio::test]
+async fn immutable_overloads_depend_on_neither_the_zone_nor_the_clock() {
+    let (oracle, mut random) = (Oracle::start().await, random());
+    let elsewhere = Env::new(1 << 50, Zone::named("Pacific/Chatham").unwrap(), 1);
+    let mut dependent = BTreeSet::new();
+    for signature @ Signature { name, .. } in &signatures(&oracle).await {
+        for _ in scaled(50) {
+            let Some(types) = signature.known_instance(&mut random) else { break };
+            let Ok(found @ Function { volatility: Volatility::Immutable, .. }) = function(name, &types)
+            else {
+                continue;
+            };
+            let argument = |(at, &ty)| Argument::for_call(&mut random, ty, &oracle.env, name, at).value;
+            let values: Vec<_> = types.iter().enumerate().map(argument).collect();
+            let [here, there] =
+                [&oracle.env, &elsewhere].map(|env| format!("{:?}", found.call(&values, env).ok()));
+            dependent.extend((here != there).then(|| found.symbol()));
+        }
+    }
+    // PostgreSQL calls this one immutable too, and lets an index or a generated column have it.
+    dependent.remove("age(timestamptz,timestamptz)");
+    assert!(dependent.is_empty(), "{dependent:?}");
 }

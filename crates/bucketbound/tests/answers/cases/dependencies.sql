@@ -143,3 +143,29 @@ INSERT INTO moods VALUES ('calm', 1), ('calm', 2)
 DROP TYPE mood CASCADE
 COMMIT
 SELECT * FROM moods ORDER BY other
+
+## a row is checked before its own statement's cascade can reach it
+CREATE TABLE a (id int PRIMARY KEY, parent int REFERENCES a ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO a VALUES (1, NULL), (2, NULL)
+WITH closed AS (DELETE FROM a WHERE id = 2) INSERT INTO a VALUES (3, 2)
+MERGE INTO a USING (VALUES (1), (2)) s (id) ON a.id = s.id WHEN MATCHED AND s.id = 2 THEN DELETE WHEN MATCHED THEN UPDATE SET parent = 2
+MERGE INTO a USING (VALUES (0), (2)) s (id) ON a.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (0, 2)
+UPDATE a SET id = id * id, parent = CASE id WHEN 1 THEN 2 END
+INSERT INTO a VALUES (7, 2), (2, NULL) ON CONFLICT (id) DO UPDATE SET id = 8
+SELECT * FROM a ORDER BY id
+UPDATE a SET id = 5, parent = 1 WHERE id = 1; SELECT * FROM a ORDER BY id
+WITH closed AS (DELETE FROM a WHERE id = 2 RETURNING id) INSERT INTO a SELECT 3, id FROM closed; SELECT * FROM a ORDER BY id
+CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (id int DEFAULT 2 REFERENCES p ON DELETE SET DEFAULT)
+CREATE TABLE d (id int PRIMARY KEY REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1), (2), (3); INSERT INTO c VALUES (1); INSERT INTO d VALUES (1), (2)
+DELETE FROM p WHERE id < 3
+DELETE FROM p WHERE id = 1; TABLE c
+
+## a child's key is compared in its parent's type (connected to it)
+CREATE EXTENSION citext; CREATE TABLE customers (email text PRIMARY KEY); CREATE TABLE invoices (email citext REFERENCES customers)
+INSERT INTO customers VALUES ('ann'); INSERT INTO invoices VALUES ('ann')
+UPDATE invoices SET email = 'Ann'
+UPDATE invoices SET email = 'ann'
+CREATE TABLE plans (code char(5) PRIMARY KEY); CREATE TABLE seats (id int PRIMARY KEY, plan varchar(5) REFERENCES plans INITIALLY DEFERRED)
+INSERT INTO plans VALUES ('gold'); INSERT INTO seats VALUES (1, 'gold'), (2, 'gold ')
+DELETE FROM plans; DELETE FROM seats WHERE id = 1
+INSERT INTO seats VALUES (3, 'tin'); UPDATE seats SET plan = 'tin ' WHERE id = 3
+SELECT * FROM seats ORDER BY id
