@@ -8,7 +8,7 @@ the second. Clocks and stamps are those of timestamps.py, and any clock may jump
 - A `SELECT now()` that touches no database first asks every peer for its clock, and tells every peer the result
   before it answers. That is enough wherever the client goes, as through a pool of connections.
 
-Every peer answers here. One that does not is left out, and the moment is then only as good as that peer's clock.
+Every peer answers here. While one does not, `now()` is refused, until its log is sealed and its clock read from there.
 """
 
 import itertools

@@ -117,9 +117,9 @@ pub trait Backend: Send + 'static {
         None
     }
 
-    /// The same, once every node that answers has agreed that this moment is the present.
-    fn agree_on_time(&mut self) -> impl Future<Output = Option<i64>> + Send {
-        async { None }
+    /// The same, once every node has agreed that this moment is the present.
+    fn agree_on_time(&mut self, _: &Cancel) -> impl Future<Output = Result<Option<i64>, SqlError>> + Send {
+        async { Ok(None) }
     }
 
     /// Refuses a moment that is too old to read, or in the future.

@@ -513,7 +513,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             None => {
                 if query.tells_time() {
-                    self.agree_on_time(&mut statement).boxed().await;
+                    self.agree_on_time(&mut statement).boxed().await?;
                 }
                 Box::pin(self.run_locally(statement, reply)).await
             }

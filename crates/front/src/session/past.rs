@@ -55,15 +55,23 @@ impl<B: Backend> Session<'_, B> {
 
     /// For a statement that tells the time and touches no database, as `SELECT now()` does. Its client may use the
     /// answer as a moment, after writes through other nodes and before more, so the nodes agree on it first.
-    pub(super) async fn agree_on_time(&mut self, statement: &mut Statement) {
-        let Some(agreed) = self.backend.agree_on_time().await else { return };
+    pub(super) async fn agree_on_time(&mut self, statement: &mut Statement) -> Result<()> {
+        // An earlier query may have shown the transaction's time.
+        if self.block.queries != 1 {
+            return Ok(());
+        }
+        let limit = self.time_limit();
+        let agreed =
+            self.watch.limit(limit, &self.cancel, pin!(self.backend.agree_on_time(&self.cancel))).await;
+        let Some(agreed) = agreed? else { return Ok(()) };
         // The time of a BEGIN stands unless this machine's clock has turned out to be behind.
         let is_provisional =
             matches!(self.block.status, Status::Idle) || agreed > self.front.host.wall_micros();
-        if is_provisional && self.block.queries == 1 {
+        if is_provisional {
             self.block.start_at(agreed);
             (statement.now, statement.elapsed) = (agreed, 0);
         }
+        Ok(())
     }
 
     pub(super) async fn show_retention(&mut self) -> Result<String> {

@@ -53,7 +53,8 @@ impl<'a> Isolation<'a> {
     /// we could not see its heartbeat anyway.
     fn sides(&self, roster: &Roster, now: Instant) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
         let (mut with_us, mut beyond) = (vec![self.cx.me], Vec::new());
-        let assumes_worst = self.is_cut_off || self.cx.members.is_blind();
+        let members = &self.cx.members;
+        let assumes_worst = self.is_cut_off || members.is_blind() || !members.lease_is_running();
         for (&node, member) in
             roster.live.iter().filter(|(node, member)| **node != self.cx.me && !member.cordoned)
         {

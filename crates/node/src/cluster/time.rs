@@ -2,8 +2,9 @@
 //!
 //! Our own clock is past every write that was acknowledged through us, which is enough for a client that stays here.
 //! One that uses a pool may write through one node and ask another for the time. So we can ask every peer for its
-//! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer is left out, and the
-//! time is then as good as that peer's clock. What a moment holds never depends on any of this.
+//! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer may have
+//! acknowledged a write that is ahead of all our clocks, so we tell no time until it answers or its log is sealed.
+//! What a moment holds never depends on any of this.
 
 use std::{
     sync::{
@@ -15,7 +16,8 @@ use std::{
 
 use bucket::envelope::Corrupt;
 use futures::future::join_all;
-use protocol::{Clock, Members, Policy, Retention, Timestamp};
+use host::{Host, TICK};
+use protocol::{Clock, IncarnationId, Member, Members, Policy, Retention, Timestamp};
 use values::{SqlState, Zone};
 
 use super::recovery::Recovery;
@@ -29,6 +31,12 @@ use crate::{
     shared::Context,
 };
 
+/// How long one who asks for the time waits for a silent peer. A killed one is given up well within this.
+const AWAIT_PEERS: Duration = Duration::from_secs(2);
+/// A node that is cut off comes back cordoned, and stays so for as long as the cut lasts. Had it held any shards, a
+/// silence of this length would have cost it its lease, so we need not hear from it.
+const HOLDS_NOTHING_AFTER: Duration = Duration::from_secs(15);
+
 /// One call to each peer. Like any other, it carries our clock there and brings theirs back.
 #[derive(Default)]
 struct Wave {
@@ -37,6 +45,7 @@ struct Wave {
 }
 
 pub struct Timekeeper {
+    host: Host,
     clock: Arc<Clock>,
     retention: Arc<Retention>,
     members: Arc<Members>,
@@ -56,6 +65,7 @@ impl Timekeeper {
         recovery: &Arc<Recovery>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            host: cx.host.clone(),
             clock: cx.shared.clock.clone(),
             retention: cx.shared.retention.clone(),
             members: cx.members.clone(),
@@ -68,32 +78,59 @@ impl Timekeeper {
     }
 
     /// A moment that holds every write acknowledged before this call, and none that begins after it.
-    pub async fn agree(&self) -> Timestamp {
-        self.exchange_clocks().await;
+    pub async fn agree(&self) -> Result<Timestamp, Refusal> {
+        self.meet_everyone().await?;
         let now = self.clock.now();
-        self.exchange_clocks().await;
-        now
+        self.meet_everyone().await?;
+        Ok(now)
+    }
+
+    /// Exchanges clocks with every node that can still commit, and learns those of the rest from their logs.
+    async fn meet_everyone(&self) -> Result<(), Refusal> {
+        let ends = self.host.now() + AWAIT_PEERS;
+        // One that cannot list the heartbeats does not know who its peers are.
+        while self.members.is_blind() || !self.exchange_clocks().await {
+            if self.host.now() >= ends {
+                return Err(Cause::Unreachable.into());
+            }
+            self.host.sleep(TICK).await;
+        }
+        self.health.check()?;
+        self.hear_the_dead().await
+    }
+
+    /// Recovering a log takes our clock past it. Nobody can read what a damaged one holds, so its clock is of no use.
+    async fn hear_the_dead(&self) -> Result<(), Refusal> {
+        let roster = self.members.roster();
+        let logs = roster.gone.iter().map(|&dead| self.recovery.logs.recover(dead, &*self.recovery));
+        self.health.within_deadline(join_all(logs)).await?;
+        Ok(())
     }
 
     /// The same, for one who will list every name that had a history then. Also returns the retention.
     pub async fn fix_present(&self) -> Result<(Timestamp, Duration), Refusal> {
         // The record takes our clock past every moment that was fixed before, even by nodes that have all gone.
         let period = self.consult(self.retention.newest()).await?.period;
-        let now = self.agree().await;
+        let now = self.agree().await?;
         self.consult(self.retention.fix_names(now)).await?;
         Ok((now, period))
     }
 
-    /// Returns whether every peer answered.
+    /// Returns whether every peer that may hold a shard answered.
     async fn exchange_clocks(&self) -> bool {
         let asked_after = self.waves_begun.load(SeqCst);
         let mut last = self.last_wave.lock().await;
         if last.number <= asked_after {
             let (number, roster) = (self.waves_begun.fetch_add(1, SeqCst) + 1, self.members.roster());
-            let calls = roster.live.keys().map(|&node| self.peers.ask_promptly(node, Request::Time));
+            let peers = roster.live.iter().filter(|(node, member)| self.may_hold_shards(**node, member));
+            let calls = peers.map(|(&node, _)| self.peers.ask_promptly(node, Request::Time));
             *last = Wave { number, reached_all: join_all(calls).await.iter().all(Option::is_some) };
         }
         last.reached_all
+    }
+
+    fn may_hold_shards(&self, node: IncarnationId, member: &Member) -> bool {
+        !member.cordoned || self.peers.silent_for(node, self.host.now()) < HOLDS_NOTHING_AFTER
     }
 
     /// Refuses a moment that is too old, or in the future. Otherwise our clock has reached it, so no client can
@@ -117,9 +154,7 @@ impl Timekeeper {
         if !self.clock.may_be_behind(moment) {
             return Ok(());
         }
-        for &dead in &self.members.roster().gone {
-            self.consult(self.recovery.logs.recover(dead, &*self.recovery)).await?;
-        }
+        self.hear_the_dead().await?;
         if reached_all || moment <= self.clock.now() { Ok(()) } else { Err(Cause::Unreachable.into()) }
     }
 

@@ -370,8 +370,10 @@ impl Backend for Client {
         Some(self.node.shared.clock.now().micros())
     }
 
-    async fn agree_on_time(&mut self) -> Option<i64> {
-        Some(self.node.current().timekeeper.agree().await.micros())
+    async fn agree_on_time(&mut self, cancel: &Cancel) -> Result<Option<i64>, SqlError> {
+        let incarnation = self.node.current();
+        let agreed = incarnation.health.unless_canceled(cancel, incarnation.timekeeper.agree()).await;
+        agreed.map(|now| Some(now.micros())).map_err(Refusal::into_error)
     }
 
     async fn check_range(&mut self, moment: i64, cancel: &Cancel) -> Result<(), SqlError> {

@@ -214,6 +214,8 @@ pub const STORIES: &[Story] = &stories![
     moments::a_moment_is_read_before_a_payment_aborts in moments::prepare,
     moments::moments_are_read_while_payments_cross in moments::prepare,
     moments::now_divides_the_writes_of_a_pool in moments::prepare,
+    moments::the_time_is_asked_as_the_fastest_node_fails in moments::prepare,
+    moments::a_node_is_cut_off_from_everything in moments::prepare,
     moments::the_past_waits_as_seldom_as_it_can in moments::prepare_to_count,
     moments::a_clock_is_a_year_ahead in moments::prepare,
     moments::a_moment_expires_under_its_reader in moments::prepare_expiry,

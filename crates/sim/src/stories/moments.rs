@@ -271,6 +271,39 @@ pub async fn now_divides_the_writes_of_a_pool(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+/// Its peers have not heard of its last commit, which is ahead of their clocks. It is killed, or stays cut off.
+pub async fn the_time_is_asked_as_the_fastest_node_fails(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let [owner, peer, _] = cluster.cast()?;
+    cluster.sleep(secs(1)).await;
+    cluster.set_isolated(owner, true);
+    cluster.set_ahead(owner, LEAD);
+    cluster.sql(owner, &add(0, 1)).await.map_err(|_| Halt::Astray)?;
+    if cluster.dice.chance(0.5) {
+        cluster.kill_unheard(owner);
+    }
+    let mut told = Err(Halt::Astray);
+    let is_told = async || {
+        told = cluster.now_at(peer).await;
+        told.is_ok()
+    };
+    check(cluster.until(secs(30), is_told).await, || "nobody told the time for 30 s".into())?;
+    cluster.reread(peer, &told?, 0, 1).await
+}
+
+/// Its clock has stopped, so any time that it told would lack what the others have committed since.
+pub async fn a_node_is_cut_off_from_everything(cluster: &Cluster) -> Step {
+    let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    cluster.set_isolated(0, true);
+    cluster.bucket.set_reachable(0, false);
+    cluster.sleep(secs(20)).await;
+    let told = session.query("SELECT now()").await;
+    check(told.is_err(), || format!("it told the time: {told:?}"))?;
+    let refusal = cluster.log_in(0).await.err();
+    let code = refusal.as_ref().and_then(Failure::code);
+    check(code == Some("57P03"), || format!("a login ended with {refusal:?}"))
+}
+
 /// Its commits must not bear next year's date, and nor must everyone else's from then on.
 pub async fn a_clock_is_a_year_ahead(cluster: &Cluster) -> Step {
     cluster.create_counters().await?;
