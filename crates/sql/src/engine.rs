@@ -187,7 +187,12 @@ pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
         true => Management::parse(&statement).err(),
         false => syntax::statement(&statement.template).err(),
     };
-    error.filter(|error| error.state == SqlState::SYNTAX_ERROR).map_or(Ok(()), Err)
+    error.filter(may_be_syntax_error).map_or(Ok(()), Err)
+}
+
+/// What we refuse to read, or find too long to, may be wrong in PostgreSQL's grammar too.
+pub fn may_be_syntax_error(error: &SqlError) -> bool {
+    [SqlState::SYNTAX_ERROR, SqlState::NOT_SUPPORTED, SqlState::TOO_COMPLEX].contains(&error.state)
 }
 
 /// Creating or dropping the database replaces its file, so it parts the statements around it. So does a

@@ -26,13 +26,15 @@ const STEPS_PER_CHECK: usize = 1500;
 const STEPS_PER_CHECKED_TOKEN: usize = 150;
 
 /// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
-const SYNONYMS: [(&str, &str); 6] = [
+const SYNONYMS: [(&str, &str); 7] = [
     ("ISNULL", "IS NULL"),
     ("BETWEEN ASYMMETRIC", "BETWEEN"),
     ("FOR NO KEY UPDATE", "FOR UPDATE"),
     ("FOR KEY SHARE", "FOR SHARE"),
     ("GROUP BY ALL", "GROUP BY"),
     ("GROUP BY DISTINCT", "GROUP BY"),
+    // The parser would forget it, but a view that has it cannot be written.
+    ("LIMIT ALL", "LIMIT NULL"),
 ];
 
 /// Fails if PostgreSQL would report a syntax error. A very long statement is given the benefit of the doubt.

@@ -206,7 +206,8 @@ pub enum Then {
 
 /// Rows to insert. Each list of scalars has one for every column of the table.
 pub enum NewRows {
-    Values(Vec<Vec<Scalar>>),
+    /// With the order in which a row's columns are worked out, if that matters and is not their own.
+    Values(Vec<Vec<Scalar>>, Option<Vec<usize>>),
     /// Over each row of the query.
     Query(Sql, Vec<Type>, Vec<Scalar>),
     /// Over the arguments, taken a row at a time.

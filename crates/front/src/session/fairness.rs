@@ -290,11 +290,21 @@ impl<B: Backend> Session<'_, B> {
 
     /// Parses statements here, which otherwise only their owners do.
     pub(super) async fn check_syntax(&mut self, statements: &[Result<Scanned>]) -> Result<()> {
-        let template = |statement: &Result<Scanned>| match statement {
-            Ok(Scanned::Query(query)) => Some(query.template.clone()),
-            _ => None,
-        };
-        let templates: BTreeSet<_> = statements.iter().filter_map(template).collect();
+        let mut prepared = Vec::new();
+        for statement in statements {
+            if let Ok(Scanned::Control(Control::Prepare { name: _, types, text })) = statement {
+                prepared.extend(self.scan(text, types.len()).await?.0);
+            }
+        }
+        let mut templates = BTreeSet::new();
+        for statement in statements.iter().chain(&prepared) {
+            templates.extend(match statement {
+                Ok(Scanned::Query(query)) => Some(query.template.clone()),
+                Ok(Scanned::Copy(copy)) => Some(copy.query.template.clone()),
+                Err(error) if sql::may_be_syntax_error(error) => return Err(error.clone()),
+                Ok(Scanned::Control(_)) | Err(_) => None,
+            });
+        }
         let bytes: usize = templates.iter().map(|template| template.len()).sum();
         let check = move |engine: &Engine, options: &RunOptions| {
             engine.on_account(options, || templates.iter().cloned().try_for_each(sql::check_syntax))

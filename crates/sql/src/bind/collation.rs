@@ -30,6 +30,19 @@ pub fn of_column(column: &Column) -> Option<Collation> {
     column.collation.as_ref().map(|_| Collation::OfColumn)
 }
 
+impl Typed {
+    /// A column that is made to hold this value. It keeps the value's collation, or one that means the same.
+    pub fn column(&self, name: String) -> Column {
+        let collation = match self.collation.filter(|_| is_collatable(self.ty)) {
+            None | Some(Collation::Default) => None,
+            Some(Collation::C | Collation::OfColumn) => Some("C"),
+            Some(Collation::Posix) => Some("POSIX"),
+            Some(Collation::UcsBasic) => Some("ucs_basic"),
+        };
+        Column { collation: collation.map(Into::into), ..self.declared().column(name) }
+    }
+}
+
 fn named(collation: &ObjectName) -> Result<Collation> {
     let (schema, name) = syntax::qualified(collation)?;
     match (schema.as_deref().unwrap_or("pg_catalog"), &*name) {

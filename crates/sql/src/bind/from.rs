@@ -3,7 +3,7 @@
 use sqlparser::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
 };
-use values::{Result, Type, fail};
+use values::{Result, SqlError, Type, fail};
 
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
@@ -525,12 +525,20 @@ impl Binder<'_> {
             "a volatile argument of this function",
         )])?;
         joining.is_lateral |= scope.references > 0;
-        let calls = [self.generator(&format!("{}_object", name.replace("populate", "to")), arguments)?];
-        let source = self.side_by_side(&calls, &[name], false, scope.references > 0);
-        let field = |(name, declared): (String, Declared)| {
-            Ok(Field::new(&name, self.member_as(source.fields[0].value.clone(), &name, declared)?))
+        let mut calls = [self.generator(&format!("{}_object", name.replace("populate", "to")), arguments)?];
+        let mut rows = |calls: &[_]| {
+            let source = self.side_by_side(calls, &[name], false, scope.references > 0);
+            let field = |(name, declared): &(String, Declared)| {
+                Ok(Field::new(name, self.member_as(source.fields[0].value.clone(), name, *declared)?))
+            };
+            Ok::<_, SqlError>(Source { fields: columns.iter().map(field).collect::<Result<_>>()?, ..source })
         };
-        let source = Source { fields: columns.into_iter().map(field).collect::<Result<_>>()?, ..source };
+        // PostgreSQL reads the whole document first, so a bad member fails even a query that has no use for it.
+        let trial = rows(&calls)?;
+        let counts = join(trial.fields.iter().map(|field| format!("count({})", field.value.sql)), ", ");
+        let document = &mut calls[0].1[0];
+        document.sql = format!("iif((SELECT -1 IN ({counts}) FROM {}), NULL, {})", trial.sql, document.sql);
+        let source = rows(&calls)?;
         self.note_source(&source, name, alias.as_ref());
         Ok((source.sql, Namespace::aliased(name, source.kind, source.fields, alias.as_ref())?))
     }

@@ -33,7 +33,7 @@ impl<'a> Binder<'a> {
         let earlier_constants = self.constants.found.len();
         let source = self.new_rows(target, insert)?;
         // Each of these rows is worked out anyway, and only a draw for an earlier one could tell when.
-        if let NewRows::Values(rows) = &source
+        if let NewRows::Values(rows, _) = &source
             && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
         {
             self.constants.found.truncate(earlier_constants);
@@ -46,7 +46,7 @@ impl<'a> Binder<'a> {
         let (names, _) = self.target_row(target, name, Place::Input(0))?;
         let returning = self.returning(insert.returning, names)?;
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
-        let is_one_row = matches!(&source, NewRows::Values(rows) if rows.len() == 1);
+        let is_one_row = matches!(&source, NewRows::Values(rows, _) if rows.len() == 1);
         if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
             return refuse(
                 "reading a table in ON CONFLICT or RETURNING while upserting several rows into it",
@@ -88,12 +88,12 @@ impl<'a> Binder<'a> {
             binder.new_row(table, &fills, positions.iter().copied().zip(values), insert.overriding)
         };
         let source = match insert.source.map(Clauses::of).transpose()? {
-            None => NewRows::Values(vec![row(self, &[], Vec::new())?]),
+            None => NewRows::Values(vec![row(self, &[], Vec::new())?], None),
             Some(query)
                 if let SetExpr::Values(values) = query.body
                     && query.is_bare() =>
             {
-                NewRows::Values(self.value_rows(values, |binder, exprs| {
+                let rows = self.value_rows(values, |binder, exprs| {
                     // A mistake in a value is reported before one in their number.
                     let found = match positions.len() == exprs.len() {
                         true => Ok(()),
@@ -101,7 +101,12 @@ impl<'a> Binder<'a> {
                     };
                     let values = binder.given_values(table, &positions, exprs)?;
                     found.and_then(|()| row(binder, &positions, values))
-                })?)
+                })?;
+                // PostgreSQL works out a lone row column by column, but each of several as it is written.
+                let draws = rows.len() > 1 && rows.iter().flatten().any(Scalar::draws);
+                let omitted = (0..fills.len()).filter(|at| !positions.contains(at));
+                let order = draws.then(|| positions.iter().copied().chain(omitted).collect());
+                NewRows::Values(rows, order)
             }
             Some(query) => {
                 let query = self.query_of(&query)?;

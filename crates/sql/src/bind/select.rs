@@ -1,5 +1,7 @@
 //! One SELECT: its sources, outputs and grouping.
 
+use std::collections::BTreeSet;
+
 use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, SelectItem};
 use values::{Result, SqlError, fail};
 
@@ -66,6 +68,13 @@ fn rejects_nulls(filter: &Expr, relation: &str) -> bool {
     false
 }
 
+/// A key may name two outputs, if they are the same expression.
+fn repeats_a_label(outputs: &[SelectItem]) -> bool {
+    let mut labels = BTreeSet::new();
+    let is_repeated = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr: _, alias } if !labels.insert(syntax::name(alias)));
+    outputs.iter().any(is_repeated)
+}
+
 /// An entry of a select list once stars are spelt out.
 #[derive(Clone)]
 enum Item<'e> {
@@ -127,7 +136,8 @@ impl Binder<'_> {
         // Expressions are matched by their SQL, in which two lifted literals would differ.
         let is_column = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
-            || (distinct && !order.iter().all(|key| is_column(&key.expr)));
+            || (distinct && !order.iter().all(|key| is_column(&key.expr)))
+            || (!(order.is_empty() && distinct_on.is_empty()) && repeats_a_label(outputs));
 
         let (group, windows_aggregate, mut outputs) = self.inlining(matched, |binder| {
             let mut items = binder.items(outputs)?;

@@ -100,7 +100,7 @@ impl<'a> Binder<'a> {
         };
         refuse_any(&[(!members.is_empty() && !self.reads_afresh.is_empty(), AFRESH)])?;
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
-            member.needed = table.references > 0;
+            member.needed = table.references > 0 && matches!(table.rows, Rows::Member(_));
         }
         Ok((command, Work::Steps(members, step), fields))
     }
@@ -119,13 +119,19 @@ impl<'a> Binder<'a> {
                 step
             }
             None => {
-                let definition = self.common_table(member, recursive, 0)?;
-                let Rows::Named(name, _) =
-                    std::mem::replace(&mut self.common_tables[index].rows, Rows::Member(index))
-                else {
+                let earlier_reads = self.reads.len();
+                let (definition, volatility) =
+                    self.tracking(|binder| binder.common_table(member, recursive, 0))?;
+                let rows = &mut self.common_tables[index].rows;
+                let &mut Rows::Named(ref name, bytes) = rows else {
                     unreachable!("SQLite has every member that only reads")
                 };
-                Step::Query(finish(&format!("WITH RECURSIVE {definition} SELECT * FROM {name}")))
+                let query = format!("WITH RECURSIVE {definition} SELECT * FROM {name}");
+                // A recursion may be endless but for its reader's LIMIT. If no write can change it, it can run late.
+                let runs_late = recursive && self.reads.len() == earlier_reads && !volatility.is_volatile();
+                *rows =
+                    if runs_late { Rows::Named(format!("({query})"), bytes) } else { Rows::Member(index) };
+                Step::Query(finish(&query))
             }
         };
         let types = self.common_tables[index].fields.iter().map(|field| field.value.ty).collect();
@@ -177,8 +183,7 @@ impl<'a> Binder<'a> {
         let returning = fields
             .as_ref()
             .map(|fields| fields.iter().map(|field| field.value.clone().into_scalar()).collect());
-        let is_one_row =
-            matches!(&kind, WriteKind::Insert(crate::plan::NewRows::Values(rows), None) if rows.len() == 1);
+        let is_one_row = matches!(&kind, WriteKind::Insert(crate::plan::NewRows::Values(rows, _), None) if rows.len() == 1);
         let is_read_afterwards = fields.iter().flatten().any(|field| field.value.sql.contains("SELECT "));
         refuse_any(&[(
             self.reads_afresh.contains(&table.id) && (!is_one_row || is_read_afterwards),

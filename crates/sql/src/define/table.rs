@@ -131,7 +131,7 @@ impl Definer<'_> {
         ])?;
         for (at, field) in query.outputs.iter().enumerate() {
             let name = names.get(at).unwrap_or(&field.name).clone();
-            self.push_column(id, field.value.declared().column(name))?;
+            self.push_column(id, field.value.column(name))?;
         }
         self.store_table(id)?;
         if !with_data {

@@ -72,7 +72,7 @@ impl Definer<'_> {
             if columns.iter().any(|column| column.name == name) {
                 fail!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once");
             }
-            check_column_type(columns.push_mut(field.value.declared().column(name)))?;
+            check_column_type(columns.push_mut(field.value.column(name)))?;
         }
         let schema = self.home(name)?;
         let (name, parameters) = (name.name.clone(), parameters::checked(Holder::View, parameters)?);

@@ -134,19 +134,19 @@ impl<'a> Runner<'a> {
 
     /// A row of INSERT's VALUES. PostgreSQL works out its constants before it draws from any sequence, so a
     /// value that does not fit its column leaves no gap among the ids.
-    fn new_row(self, scalars: &[Scalar]) -> Result<Row> {
+    fn new_row(self, scalars: &[Scalar], order: Option<&[usize]>) -> Result<Row> {
         let draws = |scalar: &Scalar| matches!(scalar, Scalar::Direct(direct) if direct.draws());
         let is_constant = |scalar: &Scalar| matches!(scalar, Scalar::Direct(direct) if !direct.draws());
-        if !scalars.iter().any(draws) {
+        if order.is_none() && !scalars.iter().any(draws) {
             return self.values(scalars, Inputs::default());
         }
         account::spend(STEPS_PER_ROW + scalars.len())?;
         let mut row = Row::with_capacity(scalars.len() + 1);
         row.resize(scalars.len(), Value::Null);
         for constants in [true, false] {
-            for (value, scalar) in row.iter_mut().zip(scalars).filter(|(_, it)| is_constant(it) == constants)
-            {
-                *value = self.value(scalar, Inputs::default())?;
+            let columns = (0..scalars.len()).map(|at| order.map_or(at, |order| order[at]));
+            for at in columns.filter(|&at| is_constant(&scalars[at]) == constants) {
+                row[at] = self.value(&scalars[at], Inputs::default())?;
             }
         }
         Ok(row)

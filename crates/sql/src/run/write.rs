@@ -242,8 +242,8 @@ impl Changer<'_> {
             visit(changer, Change::Insert(row), &[])
         };
         match &write.kind {
-            WriteKind::Insert(NewRows::Values(rows), _) => {
-                rows.iter().try_for_each(|row| insert(self, runner.new_row(row)?))
+            WriteKind::Insert(NewRows::Values(rows, order), _) => {
+                rows.iter().try_for_each(|row| insert(self, runner.new_row(row, order.as_deref())?))
             }
             WriteKind::Insert(NewRows::Copy(row), _) => {
                 let (catalog, statement) =

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use regex_automata::{
     nfa::thompson::{NFA, State},
-    util::primitives::StateID,
+    util::{look::Look, primitives::StateID},
 };
 
 use crate::Result;
@@ -52,13 +52,15 @@ pub struct Search<'a> {
     tasks: Vec<Task>,
     /// Those of the path that is being followed.
     slots: Vec<Option<usize>>,
+    /// Unless this is empty, a path must pass the last of these slots later than it says, and the others just there.
+    to_outdo: Vec<Option<usize>>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(nfa: &'a NFA, text: &'a str) -> Result<Self> {
         account::afford(nfa.states().len() * size_of::<u64>())?;
         let reached = vec![0; nfa.states().len()];
-        Ok(Self { nfa, text, reached, round: 0, tasks: Vec::new(), slots: Vec::new() })
+        Ok(Self { nfa, text, reached, round: 0, tasks: Vec::new(), slots: Vec::new(), to_outdo: Vec::new() })
     }
 
     pub fn text(&self) -> &'a str {
@@ -117,6 +119,47 @@ impl<'a> Search<'a> {
         Ok(best.map(|slots| slots.chunks(2).map(|ends| Some(ends[0]?..ends[1]?)).collect()))
     }
 
+    /// Whether the same match can be made with some group beginning or ending later, and all before that as they are.
+    pub fn can_go_further(&mut self, groups: &Groups) -> Result<bool> {
+        let ends = |group: &Option<Range<usize>>| {
+            [group.as_ref().map(|it| it.start), group.as_ref().map(|it| it.end)]
+        };
+        let (slots, whole) =
+            (Vec::from_iter(groups.iter().flat_map(ends)), groups[0].as_ref().expect("it matched"));
+        for slot in (2..slots.len()).filter(|&slot| slots[slot].is_some_and(|at| at < whole.end)) {
+            self.to_outdo = slots[..=slot].to_vec();
+            let other = self.find(Choice::EndingAt(whole.end), whole.start);
+            self.to_outdo.clear();
+            let is_as_long =
+                |other: Groups| (0..=slot / 2).all(|at| other[at].is_some() == groups[at].is_some());
+            if other?.is_some_and(is_as_long) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_pass(&self, slot: usize, at: usize) -> bool {
+        match self.to_outdo.get(slot).filter(|_| slot >= 2) {
+            None => true,
+            Some(&earlier) if slot + 1 == self.to_outdo.len() => Some(at) > earlier,
+            Some(&same) => Some(at) == same,
+        }
+    }
+
+    /// The library counts marks and joiners as parts of a word. PostgreSQL counts what `\w` matches.
+    fn is_word_boundary(&self, at: usize) -> bool {
+        let is_word = |c: char| {
+            let is_theirs = || {
+                self.nfa.look_matcher().matches(Look::WordUnicode, c.encode_utf8(&mut [0; 4]).as_bytes(), 0)
+            };
+            c == '_' || (c.is_alphanumeric() && is_theirs())
+        };
+        self.text
+            .split_at_checked(at)
+            .is_some_and(|(before, after)| before.ends_with(is_word) != after.starts_with(is_word))
+    }
+
     /// Adds the paths that lead on from a state without reading a byte.
     fn follow(&mut self, start: StateID, at: usize, paths: &mut Paths) -> Result<()> {
         self.tasks.push(Task::Visit(start));
@@ -133,13 +176,17 @@ impl<'a> Search<'a> {
             self.reached[state.as_usize()] = self.round;
             match *self.nfa.state(state) {
                 State::Look { look, next } => {
-                    let holds = self.nfa.look_matcher().matches(look, self.text.as_bytes(), at);
+                    let holds = match look {
+                        Look::WordUnicode => self.is_word_boundary(at),
+                        _ => self.nfa.look_matcher().matches(look, self.text.as_bytes(), at),
+                    };
                     self.tasks.extend(holds.then_some(Task::Visit(next)));
                 }
                 State::Union { ref alternates } => {
                     self.tasks.extend(alternates.iter().rev().copied().map(Task::Visit))
                 }
                 State::BinaryUnion { alt1, alt2 } => self.tasks.extend([alt2, alt1].map(Task::Visit)),
+                State::Capture { slot, .. } if !self.may_pass(slot.as_usize(), at) => {}
                 State::Capture { next, slot, .. } => {
                     if let Some(position) = self.slots.get_mut(slot.as_usize()) {
                         self.tasks.push(Task::Restore(slot.as_usize(), position.replace(at)));

@@ -3,7 +3,7 @@
 //! Only syntax that means the same in both is let through. The two also choose differently among
 //! matches, PostgreSQL the longest and the engine the first alternative, so where the place of a match
 //! matters we find both and refuse if they differ. Likewise we refuse a match whose groups would be
-//! longer if its alternatives were tried from last to first.
+//! longer if its alternatives were tried from last to first, or if an inner part took less.
 
 use std::{cell::RefCell, cmp::Reverse, collections::VecDeque, mem::take, rc::Rc, str::Chars};
 
@@ -105,7 +105,10 @@ impl Pattern {
         let Some(groups) = search.find(Choice::First, from)? else { return Ok(None) };
         let whole = groups[0].clone().expect("group 0 is the match");
         let longest = search.find(Choice::Longest, whole.start)?;
-        if self.lazy || longest.is_none_or(|longest| longest[0] != groups[0]) {
+        if self.lazy
+            || longest.is_none_or(|longest| longest[0] != groups[0])
+            || search.can_go_further(&groups)?
+        {
             return Err(refusal(&self.source));
         }
         if let Some(mirrored) = &self.mirrored {
