@@ -3,6 +3,7 @@
 //! A cluster runs on an [`S3Store`]. The others are for tools, for tests and for the simulator. All of them
 //! keep one contract, which `crates/lab/tests/store_contract.rs` checks.
 
+mod answers;
 mod latency;
 mod memory;
 mod rehearsal;

@@ -15,10 +15,13 @@ use object_store::{
     path::Path,
 };
 
+use crate::answers::{Connector, Page};
+
 /// Past the end of any object, yet a number that every server can parse.
 const FAR_END: u64 = 1 << 50;
 
-/// Keys may not have control characters, or a segment that is empty, `.` or `..`.
+/// Keys may not have control characters, or a segment that is empty, `.` or `..`. Listings leave out any such key,
+/// as of a console's empty "folder". It is none of ours, and we could neither read nor delete it.
 #[derive(Clone)]
 pub struct S3Store {
     client: AmazonS3,
@@ -61,6 +64,7 @@ impl S3Store {
         let client = (defaults(plain_host).into_iter().chain(settings))
             .fold(AmazonS3Builder::new(), |builder, (setting, value)| builder.with_config(setting, value))
             .with_bucket_name(name)
+            .with_http_connector(Connector)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
             .map_err(|error| format!("cannot open {url}: {error}"))?;
@@ -154,15 +158,18 @@ impl Store for S3Store {
             // S3 may cut a page short, but our callers take a short page for the end.
             while found.len() < limit {
                 options.max_keys = Some(limit - found.len());
-                let page = client.list_paginated(Some(&prefix), options.clone()).await.map_err(fault)?;
-                for object in page.result.objects {
-                    let stray = || Fault::Unknown(format!("{} was listed under {prefix}", object.location));
-                    let key = object.location.as_ref().strip_prefix(&*root).ok_or_else(stray)?.to_owned();
-                    let (etag, modified) =
-                        (object.e_tag.unwrap_or_default(), object.last_modified.timestamp_micros());
-                    found.push(Listed { key, size: object.size, etag, modified: Some(modified) });
+                let mut page = client.list_paginated(Some(&prefix), options.clone()).await.map_err(fault)?;
+                let Page { objects, token } =
+                    page.result.extensions.remove().expect("the connector fails any other answer");
+                for object in objects {
+                    if !object.key.starts_with(&prefix) {
+                        return Err(Fault::Unknown(format!("{} was listed under {prefix}", object.key)));
+                    }
+                    if Path::parse(&object.key).is_ok_and(|path| path.as_ref() == object.key) {
+                        found.push(Listed { key: object.key[root.len()..].to_owned(), ..object });
+                    }
                 }
-                options.page_token = page.page_token.filter(|token| !token.is_empty());
+                options.page_token = token;
                 if options.page_token.is_none() {
                     break;
                 }
