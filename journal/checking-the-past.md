@@ -83,7 +83,7 @@ Two people who had written none of this then read it in order to break it, one t
 
 The models missed the first because they have no images in memory. **These are left,** found by reading and not reproduced unless we say so:
 
-- Expiry spares only pinned manifests that are older than its base. One that is off the chain and newer could lose objects, after late manifests from three deposed owners in a row.
+- Expiry spared only pinned manifests that are older than its base. That has since been [reproduced and fixed](bug-expiry-deletes-pinned-pages.md).
 - If one shard's snapshots keep failing while its writes succeed, its changes pile up until every writer on the node must wait.
 - A pin whose PUT lands after its receipt was deleted keeps its snapshot from being erased.
 - On a cluster that began as a backup, `verify` does not report pages without a database.

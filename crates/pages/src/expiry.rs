@@ -4,6 +4,8 @@
 //! upload below its floor that it does not need. No later snapshot or change can need such an upload, since each names
 //! only what its predecessor did, or what was uploaded after that one's floor.
 //!
+//! A manifest that has been [pinned](crate::pin) keeps all that it needs, whether it is older than the base or newer.
+//!
 //! The rule needs only the base and a listing. So it also finds what deposed owners and abandoned snapshots have left,
 //! and whatever an earlier expiry failed to delete.
 //!
@@ -93,8 +95,11 @@ impl Base {
         let (Shelf { store, prefix, .. }, root) = (&*base.shelf, base.root().await?);
         let (mut uploads, manifests) =
             futures::join!(base.uploads_below_floor(&root), base.older_manifests());
-        // Whatever can be pinned has uploads, so a small database saves the listing.
-        let pinned = if uploads.is_empty() { Vec::new() } else { store.list_pins(prefix).await };
+        // Whatever can be pinned has uploads, so a small database saves the listing. But an earlier epoch's manifest
+        // may be off our chain, and have them all in lanes that we have not listed.
+        let is_ours = |(name, _): &(SnapshotName, Listed)| name.epoch == self.expiry.newest.name.epoch;
+        let is_small = uploads.is_empty() && manifests.iter().all(is_ours);
+        let pinned = if is_small { Vec::new() } else { store.list_pins(prefix).await };
         let needed: Set<_> = owned_by(&root, prefix).collect();
         uploads.retain(|key| !needed.contains(key));
 
@@ -106,9 +111,13 @@ impl Base {
                 spared.extend(owned_by(&*snapshot.root().await?, prefix).chain([snapshot.key()]));
             }
         }
-        for (_, listed) in manifests.iter().filter(|(name, _)| pinned.contains(&What::Manifest(*name))) {
-            let root = base.shelf.read_listed(listed).await?.root;
-            spared.extend(owned_by(&root, prefix).chain([listed.key.clone()]));
+        for what in &pinned {
+            let What::Manifest(name) = what else { continue };
+            // One that is newer than the base need not descend from it, and may then need what the base does not.
+            let is_at_stake = !uploads.is_empty() || manifests.iter().any(|(older, _)| older == name);
+            if is_at_stake && let Some(root) = base.shelf.read_pinned(*name).await? {
+                spared.extend(owned_by(&root, prefix).chain([name.key(prefix)]));
+            }
         }
         let first_lane = manifest::lane_prefix(prefix, 0);
         let is_pinned = |key: &String| {
@@ -181,8 +190,12 @@ impl Snapshot {
 
 impl Shelf {
     /// Caches nothing, because a manifest that is not in our chain may give our objects' numbers to others.
-    async fn read_listed(&self, Listed { key, size, .. }: &Listed) -> Result<Manifest, PageError> {
-        let head = self.store.read_head(key, manifest::guess_head(*size), Urgency::Bulk).await?;
-        Ok(Manifest::decode(key, &head)?)
+    /// `None` if it is gone, as when the pin came too late.
+    async fn read_pinned(&self, name: SnapshotName) -> Result<Option<Arc<Root>>, PageError> {
+        let key = name.key(&self.prefix);
+        match self.store.read_head(&key, manifest::guess_head(u64::MAX), Urgency::Bulk).await {
+            Err(PageError::Missing(_)) => Ok(None),
+            head => Ok(Some(Manifest::decode(&key, &head?)?.root)),
+        }
     }
 }

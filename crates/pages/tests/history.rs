@@ -128,3 +128,56 @@ async fn a_stray_object_neither_hides_the_newest_manifest_nor_is_deleted() {
     assert_eq!(world.manifests(PREFIX).len(), 1);
     assert!(strays.iter().all(|key| world.objects.objects().contains_key(key)));
 }
+
+/// Each of a row of deposed owners has sent a manifest that landed after its successor had chosen one.
+async fn a_copy_outlives_expiry_off_the_chain(
+    tuning: Tuning,
+    rows: u32,
+    lent_change: &str,
+    lent_is_newer: bool,
+) {
+    let (world, fork_prefix) = (World::new(1, tuning), "00/shard/copy/");
+    let mut first = Diarist::begin(&world, rows).await;
+    first.publish().await;
+    let open = async |epoch| {
+        let owner = world.open(&world.node(1 << 20), epoch).await.unwrap();
+        Diarist { past: owner.archive.past(), owner }
+    };
+    let (earlier, later) = (open(2).await, open(3).await);
+    let (mut lender, mut keeper) = if lent_is_newer { (later, earlier) } else { (earlier, later) };
+    lender.write(lent_change).await;
+    lender.publish().await;
+    keeper.write("UPDATE t SET v = 'rewritten'").await;
+    keeper.publish().await;
+
+    let (node, fork) = (world.node(1 << 20), lender.owner.fork().await.unwrap());
+    let pin = world.open_at(&node, fork_prefix, 0).await.unwrap().archive.staging();
+    let pin = pin.pin(fork.needs().unwrap().clone());
+    node.create_pin(fork_prefix, &pin, async {}).await;
+    let expected = common::exported(&lender.owner).await;
+
+    let newest = keeper.owner.archive.newest().unwrap().key(PREFIX);
+    let newest = world.manifests(PREFIX).into_iter().find(|it| it.key == newest);
+    let (archive, tip, _) = world.node(1 << 20).open(PREFIX, newest.as_ref(), 4).await.unwrap();
+    let horizon = archive.past().stamp();
+    (keeper.past, keeper.owner.archive, keeper.owner.tip) = (archive.past(), archive, tip);
+    keeper.write("").await;
+    keeper.publish().await;
+    keeper.owner.expire(horizon).await;
+
+    let mut copy = pages::Image::empty();
+    world.node(1 << 20).apply(fork_prefix, &mut copy, &fork.into_delta(Some(pin))).unwrap();
+    assert!(common::exported(&copy).await == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_manifest_that_is_newer_than_the_base_keeps_its_objects() {
+    a_copy_outlives_expiry_off_the_chain(Tuning::tiny(), 300, "", true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_manifest_is_kept_though_the_chain_has_never_had_an_object() {
+    let grow = format!("DROP TABLE t; {}", table(3000));
+    a_copy_outlives_expiry_off_the_chain(Tuning { wide_pages: 8, ..Tuning::default() }, 1, &grow, false)
+        .await;
+}
