@@ -169,7 +169,8 @@ fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
 }
 
 fn shards_with_pages<'a>(listed: impl Iterator<Item = &'a Listed>) -> BTreeSet<ShardId> {
-    listed.filter(|object| kind(object) == "pages").filter_map(|object| shard_of(&object.key)).collect()
+    let uploader = |key: &str| shard_of(key).filter(|shard| pages::is_upload(&keys::shard(shard), key));
+    listed.filter_map(|object| uploader(&object.key)).collect()
 }
 
 /// The page store's keys have a hash and a kind, and then the shard's own prefix.

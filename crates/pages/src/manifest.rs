@@ -110,6 +110,11 @@ pub fn parse_object(name: &str) -> Option<[u64; 3]> {
     parse_numbers(name.strip_suffix(FIRST).unwrap_or(name))
 }
 
+/// Whether `key` is that of an upload by the shard under `prefix`.
+pub fn is_upload(prefix: &str, key: &str) -> bool {
+    (0..LANES).any(|lane| upload_order(&lane_prefix(prefix, lane), key).is_some())
+}
+
 /// Whether the page object at `key` could only have been uploaded once its database had committed.
 pub fn implies_commit(key: &str) -> bool {
     !key.ends_with(FIRST) && crate::pin_of_receipt(key).is_none()

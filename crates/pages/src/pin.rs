@@ -137,14 +137,13 @@ impl PageStore {
         let mut after = None;
         loop {
             let page = self.background().list_page(&folder, after.as_deref(), KEYS_PER_REQUEST).await;
-            let mut names = page.iter().filter_map(|it| it.key[folder.len()..].split('/').next());
-            pinned.extend(names.clone().filter_map(What::parse));
+            let names = page.iter().filter_map(|it| Some(it.key.strip_prefix(&folder)?.split_once('/')?.0));
+            pinned.extend(names.filter_map(What::parse));
             pinned.dedup();
-            match names.next_back().filter(|_| page.len() == KEYS_PER_REQUEST) {
-                // Past every other pin on the same thing. A template may have tens of thousands.
-                Some(last) => after = Some(format!("{folder}{last}/~")),
-                None => return pinned,
-            }
+            let Some(last) = page.get(KEYS_PER_REQUEST - 1) else { return pinned };
+            // Past every other pin on the same thing. A template may have tens of thousands.
+            after =
+                pinned.last().map(|what| format!("{folder}{}/~", what.name())).max(Some(last.key.clone()));
         }
     }
 }

@@ -61,10 +61,10 @@ impl Audit {
     /// Decodes and records one object. Returns `Ok(false)` if the key is not one of the protocol's.
     pub fn show(&mut self, key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         self.keys.insert(key.to_owned());
-        if key.starts_with(keys::NODES) {
+        if keys::parse_mark(key).is_some() {
             return envelope::unwrap(key, body).map(|()| true);
         }
-        if key.starts_with(keys::RETENTION) {
+        if keys::retention_number(key).is_some() {
             self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
             return Ok(true);
         }
@@ -185,7 +185,7 @@ impl Audit {
             }
         } else if !self.keys.contains(&keys::position(owner, Position(0)))
             && (trace.has_segments || trace.positions.values().any(|&is_seal| is_seal))
-            && !self.keys.iter().any(|key| key.starts_with(&keys::truncation_points(owner)))
+            && !self.keys.iter().any(|key| keys::number_in(&keys::truncation_points(owner), key).is_some())
         {
             need(keys::truncation_points(owner), "the start of the log has been deleted");
         }

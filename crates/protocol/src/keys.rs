@@ -1,5 +1,8 @@
 //! Where everything is in the bucket. Numbers are padded so that keys sort in numeric order.
 //!
+//! A listing may also show keys that someone else has put there. So a key is ours only if it is exactly the one that
+//! we would have made of its parts, and any other is neither read nor deleted.
+//!
 //! ```text
 //! cluster/format, cluster/key           written once, by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
@@ -19,7 +22,7 @@ use std::fmt::Write;
 
 use bucket::spread;
 
-use crate::names::{Epoch, IncarnationId, Position, ShardId, Term};
+use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 pub(crate) const RETENTION: &str = "cluster/retention/";
@@ -36,20 +39,50 @@ fn numbered(folder: String, number: u64) -> String {
     format!("{folder}{number:012}")
 }
 
-/// The number that ends a key.
-pub(crate) fn number(key: &str) -> Option<u64> {
-    key.rsplit('/').next()?.parse().ok()
+/// The number of a key in a `folder` of numbered objects.
+pub(crate) fn number_in(folder: &str, key: &str) -> Option<u64> {
+    let number = key.strip_prefix(folder)?.parse().ok()?;
+    (numbered(folder.to_owned(), number) == key).then_some(number)
 }
 
-/// Splits a key in one of an incarnation's folders into its kind, owner and number.
+/// Splits the key of a log position, a truncation point or a segment into its kind, owner and number.
 pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
-    let radix = if kind == "segment" { 16 } else { 10 };
-    Some((kind, IncarnationId::parse(owner)?, u64::from_str_radix(name, radix).ok()?))
+    let owner = IncarnationId::parse(owner)?;
+    let number = match kind {
+        "log" | "truncation" => number_in(&folder(kind, owner, 0), key),
+        _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
+    };
+    Some((kind, owner, number?))
+}
+
+pub(crate) fn mark(node: IncarnationId, kind: &str) -> String {
+    format!("{NODES}{node}-{kind}")
+}
+
+pub(crate) fn heartbeat(of: IncarnationId, node: NodeId, address: &str) -> String {
+    mark(of, &format!("at-{node}-{}", escape(address)))
+}
+
+/// Whose mark this is, with the node and its address if it is a heartbeat. The other mark says that it is gone.
+pub fn parse_mark(key: &str) -> Option<(IncarnationId, Option<(NodeId, String)>)> {
+    let (of, kind) = key.strip_prefix(NODES)?.split_once('-')?;
+    let of = IncarnationId::parse(of)?;
+    if key == mark(of, "gone") {
+        return Some((of, None));
+    }
+    let (node, address) = kind.strip_prefix("at-")?.split_once('-')?;
+    let (node, address) = (NodeId::parse(node)?, unescape(address)?);
+    (key == heartbeat(of, node, &address)).then_some((of, Some((node, address))))
 }
 
 pub(crate) fn retention(number: u64) -> String {
     format!("{RETENTION}{:020}", u64::MAX - number)
+}
+
+pub(crate) fn retention_number(key: &str) -> Option<u64> {
+    let number = u64::MAX - key.strip_prefix(RETENTION)?.parse::<u64>().ok()?;
+    (retention(number) == key).then_some(number)
 }
 
 pub fn log(writer: IncarnationId) -> String {
@@ -90,8 +123,9 @@ pub(crate) fn decision(of: Term, position: Position) -> String {
 }
 
 pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
-    let ("decision", sequencer, term) = parse(key.rsplit_once('/')?.0)? else { return None };
-    Some((Term { sequencer, number: term }, Position(number(key)?)))
+    let [_, _, sequencer, number, _] = key.split('/').collect::<Vec<_>>()[..] else { return None };
+    let of = Term { sequencer: IncarnationId::parse(sequencer)?, number: number.parse().ok()? };
+    Some((of, Position(number_in(&term(of), key)?)))
 }
 
 /// The folder that holds a shard's leases. The page store names the shard's other folders after it.
@@ -111,7 +145,7 @@ pub fn shard_folders() -> impl Iterator<Item = String> {
 
 /// The shard that a key under one of [`shard_folders`] belongs to.
 pub fn shard_of(key: &str) -> Option<ShardId> {
-    Some(ShardId(unescape(key.split('/').nth(2)?)?.into()))
+    Some(ShardId(unescape(key.split('/').nth(2)?)?.into())).filter(|id| key.starts_with(&shard(id)))
 }
 
 pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
@@ -119,8 +153,8 @@ pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
 }
 
 pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
-    let (folder, name) = key.rsplit_once('/')?;
-    folder.ends_with("/lease").then(|| LAST_EPOCH.checked_sub(name.parse().ok()?).map(Epoch))?
+    let epoch = Epoch(LAST_EPOCH.checked_sub(key.rsplit_once('/')?.1.parse().ok()?)?);
+    (lease(&shard_of(key)?, epoch) == key).then_some(epoch)
 }
 
 /// Encodes a name using only the characters that every object store treats alike.

@@ -107,7 +107,7 @@ impl Retention {
 
     /// Reads the newest record, unless that is the one at `read`.
     async fn catch_up(&self, read: &str) -> Result<(), Corrupt> {
-        let newest = self.bucket.list_page(keys::RETENTION, None, 1).await.pop();
+        let newest = self.bucket.first(keys::RETENTION, |key| keys::retention_number(key).is_some()).await;
         if let Some(key) = newest.map(|listed| listed.key).filter(|key| key != read) {
             let found = self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?;
             self.learn(Record::decode(&key, &found)?);

@@ -117,6 +117,16 @@ impl SimulatedBucket {
         self.objects.objects().keys().filter(|key| key.contains(part)).cloned().collect()
     }
 
+    /// Stores an object that is none of the cluster's.
+    pub fn plant(&self, key: &str) {
+        self.objects.objects().insert(key.into(), "not ours".into());
+    }
+
+    /// Loses an object, which breaks the bucket's contract. Returns whether there was one.
+    pub fn lose(&self, key: &str) -> bool {
+        self.objects.objects().remove(key).is_some()
+    }
+
     /// The size of the objects whose keys contain `part`.
     pub fn stored_bytes(&self, part: &str) -> usize {
         self.objects.objects().iter().filter(|(key, _)| key.contains(part)).map(|(_, body)| body.len()).sum()

@@ -158,6 +158,29 @@ async fn it_passes_the_pages_of_a_first_transaction_that_never_reached_the_log()
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_resemble_ours_are_strays_and_stop_no_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    let strays = [
+        "00/db/notes/lease/5",
+        "00/pages/00/db/notes/readme",
+        "cluster/backup/0.txt",
+        "cluster/retention/0.txt",
+        "nodes/2024-notes",
+    ];
+    join_all(strays.map(|key| bucket.put(key, "not ours".into()))).await;
+    cluster.node(0).kill().await;
+    cluster.node(0).restart(lab::cluster::Cache::Empty).await?;
+    assert_eq!(ask(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop; SELECT 1").await, "1");
+    cluster.node(0).kill().await;
+
+    let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
+    assert_eq!(report["strays"].as_array().map(Vec::len), Some(strays.len()), "{report}");
+    Ok(())
+}
+
 #[tokio::test]
 async fn it_does_not_pass_a_mistyped_prefix() -> Result<()> {
     let dir = tempfile::tempdir()?;

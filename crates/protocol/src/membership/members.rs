@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     keys,
-    names::{IncarnationId, NodeId, Timestamp},
+    names::{IncarnationId, Timestamp},
     wal::{Durability, Log},
 };
 
@@ -190,13 +190,14 @@ impl Members {
 
     /// Tells everyone, the node itself included, that it is gone.
     pub async fn announce_gone(&self, node: IncarnationId) {
-        self.bucket.put(&mark(node, "gone"), envelope::wrap(&self.log.writer())).await;
+        self.bucket.put(&keys::mark(node, "gone"), envelope::wrap(&self.log.writer())).await;
     }
 
     /// Deletes a dead node's marks. The caller must have collected its log first.
     pub async fn remove(&self, node: IncarnationId) {
-        let marks = self.bucket.list(&mark(node, ""), None).await;
-        self.bucket.delete(marks.into_iter().map(|object| object.key).collect()).await;
+        let marks = self.bucket.list(&keys::mark(node, ""), None).await;
+        let marks = marks.into_iter().map(|object| object.key).filter(|key| keys::parse_mark(key).is_some());
+        self.bucket.delete(marks.collect()).await;
     }
 
     /// Our newest heartbeat, for telling peers directly.
@@ -226,7 +227,7 @@ impl Members {
 
     pub async fn store_beat(&self) {
         let Location { node, address } = &self.location;
-        let key = mark(self.log.writer(), &format!("at-{node}-{}", keys::escape(address)));
+        let key = keys::heartbeat(self.log.writer(), *node, address);
         self.bucket.put(&key, self.beat().encode(self.host.random())).await;
         self.state.lock().renewed_at = self.host.now();
     }
@@ -333,10 +334,6 @@ impl Members {
     }
 }
 
-fn mark(node: IncarnationId, kind: &str) -> String {
-    format!("{}{node}-{kind}", keys::NODES)
-}
-
 /// What a listing shows of one node.
 #[derive(Default)]
 struct Marks {
@@ -345,22 +342,17 @@ struct Marks {
     gone: bool,
 }
 
-fn parse_location(text: &str) -> Option<Location> {
-    let (node, address) = text.split_once('-')?;
-    Some(Location { node: NodeId::parse(node)?, address: keys::unescape(address)?.into() })
-}
-
 fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
     let mut seen: BTreeMap<IncarnationId, Marks> = BTreeMap::new();
     for Listed { key, size, .. } in listed {
-        let Some((node, kind)) = key[keys::NODES.len()..].split_once('-') else { continue };
-        let Some(marks) = IncarnationId::parse(node).map(|node| seen.entry(node).or_default()) else {
-            continue;
-        };
-        match kind.strip_prefix("at-").and_then(parse_location) {
-            Some(location) => marks.beat = Some((location, Beat::of_size(size))),
-            None if kind == "gone" => marks.gone = true,
-            None => {}
+        let Some((of, location)) = keys::parse_mark(&key) else { continue };
+        let marks = seen.entry(of).or_default();
+        match location {
+            // Any later one is somebody's copy of it, with more at the end of its name.
+            Some((node, address)) => {
+                marks.beat.get_or_insert((Location { node, address: address.into() }, Beat::of_size(size)));
+            }
+            None => marks.gone = true,
         }
     }
     // A delayed PUT can recreate a mark after its node was removed. We treat a node without a heartbeat as

@@ -54,16 +54,14 @@ impl Lease {
 
 /// Every name under one of the [`keys::shard_folders`] that has had a lease.
 pub async fn shards_in(bucket: &Bucket, folder: String) -> Vec<ShardId> {
-    let mut shards = Vec::new();
+    let (mut shards, mut after) = (Vec::new(), None);
     loop {
-        // Past every key of the last shard, however many it has.
-        let after = shards.last().map(|last| keys::shard(last) + "~");
         let page = bucket.list_page(&folder, after.as_deref(), bucket::KEYS_PER_REQUEST).await;
-        let known = shards.len();
-        shards.extend(page.iter().filter_map(|listed| keys::shard_of(&listed.key)));
+        let leases = page.iter().filter(|listed| keys::lease_epoch(&listed.key).is_some());
+        shards.extend(leases.filter_map(|listed| keys::shard_of(&listed.key)));
         shards.dedup();
-        if page.len() < bucket::KEYS_PER_REQUEST || shards.len() == known {
-            return shards;
-        }
+        let Some(last) = page.get(bucket::KEYS_PER_REQUEST - 1) else { return shards };
+        // Past every key of the last shard, however many it has.
+        after = shards.last().map(|last| keys::shard(last) + "~").max(Some(last.key.clone()));
     }
 }

@@ -270,7 +270,9 @@ impl LogRecovery {
             .map(|variant| keys::segments(writer, variant))
             .chain([keys::log(writer)])
         {
-            let garbage = bucket.list(&folder, None).await.into_iter().filter(is_garbage);
+            let ours =
+                bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());
+            let garbage = ours.filter(is_garbage);
             bucket.delete(garbage.map(|object| object.key).collect()).await;
         }
         self.forget(writer);

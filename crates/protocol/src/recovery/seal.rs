@@ -33,9 +33,10 @@ pub(crate) async fn seal(
     start: Position,
 ) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
     let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
-    let listed = bucket.list(&keys::log(writer), after.as_deref()).await;
+    let folder = keys::log(writer);
+    let listed = bucket.list(&folder, after.as_deref()).await;
     let sizes: Map<u64, u64> =
-        listed.iter().filter_map(|it| Some((keys::number(&it.key)?, it.size))).collect();
+        listed.iter().filter_map(|it| Some((keys::number_in(&folder, &it.key)?, it.size))).collect();
     let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
 
     let (mut batches, mut first_seal) = (Vec::new(), None);

@@ -56,7 +56,8 @@ pub(crate) struct TruncationPoint {
 impl TruncationPoint {
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
         let point: Self = envelope::unwrap(key, bytes)?;
-        let sound = keys::number(key) == Some(point.number) && point.position.0 < u64::MAX / 2;
+        let sound = keys::parse(key).is_some_and(|(.., number)| number == point.number)
+            && point.position.0 < u64::MAX / 2;
         if sound { Ok(point) } else { Err(Corrupt::new(key, "it contradicts itself or its key")) }
     }
 }
@@ -64,8 +65,11 @@ impl TruncationPoint {
 /// Reads the truncation point that currently counts for `writer`'s log.
 pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<TruncationPoint, Corrupt> {
     let folder = keys::truncation_points(writer);
+    let last_after = async |after: Option<&str>| {
+        bucket.list(&folder, after).await.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some())
+    };
     loop {
-        let Some(last) = bucket.list(&folder, None).await.pop() else {
+        let Some(last) = last_after(None).await else {
             return Ok(TruncationPoint::default());
         };
         let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
@@ -73,7 +77,7 @@ pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<Tru
         // Between our LIST and our GET, the writer may have deleted this point, and a slow recovery may
         // have reused the key for a final point with a void seal. So we trust a final point only if a
         // second listing shows nothing newer.
-        if point.sealed_index.is_none() || bucket.list_page(&folder, Some(&last.key), 1).await.is_empty() {
+        if point.sealed_index.is_none() || last_after(Some(&last.key)).await.is_none() {
             return Ok(point);
         }
     }

@@ -29,6 +29,7 @@ mod sealing;
 mod sequencers;
 mod sequences;
 mod staging;
+mod strays;
 mod takeovers;
 mod tenants;
 
@@ -107,6 +108,7 @@ pub const STORIES: &[Story] = &stories![
     gray::nine_nodes_split_five_to_four in gray::nine,
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
+    strays::strangers_leave_keys_in_every_folder in trio,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_duplicate_is_found_in_a_gap in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,

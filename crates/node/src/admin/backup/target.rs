@@ -89,6 +89,11 @@ impl Record {
         format!("{RECORDS}{:020}", u64::MAX - number)
     }
 
+    fn is_key(key: &str) -> bool {
+        let inverted = key.strip_prefix(RECORDS).and_then(|name| name.parse::<u64>().ok());
+        inverted.is_some_and(|inverted| Self::key(u64::MAX - inverted) == key)
+    }
+
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
         let record: Self = envelope::unwrap(key, bytes)?;
         let fits = Self::key(record.number) == key && record.number < u64::MAX;
@@ -111,14 +116,16 @@ impl Copied {
     }
 }
 
+/// The key that a staged manifest is to have. `None` if `key` is not of one.
+fn installed_as(key: &str) -> Option<String> {
+    let (prefix, name) = key.split_once('/')?.1.strip_prefix("backup/")?.rsplit_once('/')?;
+    let [epoch, _, _] = pages::parse_numbers(name)?;
+    Some(pages::imported_as(epoch).key(&format!("{prefix}/")))
+}
+
 /// Checks a staged manifest as what it is to become. `Ok(false)` if the key is not of one.
 fn check_staged(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
-    let installed_as = || {
-        let (prefix, name) = key.split_once('/')?.1.strip_prefix("backup/")?.rsplit_once('/')?;
-        let epoch = u64::from_str_radix(name.split_once('-')?.0, 16).ok()?;
-        Some(pages::imported_as(epoch).key(&format!("{prefix}/")))
-    };
-    let Some(installed_as) = installed_as() else { return Ok(false) };
+    let Some(installed_as) = installed_as(key) else { return Ok(false) };
     pages::check_object(&installed_as, body).map_err(|corrupt| Corrupt::new(key, corrupt.problem))
 }
 
@@ -207,12 +214,13 @@ impl Target {
 
     /// Also says whether it is installed.
     async fn read_newest(&self) -> Result<Option<(Record, bool)>, BackupError> {
-        let listed = self.bucket.list_page(RECORDS, None, 2).await;
-        let Some(first) = listed.first() else { return Ok(None) };
-        let found = self.bucket.get_sized(&first.key, first.size).await;
+        let Some(first) = self.bucket.first(RECORDS, Record::is_key).await else { return Ok(None) };
+        let mark = first.key.clone() + INSTALLED;
+        let (found, mark) =
+            futures::join!(self.bucket.get_sized(&first.key, first.size), self.bucket.get(&mark));
         let record =
             Record::decode(&first.key, &found.ok_or_else(|| PageError::Missing(first.key.clone()))?)?;
-        Ok(Some((record, listed.get(1).is_some_and(|second| second.key == first.key.clone() + INSTALLED))))
+        Ok(Some((record, mark.is_some())))
     }
 
     pub(super) async fn has_record_after(&self, record: &Record) -> bool {
@@ -235,9 +243,10 @@ impl Target {
         };
         let begins = copied.staged_as(shard);
         let claim = lease.create(&self.bucket, shard, copied.epoch);
-        let (_, staged) = futures::join!(claim, self.bucket.list_page(&begins, None, 1));
+        let (_, staged) =
+            futures::join!(claim, self.bucket.first(&begins, |key| installed_as(key).is_some()));
         // To commit a damaged one would spoil the backup that the target holds.
-        let key = &staged.first()?.key;
+        let key = &staged?.key;
         check_staged(key, &self.bucket.get(key).await?).ok()?;
         u64::from_str_radix(&key[begins.len()..], 16).ok()
     }
@@ -248,7 +257,7 @@ impl Target {
 
     pub(super) async fn commit(&self, record: &Record) -> Result<(), BackupError> {
         // The record would not stop a node that found the bucket empty just as we did.
-        let has_nodes = !self.bucket.list_page(keys::NODES, None, 1).await.is_empty();
+        let has_nodes = self.bucket.first(keys::NODES, |key| keys::parse_mark(key).is_some()).await.is_some();
         if has_nodes || !self.create(record).await {
             return Err(BackupError::Overtaken);
         }
@@ -281,15 +290,15 @@ impl Target {
         let folder = staging_folder(shard);
         let later = format!("{folder}{:016x}", copied.epoch.next().0);
         let staged = self.bucket.list(&folder, None).await.into_iter().map(|listed| listed.key);
-        self.bucket.delete(staged.filter(|key| *key < later).collect()).await;
+        self.bucket.delete(staged.filter(|key| *key < later && installed_as(key).is_some()).collect()).await;
         Ok(())
     }
 
     /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own.
     pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         match key.starts_with(RECORDS) {
-            true if key.ends_with(INSTALLED) => Ok(true),
-            true => Record::decode(key, body).map(|_| true),
+            true if Record::is_key(key) => Record::decode(key, body).map(|_| true),
+            true => Ok(key.strip_suffix(INSTALLED).is_some_and(Record::is_key)),
             false => check_staged(key, body),
         }
     }
