@@ -14,6 +14,7 @@
 //!
 //! With no account open, everything is granted.
 
+mod panics;
 mod pool;
 
 use std::{
@@ -25,6 +26,7 @@ use std::{
     },
 };
 
+pub use panics::{contain, is_panic_contained, panics};
 pub use pool::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 
 /// A step is about 20 ns: one instruction of SQLite's, or copying this many bytes.
@@ -61,6 +63,8 @@ pub enum Refusal {
     Scratch(usize),
     /// Its payer has all that the pool can spare.
     Share,
+    /// It met a bug of ours, and the panic was [contained](contain).
+    Panic,
 }
 
 /// Bytes that count differently from the rest of the heap.
@@ -116,6 +120,7 @@ pub struct Account(PhantomData<*const ()>);
 
 impl Account {
     pub fn open(terms: Terms) -> Self {
+        panics::forget();
         TALLY.with(|tally| {
             tally.held.set(0);
             #[cfg(debug_assertions)]
@@ -212,7 +217,7 @@ pub fn attribute(bytes: isize, to: Use) {
 #[inline]
 pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
     let held = TALLY.with(|tally| tally.held.get());
-    let done = work();
+    let done = panics::exposed(work);
     TALLY.with(|tally| tally.held.set(held));
     done
 }
@@ -222,7 +227,7 @@ pub fn uncharged<T>(work: impl FnOnce() -> T) -> T {
 pub fn unstoppable<T>(work: impl FnOnce() -> T) -> T {
     let (credit, ceiling) = TALLY.with(|tally| (tally.credit.get(), tally.ceiling.get()));
     TALLY.with(Tally::grant_everything);
-    let done = work();
+    let done = panics::exposed(work);
     TALLY.with(|tally| {
         tally.credit.set(credit);
         tally.ceiling.set(ceiling);
@@ -309,7 +314,9 @@ impl Ledger {
     }
 
     fn steps_left(&mut self, tally: &Tally) -> Result<i64, Refusal> {
-        if self.terms.stop.as_ref().is_some_and(|stop| stop.load(Ordering::Relaxed)) {
+        if panics() > 0 {
+            return Err(Refusal::Panic);
+        } else if self.terms.stop.as_ref().is_some_and(|stop| stop.load(Ordering::Relaxed)) {
             return Err(Refusal::Stopped);
         }
         let Some(left) = &mut self.terms.steps else { return Ok(i64::MAX) };

@@ -6,9 +6,11 @@
 //! is dropped and counted.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     fs::File,
     io::{self, Write},
     os::fd::AsFd,
+    panic::PanicHookInfo,
     time::Duration,
 };
 
@@ -53,13 +55,26 @@ pub fn start() -> io::Result<()> {
     let output = File::from(io::stderr().as_fd().try_clone_to_owned()?);
     std::thread::Builder::new().name("log".into()).spawn(move || drain(output))?;
     // The usual hook writes directly. Stuck there, a node that ought to die would keep its locks.
-    std::panic::set_hook(Box::new(|panic| {
-        let backtrace = std::backtrace::Backtrace::capture();
-        let is_captured = backtrace.status() == std::backtrace::BacktraceStatus::Captured;
-        say(&if is_captured { format!("{panic}\n{backtrace}") } else { panic.to_string() });
-        finish();
-    }));
+    std::panic::set_hook(Box::new(on_panic));
     Ok(())
+}
+
+/// A broken invariant stops the node: that costs seconds, where guessing could cost a payment. Only a statement's
+/// own work is excepted, since all that it has made can be thrown away.
+fn on_panic(panic: &PanicHookInfo) {
+    let backtrace = Backtrace::capture();
+    let is_captured = backtrace.status() == BacktraceStatus::Captured;
+    let words = if is_captured { format!("{panic}\n{backtrace}") } else { panic.to_string() };
+    if !account::is_panic_contained() {
+        say(&words);
+        finish();
+        std::process::abort();
+    }
+    say(&format!("a statement failed with XX000 because it {words}"));
+    // A panic that cannot unwind is followed by a second, after which the runtime aborts.
+    if account::panics() > 1 {
+        finish();
+    }
 }
 
 /// Adds a line as it is, whatever the log's filter and format.
@@ -107,4 +122,47 @@ fn drain(mut output: File) {
 
 fn count_lines(lines: &[u8]) -> u64 {
     lines.iter().filter(|&&byte| byte == b'\n').count() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{os::unix::process::ExitStatusExt, process::Command};
+
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+    const PLACE: &str = "PLACE_OF_THE_PANIC";
+
+    /// It runs again in a process of its own for each place.
+    #[test]
+    fn a_panic_aborts_the_process_unless_it_is_a_statements_own() {
+        if let Ok(place) = std::env::var(PLACE) {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            super::start().unwrap();
+            let bug = || panic!("in {place}");
+            let _ = account::contain(|| {
+                if place == "a statement" {
+                    bug()
+                }
+            });
+            let _ = account::contain(|| {
+                account::uncharged(|| {
+                    if place == "a shared cache" {
+                        bug()
+                    }
+                })
+            });
+            let _ = std::panic::catch_unwind(|| {
+                if place == "a task" {
+                    bug()
+                }
+            });
+            return super::finish();
+        }
+        for (place, aborts) in [("a statement", false), ("a shared cache", true), ("a task", true)] {
+            let mut again = Command::new(std::env::current_exe().unwrap());
+            let ended = again.arg("a_panic_aborts_the_process").env(PLACE, place).output().unwrap();
+            assert_eq!(ended.status.signal(), aborts.then_some(Signal::ABORT.as_raw()), "in {place}");
+            assert!(String::from_utf8_lossy(&ended.stderr).contains(&format!("in {place}")));
+        }
+    }
 }

@@ -52,7 +52,7 @@ impl Args {
         // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
         builder.global_queue_interval(3);
-        builder.max_blocking_threads(BLOCKING_THREADS);
+        builder.max_blocking_threads(BLOCKING_THREADS).thread_stack_size(host::STACK_BYTES);
         let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
         // The workers start first. The threads after them are for blocking work, and there may be many.
         let started = AtomicUsize::new(0);

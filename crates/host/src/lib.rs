@@ -23,6 +23,10 @@ pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, Warning
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
 
+/// For every thread that may parse, bind or run a statement. It holds the highest tree that `sql` lets through, with
+/// as much to spare. Only the part that is used takes memory.
+pub const STACK_BYTES: usize = 128 << 20;
+
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub type Set<K> = rustc_hash::FxHashSet<K>;
 

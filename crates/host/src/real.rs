@@ -22,7 +22,7 @@ pub fn start_runtime(builder: &mut Builder, threads: usize) -> std::io::Result<R
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
 static FOR_TENANTS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
-    builder.thread_name("tenant").on_thread_start(lower_priority);
+    builder.thread_name("tenant").thread_stack_size(crate::STACK_BYTES).on_thread_start(lower_priority);
     builder.build().expect("a runtime without timers or sockets asks nothing of the system")
 });
 

@@ -42,6 +42,8 @@ pub struct Tuning {
     pub threads_may_block: bool,
     /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
     pub stall_after_reserving: Option<Duration>,
+    /// For a simulation, which needs a statement that panics. No option of the command line sets it.
+    pub planted_bug: Option<sql::PlantedBug>,
 }
 
 impl Default for Tuning {
@@ -55,6 +57,7 @@ impl Default for Tuning {
             inline_steps: 100_000,
             threads_may_block: true,
             stall_after_reserving: None,
+            planted_bug: None,
         }
     }
 }

@@ -5,12 +5,10 @@ use std::{
     thread,
 };
 
+use host::STACK_BYTES;
 use parking_lot::Mutex;
 
 use crate::{Report, Story};
-
-/// Unoptimised futures of a whole node need more than a thread's usual two megabytes.
-const STACK_BYTES: usize = 32 << 20;
 
 impl Story {
     /// Runs `seeds` in order, and shows each report to `judge` until it has seen enough.

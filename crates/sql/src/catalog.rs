@@ -349,10 +349,19 @@ impl Catalog {
             Some((&FORMAT, rest))
                 if let Some(catalog) = postcard::from_bytes(rest).ok().filter(Self::is_sound) =>
             {
-                Ok(catalog)
+                Ok(catalog.without_lost_owners())
             }
             _ => fail!(CORRUPT, "the database's catalog is damaged, or of a newer format"),
         }
+    }
+
+    /// Earlier versions let a sequence outlive the materialized view that owned it.
+    fn without_lost_owners(mut self) -> Self {
+        let tables: host::Set<_> = self.tables.iter().map(|table| table.id).collect();
+        for sequence in &mut self.sequences {
+            sequence.owner.take_if(|owner| !tables.contains(&owner.relation));
+        }
+        self
     }
 
     /// Whether its tables refer only to what it has.

@@ -78,7 +78,7 @@ pub enum Stop {
     Unreadable(PageError),
     OverBudget,
     Canceled,
-    /// It needs more than it may have, and this is the error for its client. That depends on the node
+    /// It needs more than it may have, or it panicked, and this is the error for its client. That depends on the node
     /// and on what else is running, so unlike an error in a [`Run`] it is no answer to be compared
     /// with a replay's.
     OverLimit(Box<SqlError>),
@@ -91,7 +91,11 @@ pub enum Stop {
 pub struct Engine {
     seats: Seats,
     pool: Arc<Pool>,
+    planted_bug: Option<PlantedBug>,
 }
+
+/// For tests of what a panic costs. It is shown each statement of a run, once they have all made their changes.
+pub type PlantedBug = fn(&Statement);
 
 impl Default for Engine {
     fn default() -> Self {
@@ -102,7 +106,11 @@ impl Default for Engine {
 impl Engine {
     /// Its runs draw their memory, scratch files and written pages from `pool`.
     pub fn new(pool: Arc<Pool>) -> Self {
-        Self { seats: Seats::new(pool.size_in_bytes() / POOL_BYTES_PER_KEPT_BYTE), pool }
+        Self { seats: Seats::new(pool.size_in_bytes() / POOL_BYTES_PER_KEPT_BYTE), pool, planted_bug: None }
+    }
+
+    pub fn with_planted_bug(self, planted_bug: Option<PlantedBug>) -> Self {
+        Self { planted_bug, ..self }
     }
 
     pub fn pool(&self) -> &Arc<Pool> {
@@ -118,7 +126,9 @@ impl Engine {
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
         let (mut answers, mut drawn) = (Vec::with_capacity(statements.len()), Vec::new());
         let result = self.with_worker(options, |worker| {
-            run(worker, image, statements, options, &mut answers, &mut drawn)
+            let result = run(worker, image, statements, options, &mut answers, &mut drawn)?;
+            self.planted_bug.inspect(|bug| statements.iter().copied().for_each(bug));
+            Ok(result)
         })?;
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
@@ -136,7 +146,8 @@ impl Engine {
             return Ok(Err(error));
         }
         if Management::is(statement) {
-            return Ok(Management::parse(statement).map(|_| Description::new(Vec::new(), None)));
+            let parsed = self.on_account(options, || Management::parse(statement))?;
+            return Ok(parsed.map(|_| Description::new(Vec::new(), None)));
         }
         let is_missing = database::is_missing(image, options.database);
         let image = match database::existing(image, options.database, &[statement]) {
@@ -150,6 +161,7 @@ impl Engine {
     }
 
     /// Does other work for a statement, such as scanning it, within the limits that running it would have.
+    /// A panic in it is [`Stop::OverLimit`], with XX000.
     pub fn on_account<T>(&self, options: &RunOptions, work: impl FnOnce() -> T) -> Result<T, Stop> {
         let bytes = |limit: Option<u64>| limit.unwrap_or(Limits::default_bytes(&self.pool)) as usize;
         let payer = options.payer.unwrap_or(options.database);
@@ -160,21 +172,27 @@ impl Engine {
             scratch_bytes: bytes(options.limits.temp_file_limit),
             reservation: options.budget.is_none().then(|| self.pool.reservation(payer)),
         });
-        let done = work();
+        let done = account::contain(work);
         if options.budget.is_none() {
             // A thread for long work may now be idle for seconds.
             pages::heap::release_own_pages();
         }
         account.close()?;
-        Ok(done)
+        Ok(done?)
     }
 
-    fn with_worker<T>(
+    pub(crate) fn with_worker<T>(
         &self,
         options: &RunOptions,
         work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
-        self.seats.lend(|worker| self.on_account(options, || work(worker)))?
+        self.seats.lend(|worker| {
+            let done = self.on_account(options, || work(worker));
+            if account::panics() > 0 {
+                *worker = Worker::default();
+            }
+            done
+        })?
     }
 }
 

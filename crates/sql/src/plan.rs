@@ -158,6 +158,15 @@ pub enum Direct {
 }
 
 impl Direct {
+    pub fn height(&self) -> usize {
+        match self {
+            Self::Constant(_) | Self::Slot(_) => 1,
+            Self::Call(_, arguments) | Self::Builtin(_, arguments) => {
+                1 + arguments.iter().map(Self::height).max().unwrap_or(0)
+            }
+        }
+    }
+
     pub fn draws(&self) -> bool {
         match self {
             Self::Constant(_) | Self::Slot(_) => false,

@@ -22,8 +22,9 @@ use crate::{
 };
 
 const MAX_NESTING: usize = 120;
-/// The parser builds `1 + 1 + ...` without recursing, but dropping that tree recurses. A level takes a
-/// token at least, and some 100 bytes of stack.
+/// The bound on the height of every syntax tree, since a level takes a token at least. The parser builds `1 + 1 + ...`
+/// without recursing, but copying, comparing, printing and dropping that tree all recurse, at up to several KiB a
+/// level. [`host::STACK_BYTES`] is sized for that, so no code that walks a tree needs a check of its own.
 const MAX_CHAIN_TOKENS: usize = 10_000;
 /// Printing `int[][]...` or a chain of UNIONs recurses too, with larger frames.
 const TOKENS_PER_DIMENSION: usize = 200;
@@ -172,8 +173,13 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
             is_one_of(&token.token, &[SELECT]) && is_one_of(previous, &[UNION, EXCEPT, INTERSECT, ALL]);
         level.joins =
             if is_new_arm { 0 } else { level.joins + usize::from(is_one_of(&token.token, &[JOIN])) };
+        // An ORM qualifies every column, which makes the tree no higher.
+        let is_in_name = matches!(
+            (previous, &token.token),
+            (Token::Word(_), Token::Period) | (Token::Period, Token::Word(_))
+        );
         previous = &token.token;
-        level.since_comma += if is_dimension { TOKENS_PER_DIMENSION } else { 1 };
+        level.since_comma += if is_dimension { TOKENS_PER_DIMENSION } else { usize::from(!is_in_name) };
         level.longest = level.longest.max(level.since_comma + level.joins * TOKENS_PER_JOIN);
         match &token.token {
             Token::Comma => level.since_comma = 0,

@@ -341,3 +341,49 @@ pub fn read_only(command: Command) -> SqlError {
     let message = format!("cannot execute {} in a read-only transaction", tag.trim_end_matches([' ', '0']));
     SqlError::new(SqlState::READ_ONLY_TRANSACTION, message)
 }
+
+#[cfg(test)]
+mod tests {
+    use pages::Image;
+
+    use super::*;
+    use crate::{Arguments, Effect, Engine, RunOptions, sqlite::Bound};
+
+    /// Each bug strikes in an open SQLite transaction that has written.
+    #[test]
+    fn a_panic_in_or_around_sqlite_fails_only_its_run() {
+        let bugs: [fn(&Connection) -> Result<()>; 4] = [
+            |_| panic!("in our own code"),
+            |connection| connection.execute_once("SELECT pg_member(7)"),
+            |connection| {
+                connection.sqlite().create_collation("odd", |_, _| panic!("in a collation")).unwrap();
+                connection.execute_once("SELECT 'a' < 'b' COLLATE odd")
+            },
+            |connection| {
+                let (flags, ty) = (Default::default(), values::Type::Jsonb);
+                let mistyped = move |_: &mut rusqlite::functions::Context| {
+                    Ok(Bound(ty, Value::Array(vec![Value::Int(1)])))
+                };
+                connection.sqlite().create_scalar_function("odd", 0, flags, mistyped).unwrap();
+                connection.execute_once("SELECT odd()")
+            },
+        ];
+        let (engine, options) = (Engine::default(), RunOptions::new(crate::ALWAYS_THERE));
+        let run = |image: &Image, text: &str| {
+            let statement = Statement::new(text.into(), Arguments::default(), Effect::Write);
+            engine.run(image, &[&statement], &options).unwrap().result.unwrap()
+        };
+        let image = run(&Image::empty(), "CREATE TABLE t (a int)");
+        for bug in bugs {
+            let stopped = engine.with_worker(&options, |worker| {
+                worker.transact(&image, &options, |open| {
+                    open.connection.execute_once("BEGIN; CREATE TABLE half AS SELECT zeroblob(9000000)")?;
+                    bug(open.connection)
+                })
+            });
+            assert!(matches!(stopped, Err(Stop::OverLimit(error)) if error.state == SqlState::INTERNAL));
+            assert_eq!((engine.pool().bytes_held(), engine.kept_bytes()), (0, 0));
+            run(&image, "INSERT INTO t VALUES (1)");
+        }
+    }
+}

@@ -214,6 +214,13 @@ impl From<Refusal> for SqlError {
             Refusal::Stopped | Refusal::Budget => {
                 return Self::new(SqlState::CANCELED, "the run was stopped");
             }
+            Refusal::Panic => {
+                return Self::new(
+                    SqlState::INTERNAL,
+                    "internal error: the statement met a bug in Bucketbound",
+                )
+                .with_hint("Nothing was committed. The node's log says where it happened.");
+            }
             Refusal::Memory(limit) => (
                 SqlState::OUT_OF_MEMORY,
                 format!("out of memory: statement exceeds bucketbound.statement_memory ({}kB)", limit >> 10),

@@ -268,7 +268,11 @@ impl<B: Backend> Session<'_, B> {
                 scan_and_measure(scanner.seeing_schemas(sees_schemas), text, declared)
             })
         };
-        self.front.engine.on_account(&briefly, scan).ok()
+        let scanned = self.front.engine.on_account(&briefly, scan).ok();
+        if account::panics() > 0 {
+            SCANNER.take();
+        }
+        scanned
     }
 
     async fn scan_at_length(

@@ -140,10 +140,16 @@ pub fn install() {
 /// statement is prepared or stepped, and forbid it again in any callback that reads its arguments.
 #[inline]
 pub fn may_refuse<T>(allowed: bool, work: impl FnOnce() -> T) -> T {
-    let before = MAY_REFUSE.replace(allowed);
-    let done = work();
-    MAY_REFUSE.set(before);
-    done
+    /// The thread goes on to other statements after a panic.
+    struct Restore(bool);
+    impl Drop for Restore {
+        #[inline]
+        fn drop(&mut self) {
+            MAY_REFUSE.set(self.0);
+        }
+    }
+    let _before = Restore(MAY_REFUSE.replace(allowed));
+    work()
 }
 
 /// The steps that one of SQLite's instructions may take, given the values that it could be comparing.

@@ -150,7 +150,7 @@ pub(super) fn set_long_work(cluster: &Cluster, node: usize, time: Duration) {
     cluster.process(node, |process| process.set_long_work(time));
 }
 
-async fn send(cluster: &Cluster, sql: &str) -> Result<(), Failure> {
+pub(super) async fn send(cluster: &Cluster, sql: &str) -> Result<(), Failure> {
     cluster.log_in(cluster.dice.within(0..3)).await?.query(sql).await.map(drop)
 }
 

@@ -22,6 +22,7 @@ mod lineages;
 mod listings;
 mod locks;
 mod moments;
+mod panics;
 mod payments;
 mod reads;
 mod rewinds;
@@ -242,6 +243,7 @@ pub const STORIES: &[Story] = &stories![
     locks::a_write_waits_for_a_thread_without_its_lock in watched_trio,
     locks::payments_in_every_order_are_never_refused in watched_trio,
     locks::wide_payments_among_equals_do_not_jam in crowds::prepare_nearby,
+    panics::statements_panic_under_locks_and_in_payments in panics::plant_a_bug,
     tenants::a_writer_loses_its_client in watched_trio,
     tenants::a_writer_loses_its_clients_node in watched_trio,
     tenants::a_writers_node_is_paused in watched_trio,

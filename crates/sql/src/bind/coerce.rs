@@ -240,6 +240,11 @@ impl Binder<'_> {
             .first()
             .and_then(|first| first.domain)
             .filter(|&id| values.iter().all(|it| it.domain == Some(id)));
+        // The result would be read as its first branch is, though only that branch's rows have their fields there.
+        let is_row = |value: &Typed| matches!(value.alias, Some(Alias::Expanded { .. }));
+        if values.iter().any(is_row) && values.windows(2).any(|pair| pair[0].alias != pair[1].alias) {
+            return refuse("a row as a value");
+        }
         let values = self.like_aliases(values)?;
         let mut values = self.coerce_all(values, &common)?;
         values.iter_mut().for_each(|value| (value.collation, value.domain) = (collation, domain));
@@ -439,8 +444,11 @@ pub fn types(values: &[Typed]) -> Vec<Type> {
     values.iter().map(|value| value.ty).collect()
 }
 
+/// The arguments of a direct call. Functions and views put one expression inside another, so what is built can be far
+/// higher than anything that was written. That is left to SQLite, which has the same bound and refuses it with 54001.
 pub fn directs(values: Vec<Typed>) -> Option<Vec<Direct>> {
-    values.into_iter().map(|value| value.direct).collect()
+    const MAX_HEIGHT: usize = 1000;
+    values.into_iter().map(|value| value.direct.filter(|direct| direct.height() < MAX_HEIGHT)).collect()
 }
 
 /// A routine's symbol and arguments, as a callback takes them.

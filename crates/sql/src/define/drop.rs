@@ -136,7 +136,11 @@ impl Definer<'_> {
         self.catalog.views.retain(|view| !views.contains(&view.id));
         let materialized =
             Vec::from_iter(self.catalog.tables.extract_if(.., |table| views.contains(&table.id)));
-        materialized.iter().try_for_each(|table| self.sqlite(&format!("DROP TABLE {}", layout::table(table))))
+        for table in materialized {
+            self.sqlite(&format!("DROP TABLE {}", layout::table(&table)))?;
+            self.drop_dependents(&|part| part.relation == table.id, true)?;
+        }
+        Ok(())
     }
 
     pub(super) fn drop_foreign_keys(

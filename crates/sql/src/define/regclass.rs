@@ -6,7 +6,7 @@
 
 use std::{borrow::Cow, ops::ControlFlow};
 
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Visit, VisitMut};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut};
 use values::Result;
 
 use super::{Definer, drop::may_go, rename::expressions};
@@ -158,31 +158,11 @@ impl Requalifier<'_> {
     }
 }
 
-/// Stops at an expression that is too deep to be copied, which recurses.
-struct Depth(usize);
-
-impl ast::Visitor for Depth {
-    type Break = ();
-
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-        const MAX_DEPTH: usize = 200;
-        self.0 += 1;
-        if self.0 > MAX_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
-
-    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-        self.0 -= 1;
-        ControlFlow::Continue(())
-    }
-}
-
 impl Definer<'_> {
     /// A part of a definition, with its names such that they mean the same without the session's search path.
-    pub(super) fn qualified<'t, T: Clone + Visit + VisitMut>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
+    pub(super) fn qualified<'t, T: Clone + VisitMut>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
         if *self.path == *STORED_PATH {
             return Ok(Cow::Borrowed(tree));
-        } else if Visit::visit(tree, &mut Depth(0)).is_break() {
-            return Err(syntax::too_deep());
         }
         let mut tree = tree.clone();
         requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))

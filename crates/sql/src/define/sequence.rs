@@ -102,7 +102,9 @@ impl Definer<'_> {
             return refuse("a sequence that a view owns");
         }
         let table = self.table_named(table)?;
-        if table.schema != sequence.schema {
+        if table.query.is_some() {
+            fail!(WRONG_OBJECT_TYPE, "sequence cannot be owned by relation \"{}\"", table.name);
+        } else if table.schema != sequence.schema {
             fail!(WRONG_OBJECT_STATE, "sequence must be in same schema as table it is linked to");
         }
         Ok(Some(Part { relation: table.id, column: Some(table.position(column)?) }))

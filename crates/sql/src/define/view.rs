@@ -59,7 +59,7 @@ impl Definer<'_> {
     pub(super) fn create_view(&mut self, written: &NewView) -> Result<()> {
         let NewView { name, or_replace, columns: names, parameters, query } = written;
         let query = &*self.qualified(query)?;
-        // This comes first because it limits the depth, which printing the query does not.
+        // This comes first so that a query that cannot be bound gets its own error.
         self.binder().subquery(query)?;
         let query = syntax::stored(query, syntax::query)?;
         let (outputs, uses, sources) = self.bind_view(&query, &[])?;

@@ -219,7 +219,7 @@ struct Group {
     previous: Option<Vec<Value>>,
 }
 
-/// A panic ends the process, so nobody sees a state that it left half changed.
+/// A panic fails the run, so nobody believes a state that it left half changed.
 type Folding = AssertUnwindSafe<Group>;
 
 impl functions::Aggregate<Folding, Bound<Value>> for Fold {

@@ -124,7 +124,11 @@ pub fn failure(error: rusqlite::Error) -> SqlError {
         // There is no disk: the page store has refused.
         Some(ErrorCode::DiskFull) => return limits::writes_too_much(),
         Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => SqlState::LIMIT_EXCEEDED,
-        Some(ErrorCode::Unknown) | None if message.contains("too large") => return syntax::too_deep(),
+        Some(ErrorCode::Unknown) | None
+            if ["too large", "Recursion limit"].iter().any(|it| message.contains(it)) =>
+        {
+            return syntax::too_deep();
+        }
         Some(ErrorCode::Unknown) | None => {
             return SqlError::unsupported("a statement of this shape", "Try writing it more simply.")
                 .with_detail(format!("SQLite said: {message}"));
@@ -139,7 +143,8 @@ pub struct Bound<V>(pub Type, pub V);
 
 impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
     fn to_sql(&self, target: Assign) -> rusqlite::Result<()> {
-        match self.0.to_cell(self.1.borrow()) {
+        // For a callback's result, rusqlite calls this straight from C and catches nothing.
+        match account::contain(|| self.0.to_cell(self.1.borrow())).unwrap_or(Cell::Null) {
             Cell::Null => target.assign_null(),
             Cell::Integer(number) => target.assign_int(number),
             Cell::Real(number) => target.assign_real(number),

@@ -3,7 +3,7 @@
 use values::{
     Result,
     Type::{self, Oid, Text},
-    Value, quote_identifier as quote,
+    Value, fail, quote_identifier as quote,
 };
 
 use super::{
@@ -167,6 +167,7 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_read_each", &[Text, Type::Array(&Text)], Type::Array(&Oid), each),
     define("pg_write_each", &[Text, Type::Array(&Oid)], Type::Array(&Text), each),
     define("oidvectortypes", &[Type::Array(&Oid)], Text, |context, types| {
+        without_nulls(&types[0])?;
         let names = each(context, &["regtypeout".into(), types[0].clone()])?;
         Ok(Vec::from_iter(names.array().iter().map(Value::text)).join(", ").into())
     }),
@@ -182,7 +183,16 @@ fn each(context: &mut Context, arguments: &[Value]) -> Result<Value> {
 }
 
 fn vector(_: &mut Context, vector: &[Value]) -> Result<Value> {
-    Ok(Vec::from_iter(vector[0].array().iter().map(|number| number.int().to_string())).join(" ").into())
+    let numbers = without_nulls(&vector[0])?.iter().map(|number| number.int().to_string());
+    Ok(Vec::from_iter(numbers).join(" ").into())
+}
+
+/// An ordinary array passes for a vector here, and may hold what a vector cannot.
+fn without_nulls(vector: &Value) -> Result<&[Value]> {
+    if vector.array().iter().any(Value::is_null) {
+        fail!(DATATYPE_MISMATCH, "an oidvector or int2vector cannot hold NULL");
+    }
+    Ok(vector.array())
 }
 
 /// An alias type's input is a name, or the oid itself.

@@ -1,6 +1,7 @@
 //! What the engine promises besides answers.
 
 mod caches;
+mod crashes;
 mod indexes;
 mod limits;
 mod sequences;

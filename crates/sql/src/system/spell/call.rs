@@ -208,7 +208,9 @@ impl Speller<'_> {
                     other => *other,
                 };
                 let mut sequence = self.expression(sequence).filter(|name| name.ty == Type::Unknown)?;
-                if let Some(context) = self.style.names {
+                if let Some(context) =
+                    self.style.names.filter(|_| sequence.constant != Some(values::Value::Null))
+                {
                     let name = syntax::name_in(sequence.constant?.text()).ok()?;
                     let name = context.visible_name(context.catalog.find(&name, STORED_PATH)?);
                     sequence = self.constant(name.into(), Type::Unknown);

@@ -1,0 +1,138 @@
+//! Statements that once stopped a node.
+
+use crate::support::Database;
+
+#[test]
+fn a_default_that_draws_from_no_sequence_can_be_shown() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE notes (id bigint DEFAULT nextval(NULL))");
+    let shown = database.run("SELECT pg_get_expr(adbin, adrelid) AS it FROM pg_attrdef");
+    assert_eq!(shown, "it\nnextval(NULL::regclass)");
+}
+
+#[test]
+fn a_vector_holds_no_null() {
+    for call in
+        ["oidvectortypes('{NULL}'::oid[])", "oidvectorout('{1,NULL}'::oid[])", "int2vectorout('{NULL}')"]
+    {
+        assert_eq!(Database::new().run(&format!("SELECT {call}")), "ERROR 42804");
+    }
+}
+
+#[test]
+fn a_materialized_view_owns_no_sequence() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE t (a int); CREATE MATERIALIZED VIEW m AS TABLE t; CREATE SEQUENCE s");
+    for statement in ["CREATE SEQUENCE other OWNED BY m.a", "ALTER SEQUENCE s OWNED BY m.a"] {
+        assert_eq!(database.run(statement), "ERROR 42809");
+    }
+}
+
+#[test]
+fn rows_with_their_fields_in_different_places_are_not_united() {
+    let row = "information_schema._pg_expandarray(ARRAY[5])";
+    let united = |first: &str| {
+        Database::new()
+            .run(&format!("SELECT (r).x FROM (SELECT {first}, {row} r UNION ALL SELECT 1, {row}) s"))
+    };
+    assert_eq!(united("generate_series(1, 1)"), "ERROR 0A000");
+    assert_eq!(united("1"), "x\n5\n5");
+}
+
+/// Half of what a node's threads have.
+fn on_half_a_stack(test: impl FnOnce(&mut Database) + Send + 'static) {
+    let test = || {
+        let mut database = Database::new();
+        database.run("CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 1)");
+        database.image = attempt_on_a_path(&database, "CREATE SCHEMA s").result.unwrap();
+        test(&mut database);
+    };
+    std::thread::Builder::new().stack_size(host::STACK_BYTES / 2).spawn(test).unwrap().join().unwrap();
+}
+
+/// Runs under a search path of two schemas, where definitions are copied to have their names qualified.
+fn attempt_on_a_path(database: &Database, text: &str) -> sql::Run {
+    let settings =
+        sql::Settings { search_path: Some(vec!["public".into(), "s".into()]), ..Default::default() };
+    let mut all = crate::statements(text, 0).unwrap();
+    for statement in &mut all {
+        (statement.settings, statement.naming.sees_schemas) = (Some(settings.clone().into()), true);
+    }
+    crate::attempt(&database.engine, &database.image, &all, &crate::options(true)).unwrap()
+}
+
+fn run_on_a_path(database: &Database, text: &str) -> String {
+    crate::show(&attempt_on_a_path(database, text))
+}
+
+#[test]
+fn a_thousand_ors_work_wherever_a_condition_does() {
+    on_half_a_stack(|database| {
+        let ors = Vec::from_iter((0..1000).map(|at| format!("t.a = {at} AND t.b = 1"))).join(" OR ");
+        for (statement, answer) in [
+            ("SELECT a FROM t WHERE #", "a\n1"),
+            ("UPDATE t SET b = 2 WHERE #", "UPDATE 1"),
+            ("CREATE VIEW v AS SELECT a FROM t WHERE #; TABLE v", "a\n1"),
+            ("CREATE MATERIALIZED VIEW v AS SELECT a FROM t WHERE #; TABLE v", "a\n1"),
+            ("MERGE INTO t USING (SELECT a FROM t WHERE #) s ON true WHEN MATCHED THEN DELETE", "MERGE 1"),
+            ("ALTER TABLE t ADD CHECK (#); INSERT INTO t VALUES (999, 1)", "INSERT 0 1"),
+        ] {
+            let found = run_on_a_path(database, &statement.replace('#', &ors));
+            assert!(found.ends_with(answer), "{statement}: {found}");
+        }
+    });
+}
+
+/// Each chain is as long as the parser takes, and then longer.
+#[test]
+fn the_highest_trees_fit_the_stack() {
+    on_half_a_stack(|database| {
+        let queries = [
+            ("SELECT a#  FROM t", " NOTNULL", 1),
+            ("SELECT a# FROM t", " + 1", 2),
+            ("SELECT a# FROM t", "::int", 2),
+            ("SELECT a FROM t WHERE true#", " OR true", 2),
+            ("SELECT a FROM t GROUP BY ROLLUP (a, a#)", " NOTNULL", 1),
+            ("SELECT a FROM t#", " UNPIVOT(a FOR b IN (c))", 2),
+            ("SELECT a FROM t#", " UNION SELECT 1", 19),
+        ];
+        let places = [
+            "#",
+            "CREATE VIEW v AS #",
+            "CREATE MATERIALIZED VIEW v AS #",
+            "MERGE INTO t USING (#) s ON false WHEN MATCHED THEN DELETE",
+            "CREATE INDEX ON t (((#)::text COLLATE \"C\"))",
+            "CREATE FUNCTION f() RETURNS int RETURN (#)",
+        ];
+        for (place, (query, link, tokens)) in
+            places.iter().flat_map(|place| queries.map(|query| (place, query)))
+        {
+            for length in [9_900 / tokens, 10_100 / tokens] {
+                let found =
+                    run_on_a_path(database, &place.replace('#', &query.replace('#', &link.repeat(length))));
+                assert!(!found.contains("ERROR XX"), "{place} with {link}: {found}");
+                assert!(length * tokens < 10_000 || found == "ERROR 54001", "{place} with {link}: {found}");
+            }
+        }
+        // After a syntax error, the chain is dropped from deep inside the parser.
+        let text =
+            format!("SELECT {}1{} + + {}", "(SELECT ".repeat(35), " NOTNULL".repeat(9000), ")".repeat(35));
+        assert!(database.run(&text).starts_with("ERROR"));
+    });
+}
+
+#[test]
+fn functions_cannot_build_a_higher_tree_than_sqlite_takes() {
+    on_half_a_stack(|database| {
+        let nested = |name: &str, times, inner| {
+            format!("{}{inner}{}", format!("{name}(").repeat(times), ")".repeat(times))
+        };
+        for (name, body) in [("f", nested("abs", 40, "x")), ("g", nested("f", 10, "x"))] {
+            database
+                .run(&format!("CREATE FUNCTION {name}(x int) RETURNS int LANGUAGE sql AS 'SELECT {body}'"));
+        }
+        for (times, answer) in [(2, "INSERT 0 1"), (3, "ERROR 54001"), (12, "ERROR 54001")] {
+            assert_eq!(database.run(&format!("INSERT INTO t VALUES ({})", nested("g", times, "1"))), answer);
+        }
+    });
+}
