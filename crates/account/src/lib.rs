@@ -26,7 +26,7 @@ use std::{
     },
 };
 
-pub use panics::{contain, is_panic_contained, panics};
+pub use panics::{all_panics, contain, is_panic_contained, panics};
 pub use pool::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 
 /// A step is about 20 ns: one instruction of SQLite's, or copying this many bytes.

@@ -16,8 +16,9 @@ use crate::{Refusal, TALLY};
 
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
-    /// Since an account was last opened.
-    static PANICS: Cell<u32> = const { Cell::new(0) };
+    static PANICS: Cell<u64> = const { Cell::new(0) };
+    /// How many of those came before an account was last opened.
+    static EARLIER: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Does a statement's work. A panic in it makes the account refuse.
@@ -26,7 +27,7 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Refusal> {
     HOOK.call_once(|| {
         let earlier = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
-            PANICS.set(PANICS.get().saturating_add(1));
+            PANICS.set(PANICS.get() + 1);
             TALLY.with(|tally| tally.credit.set(-1));
             earlier(panic);
         }));
@@ -53,10 +54,15 @@ pub fn is_panic_contained() -> bool {
 
 /// How often this thread has panicked since it last opened an account. After a panic, whatever the run could reach
 /// may be half changed, and must be thrown away.
-pub fn panics() -> u32 {
+pub fn panics() -> u64 {
+    PANICS.get() - EARLIER.get()
+}
+
+/// The same in all of this thread's life. For tests, to which a panic is a failure even if it is contained.
+pub fn all_panics() -> u64 {
     PANICS.get()
 }
 
 pub(crate) fn forget() {
-    PANICS.set(0);
+    EARLIER.set(PANICS.get());
 }

@@ -179,6 +179,8 @@ pub struct Settings {
     pub as_of: Option<i64>,
     pub tracks_statements: bool,
     pub for_statements: Option<Arc<sql::Settings>>,
+    /// Of those, since any change may copy them, and a savepoint or a pending statement may keep each copy.
+    weight: Weight,
 }
 
 impl Settings {
@@ -188,6 +190,7 @@ impl Settings {
         values.insert("session_authorization", user.into());
         values.insert("is_superuser", on_or_off(is_administrator).into());
         Self {
+            weight: values.weight.tally().weigh(0),
             values: Arc::new(values),
             application_name: None,
             search_path: None,
@@ -439,6 +442,12 @@ impl Scoped {
     }
 
     pub fn change(&mut self, local: bool, change: impl Fn(&mut Settings) -> Result<()>) -> Result<()> {
+        let change = |settings: &mut Settings| {
+            let changed = change(settings);
+            let bytes = settings.for_statements.as_deref().map_or(0, sql::Settings::size_in_bytes);
+            settings.weight = settings.tally().weigh(bytes);
+            changed
+        };
         let alike = Arc::ptr_eq(&self.current, &self.after_commit);
         change(Arc::make_mut(&mut self.current))?;
         match (local, alike) {

@@ -80,10 +80,13 @@ impl Story {
         if setup.work_is_free {
             executor.make_work_free();
         }
-        let cluster = Cluster::new(&executor, setup);
+        let (cluster, earlier_panics) = (Cluster::new(&executor, setup), account::all_panics());
         let result = match (executor.block_on(self.unfold(&cluster)), executor.first_panic()) {
             (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
             (_, Some(message)) => Err(Failure::Panic(message)),
+            _ if account::all_panics() > earlier_panics && cluster.setup.node.planted_bug.is_none() => {
+                Err(Failure::Panic("in a statement".into()))
+            }
             (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
         };
         let (trace, simulated, census) = (executor.trace(), executor.now(), cluster.bucket.census());

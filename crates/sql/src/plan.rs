@@ -266,6 +266,7 @@ pub struct Writer {
     pub width: usize,
     /// Its parameters are the locator.
     pub delete: String,
+    pub weight: crate::schema::Weight,
 }
 
 /// A unique index, or an exclusion constraint.

@@ -4,7 +4,10 @@
 //! also depend on where each table's root page is, and are shared by the *fingerprint*, which every
 //! change of schema writes into the file's header, where it can be read without SQLite.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use host::Map;
 use pages::Image;
@@ -30,10 +33,23 @@ pub struct Schema {
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
     writers: Mutex<Map<Id, Arc<Writer>>>,
+    /// What all the writers of one worker take.
+    writer_bytes: Arc<AtomicUsize>,
+}
+
+/// A writer's part of that, for as long as a schema or a plan keeps it. The catalog's size says nothing of it, since
+/// a check of ten bytes can call functions that expand to megabytes.
+#[derive(Default)]
+pub struct Weight(Option<(usize, Arc<AtomicUsize>)>);
+
+impl Drop for Weight {
+    fn drop(&mut self) {
+        self.0.as_ref().inspect(|(bytes, total)| _ = total.fetch_sub(*bytes, Relaxed));
+    }
 }
 
 impl Schema {
-    pub fn new(catalog: Catalog, digest: blake3::Hash, bytes: usize) -> Self {
+    pub fn new(catalog: Catalog, digest: blake3::Hash, bytes: usize, writer_bytes: Arc<AtomicUsize>) -> Self {
         let has_deferrable_keys = catalog.deferrable().next().is_some();
         let has_unvalidated_keys = catalog.foreign_keys().any(|(_, key)| !key.validated);
         let has_partial_indexes =
@@ -46,6 +62,7 @@ impl Schema {
             has_unvalidated_keys,
             has_partial_indexes,
             writers: Mutex::default(),
+            writer_bytes,
         }
     }
 
@@ -54,7 +71,11 @@ impl Schema {
         if let Some(writer) = writers.get(&table) {
             return Ok(writer.clone());
         }
-        let writer = Binder::for_definition(&self.catalog, true).writer(self.catalog.table(table))?;
+        let bind = || Binder::for_definition(&self.catalog, true).writer(self.catalog.table(table));
+        let (writer, bytes) = account::measure(bind);
+        let mut writer = writer?;
+        self.writer_bytes.fetch_add(bytes, Relaxed);
+        writer.weight = Weight(Some((bytes, self.writer_bytes.clone())));
         // What was made after a refusal may be incomplete, and must not be kept.
         account::spend(0)?;
         Ok(writers.entry(table).or_insert(Arc::new(writer)).clone())

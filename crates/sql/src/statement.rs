@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
 use crate::{
-    Naming, Staging,
+    CurrentValues, Naming, Staging,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     sequence::Grants,
 };
@@ -126,6 +126,18 @@ pub struct Settings {
     pub temporary: Option<crate::advisory::Hold>,
 }
 
+impl Settings {
+    /// Of the parts whose length a client chooses.
+    pub fn size_in_bytes(&self) -> usize {
+        let zones = self.time_zone.len() + self.prepared_in.as_ref().map_or(0, String::len);
+        zones + size_of_strings(self.search_path.iter().flatten())
+    }
+}
+
+fn size_of_strings<'a>(strings: impl Iterator<Item = &'a String>) -> usize {
+    strings.map(|string| size_of::<String>() + string.len()).sum()
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -194,14 +206,18 @@ impl Statement {
 
     /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.
     pub fn size_in_bytes(&self) -> usize {
-        let path = self.naming.session.iter().flat_map(|session| &session.path);
-        let path =
-            path.chain(self.settings.iter().flat_map(|settings| settings.search_path.iter().flatten()));
-        let settings = self.naming.session.iter().flat_map(|session| &session.settings);
-        let path = path.chain(settings.flat_map(|(name, value)| [name, value]));
+        let session = self.naming.session.as_deref();
+        let path = session.iter().flat_map(|session| &session.path);
+        let settings = session.iter().flat_map(|session| &session.settings);
         let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
-        let names: usize = path.chain(databases).map(|name| size_of::<String>() + name.len()).sum();
-        self.template.len() + self.arguments.size_in_bytes() + names
+        let roles = self.roles.iter().flat_map(|all| all.iter().map(|(name, ..)| name));
+        let names =
+            path.chain(settings.flat_map(|(name, value)| [name, value])).chain(databases).chain(roles);
+        self.template.len()
+            + self.arguments.size_in_bytes()
+            + size_of_strings(names)
+            + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
+            + session.and_then(|session| session.drew.as_ref()).map_or(0, CurrentValues::size_in_bytes)
     }
 
     /// Asks whether the database exists, and counts 1 if it does.

@@ -5,7 +5,10 @@
 
 use std::{
     hash::{Hash, Hasher},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use account::Use;
@@ -37,7 +40,7 @@ const ALL_CONNECTIONS_BYTES: isize = 32 << 20;
 /// The schemas that connections keep alive, besides the one that was used last.
 const ALL_SCHEMAS_BYTES: usize = 32 << 20;
 const CACHE_BYTES: usize = 16 << 20;
-/// A catalog's rough size in memory, with its plans for writing, for each byte of its encoding.
+/// A catalog's rough size in memory, at worst, for each byte of its encoding.
 const BYTES_PER_CATALOG_BYTE: usize = 30;
 const CATALOG_BYTES_PER_STEP: usize = 8;
 /// What parsing and typing take before they first pay for themselves.
@@ -92,10 +95,11 @@ impl Pooled {
 impl Worker {
     /// Roughly what it keeps between runs.
     pub fn bytes(&self) -> usize {
-        let Caches { schemas, trees, plans } = &self.caches;
+        let Caches { schemas, trees, plans, writer_bytes } = &self.caches;
         let connection = |pooled: &Pooled| NEW_CONNECTION_BYTES.saturating_add_signed(pooled.bytes);
         let connections: usize = self.connections.iter().map(connection).sum();
-        connections + self.schema_bytes + schemas.bytes() + trees.bytes() + plans.bytes()
+        let cached = schemas.bytes() + trees.bytes() + plans.bytes() + writer_bytes.load(Relaxed);
+        connections + self.schema_bytes + cached
     }
 
     /// Does `work` on an image that is not empty, and returns its result with the image it committed.
@@ -198,6 +202,7 @@ pub struct Caches {
     trees: Cache<Arc<str>, (Arc<Tree>, usize)>,
     /// By a weak hash, so each says in full what it is for.
     plans: Cache<u64, Arc<Cached>>,
+    writer_bytes: Arc<AtomicUsize>,
 }
 
 pub struct Cached {
@@ -214,6 +219,7 @@ impl Default for Caches {
             schemas: Cache::new(CACHE_BYTES),
             trees: Cache::new(CACHE_BYTES / 2),
             plans: Cache::new(CACHE_BYTES),
+            writer_bytes: Arc::default(),
         }
     }
 }
@@ -255,7 +261,8 @@ impl Caches {
         if let Some(schema) = self.schemas.get(&digest) {
             return Ok(schema);
         }
-        let schema = Arc::new(Schema::new(catalog()?, digest, 1024 + encoded.len() * BYTES_PER_CATALOG_BYTE));
+        let bytes = 1024 + encoded.len() * BYTES_PER_CATALOG_BYTE;
+        let schema = Arc::new(Schema::new(catalog()?, digest, bytes, self.writer_bytes.clone()));
         self.schemas.insert(digest, schema.clone(), schema.bytes);
         Ok(schema)
     }

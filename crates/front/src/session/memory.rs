@@ -38,6 +38,7 @@ impl<B: Backend> Session<'_, B> {
             + self.pending.size_in_bytes()
             + self.portals.uncounted_bytes()
             + self.copying.as_ref().map_or(0, |copy| copy.size_in_bytes())
+            + self.drew.size_in_bytes()
             + self.memory.tally.bytes()
     }
 

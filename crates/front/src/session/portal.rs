@@ -117,7 +117,10 @@ impl Portals {
 
     fn size_in_bytes(&self, most_of_a_result: usize) -> usize {
         let size = |portal: &Portal| match &portal.state {
-            State::Bound(binding) => binding.arguments.size_in_bytes(),
+            State::Bound(binding) => {
+                binding.arguments.size_in_bytes()
+                    + binding.settings.as_deref().map_or(0, sql::Settings::size_in_bytes)
+            }
             State::Run | State::Failed => 0,
             State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };

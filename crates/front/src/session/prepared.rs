@@ -40,8 +40,8 @@ pub struct Prepared {
     /// A type for each parameter, or 0 where the client left it to us.
     pub declared: Vec<u32>,
     types: OnceLock<Types>,
-    /// Those in force when it was prepared.
-    settings: Option<Arc<sql::Settings>>,
+    /// The time zone in which it was prepared.
+    zone: Box<str>,
     /// Where it was first bound, if it had no types by then.
     pub first_database: OnceLock<Arc<str>>,
     /// For `pg_stat_activity`.
@@ -69,11 +69,11 @@ impl<B: Backend> Session<'_, B> {
     ) -> Arc<Prepared> {
         let is_about_roles = matches!(statement, Some(Scanned::Control(Control::Role { .. })));
         let shown = Box::<str>::from(if is_about_roles { HIDDEN } else { shown(text) });
-        let size = STATEMENT_OVERHEAD + text.len() + shown.len() + 8 * declared.len();
+        let zone = Box::<str>::from(zone(&self.settings.current.for_statements));
+        let size = STATEMENT_OVERHEAD + text.len() + shown.len() + zone.len() + 8 * declared.len();
         let (types, first_database) = Default::default();
         let _weight = self.weigh_prepared(size + name.len() + scanned_bytes);
-        let settings = self.settings.current.for_statements.clone();
-        Arc::new(Prepared { statement, declared, types, settings, first_database, shown, size, _weight })
+        Arc::new(Prepared { statement, declared, types, zone, first_database, shown, size, _weight })
     }
 }
 
@@ -125,9 +125,9 @@ impl Prepared {
 
     /// Makes a run of it fail if the time zone has changed in a way that its literals would feel.
     pub fn hold_to_zone(&self, statement: &mut Statement) {
-        if zone(&self.settings) != zone(&statement.settings) {
+        if *self.zone != *zone(&statement.settings) {
             Arc::make_mut(statement.settings.get_or_insert_default()).prepared_in =
-                Some(zone(&self.settings).into());
+                Some(self.zone.to_string());
         }
     }
 

@@ -49,6 +49,7 @@ async fn mutated_messages() {
             serving.await
         });
         assert!(matches!(ended.await, Ok(Ok(()))), "on {}", input.escape_ascii());
+        assert_eq!(account::all_panics(), 0, "on {}", input.escape_ascii());
         server.databases.take_calls();
     }
 }

@@ -16,12 +16,16 @@ const MIB: usize = 1 << 20;
 
 /// A merchant's connection to a server that has 32 MiB for requests and results.
 async fn merchant() -> (Server, Wire) {
+    merchant_with(&["user", "m"]).await
+}
+
+async fn merchant_with(parameters: &[&str]) -> (Server, Wire) {
     let server = Server::new(Config { transit_bytes: Some(32 * MIB), ..Config::default() });
     let set_up = "Q CREATE DATABASE m; CREATE TABLE m.t (a int); CREATE USER m; GRANT ALL ON DATABASE m TO m";
     let mut administrator = server.connect().await;
     administrator.check(set_up, "C(CREATE DATABASE) C(CREATE TABLE) C(CREATE ROLE) C(GRANT) Z(I)").await;
     let mut merchant = Wire::new(server.accept().0);
-    merchant.write(&startup(&["user", "m"])).await;
+    merchant.write(&startup(parameters)).await;
     merchant.receive_until_ready(1).await;
     (server, merchant)
 }
@@ -64,7 +68,11 @@ impl Messages {
 
 /// The first error that these requests meet. Each is answered with one ReadyForQuery.
 async fn first_error(requests: impl IntoIterator<Item = Messages>) -> String {
-    let (_server, mut merchant) = merchant().await;
+    first_error_in(&["user", "m"], requests).await
+}
+
+async fn first_error_in(parameters: &[&str], requests: impl IntoIterator<Item = Messages>) -> String {
+    let (_server, mut merchant) = merchant_with(parameters).await;
     for Messages(request) in requests {
         merchant.write(&request).await;
         loop {
@@ -76,6 +84,28 @@ async fn first_error(requests: impl IntoIterator<Item = Messages>) -> String {
         }
     }
     "none".into()
+}
+
+/// Each keeps a copy of something long for every few bytes that it sends.
+#[tokio::test]
+async fn copies_of_a_sessions_settings_are_counted() {
+    let path = format!("SET search_path = public{};", ",a".repeat(5000));
+    let zone = format!("SET TimeZone = '<{}>+1';", "A".repeat(16_000));
+    let numbered =
+        |text: &str, count| String::from_iter((0..count).map(|at| text.replace('#', &at.to_string())));
+    let cases = [
+        (&path, numbered("BEGIN; SET check_function_bodies = on; SAVEPOINT a;", 500)),
+        (&zone, numbered("SET check_function_bodies = on; PREPARE p# AS SELECT 1;", 4000)),
+        (&zone, numbered("TABLE t;", 4000)),
+    ];
+    let trials = cases.map(|(set_up, text)| async move {
+        first_error_in(
+            &["user", "m", "database", "m"],
+            [set_up, &text].map(|it| Messages::default().query(it)),
+        )
+        .await
+    });
+    assert_eq!(futures::future::join_all(trials).await, ["E(53200)"; 3]);
 }
 
 /// Each would keep several times the 32 MiB, out of sight of any count of what the session can still name.

@@ -38,6 +38,9 @@ struct Touched {
     standing: Vec<usize>,
     /// What the standing steps did to sequences that this transaction made, by their places in `standing`.
     drawn: Vec<Drawn>,
+    /// Each savepoint at which another number of steps stood than at the one before, and that number. Savepoints are
+    /// never released here, so they must cost nothing for a shard that was left alone between them.
+    depths: Vec<(usize, usize)>,
     /// The depth of the last rollback, and how many steps there were after it.
     rolled_back: Option<(usize, usize)>,
     pin: Token,
@@ -53,6 +56,12 @@ impl Touched {
     fn push(&mut self, statement: Statement, digest: [u8; 16]) {
         self.steps.push(Step { statement, depth: self.standing.len(), digest });
         self.standing.push(self.steps.len() - 1);
+    }
+
+    /// How many steps stood at a savepoint.
+    fn depth_at(&self, savepoint: usize) -> usize {
+        let earlier = &self.depths[..self.depths.partition_point(|&(made, _)| made <= savepoint)];
+        earlier.last().map_or(0, |&(_, depth)| depth)
     }
 
     /// For a part that may run on another version than the pinned one.
@@ -84,8 +93,8 @@ pub struct Interactive {
     client: Client,
     token: Token,
     touched: Vec<Touched>,
-    /// For each savepoint, how many steps stood on each shard.
-    savepoints: Vec<Vec<usize>>,
+    /// How many have been made.
+    savepoints: usize,
     /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
     /// otherwise an audit of busy shards would fail at its second shard every time.
     expected: Vec<ShardId>,
@@ -102,7 +111,7 @@ impl Interactive {
             token: client.token(),
             client,
             touched: Vec::new(),
-            savepoints: Vec::new(),
+            savepoints: 0,
             expected,
             listing: None,
             is_outdated: false,
@@ -118,6 +127,7 @@ impl Interactive {
                 reservation: None,
                 standing: Vec::new(),
                 drawn: Vec::new(),
+                depths: Vec::new(),
                 rolled_back: None,
                 pin: self.client.token(),
                 footing: Footing::Tip,
@@ -180,7 +190,7 @@ impl Interactive {
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, &statements)) {
-                        Some(error) if self.savepoints.is_empty() => {
+                        Some(error) if self.savepoints == 0 => {
                             return Err(Refusal::Failed(Box::new(error)));
                         }
                         // After ROLLBACK TO the error must stay true, so it has to come from an owner.
@@ -475,13 +485,18 @@ impl Transaction for Interactive {
     }
 
     fn savepoint(&mut self) -> usize {
-        self.savepoints.push(self.touched.iter().map(|touched| touched.standing.len()).collect());
-        self.savepoints.len() - 1
+        self.savepoints += 1;
+        for touched in &mut self.touched {
+            if touched.depth_at(self.savepoints) != touched.standing.len() {
+                touched.depths.push((self.savepoints, touched.standing.len()));
+            }
+        }
+        self.savepoints
     }
 
     fn rollback_to(&mut self, savepoint: usize) {
-        for (index, touched) in self.touched.iter_mut().enumerate() {
-            let depth = self.savepoints[savepoint].get(index).copied().unwrap_or(0);
+        for touched in &mut self.touched {
+            let depth = touched.depth_at(savepoint);
             if depth < touched.standing.len() {
                 touched.roll_back(depth);
             }

@@ -36,7 +36,8 @@ pub struct World {
 /// Runs a story to its end, or until something panics.
 pub fn run<T>(seed: u64, story: impl AsyncFnOnce(&Arc<World>) -> Result<T, String>) -> Result<T, String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.unwrap().block_on(async {
+    let earlier_panics = account::all_panics();
+    let ended = runtime.unwrap().block_on(async {
         let (random, started) = (SmallRng::seed_from_u64(seed).into(), tokio::time::Instant::now());
         let (tamper, listeners, panic) = Default::default();
         let world = Arc::new(World { random, tamper, started, listeners, panic });
@@ -45,7 +46,8 @@ pub fn run<T>(seed: u64, story: impl AsyncFnOnce(&Arc<World>) -> Result<T, Strin
             panic = world.panic.wait() => Err(panic.clone()),
             ended = AssertUnwindSafe(story(&world)).catch_unwind() => ended.unwrap_or_else(|it| Err(words(it))),
         }
-    })
+    })?;
+    if account::all_panics() > earlier_panics { Err("a panic in a statement".into()) } else { Ok(ended) }
 }
 
 fn words(panic: Box<dyn std::any::Any + Send>) -> String {

@@ -19,7 +19,7 @@ use super::{
     scratch::Scratch,
     temporary::Temporary,
 };
-use crate::PAGE_SIZE;
+use crate::{PAGE_FOOTPRINT, PAGE_SIZE};
 
 pub const NAME: &CStr = c"bucketbound";
 
@@ -223,8 +223,8 @@ unsafe extern "C" fn write(
 /// A rollback writes only pages that have been charged already, so it is never refused.
 fn charge_pages(count: isize) -> Result<(), Refusal> {
     if count != 0 {
-        account::allocated(count * PAGE_SIZE as isize);
-        account::attribute(count * PAGE_SIZE as isize, Use::Pages);
+        account::allocated(count * PAGE_FOOTPRINT as isize);
+        account::attribute(count * PAGE_FOOTPRINT as isize, Use::Pages);
         account::spend_on(count.unsigned_abs() * PAGE_SIZE)?;
     }
     Ok(())

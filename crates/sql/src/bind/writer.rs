@@ -119,6 +119,7 @@ impl Binder<'_> {
                 .collect::<Result<_>>()?,
             insert: format!("INSERT INTO {name} VALUES ({})", join(table.columns.iter().map(|_| "?"), ", ")),
             width: table.columns.len(),
+            weight: Default::default(),
             delete: format!("DELETE FROM {name} WHERE {}", located(table)),
         })
     }

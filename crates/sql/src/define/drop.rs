@@ -132,7 +132,8 @@ impl Definer<'_> {
 
     /// A view of either kind, with all that read it.
     fn drop_view(&mut self, id: Id) -> Result<()> {
-        let views = self.views_over(id);
+        let views = Set::from_iter(self.views_over(id));
+        account::spend(views.len())?;
         self.catalog.views.retain(|view| !views.contains(&view.id));
         let materialized =
             Vec::from_iter(self.catalog.tables.extract_if(.., |table| views.contains(&table.id)));

@@ -1,5 +1,6 @@
 //! Views. Only the catalog knows of them: each use binds the query afresh.
 
+use host::{Map, Set};
 use values::{Result, SqlError, fail};
 
 use super::{
@@ -110,12 +111,15 @@ impl Definer<'_> {
 
     /// A relation, and every view that reads it at any remove.
     pub(super) fn views_over(&self, relation: Id) -> Vec<Id> {
-        let mut found = vec![relation];
-        let reads = |view: &View, found: &[Id]| {
-            !found.contains(&view.id) && view.uses.iter().any(|part| found.contains(&part.relation))
-        };
-        while let Some(view) = self.catalog.queries().find(|view| reads(view, &found)) {
-            found.push(view.id);
+        let mut readers = Map::<Id, Vec<Id>>::default();
+        for view in self.catalog.queries() {
+            account::charge(1 + view.uses.len());
+            view.uses.iter().for_each(|part| readers.entry(part.relation).or_default().push(view.id));
+        }
+        let (mut found, mut seen, mut next) = (vec![relation], Set::from_iter([relation]), 0);
+        while let Some(read) = found.get(next) {
+            found.extend(readers.remove(read).into_iter().flatten().filter(|&view| seen.insert(view)));
+            next += 1;
         }
         found
     }

@@ -20,6 +20,11 @@ pub struct CurrentValues {
 }
 
 impl CurrentValues {
+    /// A map's nodes may be half empty.
+    pub fn size_in_bytes(&self) -> usize {
+        2 * self.values.len() * size_of::<(Id, i64)>()
+    }
+
     /// For when we cannot tell what was drawn, or which sequence an id now means.
     pub fn forget(&mut self) {
         *self = Self { is_partial: true, ..Self::default() };

@@ -136,3 +136,56 @@ fn functions_cannot_build_a_higher_tree_than_sqlite_takes() {
         }
     });
 }
+
+#[test]
+fn what_a_tables_checks_expand_to_is_counted_and_bounded() {
+    let mut database = Database::new();
+    database.engine = sql::Engine::new(sql::Pool::new(96 << 20).into());
+    let bodies =
+        [("f", format!("coalesce(a{})", ", a".repeat(19))), ("g", format!("f(f(a || '{:2000}'))", ""))];
+    for (name, body) in bodies {
+        database.run(&format!("CREATE FUNCTION {name}(a text) RETURNS text IMMUTABLE RETURN {body}"));
+    }
+    (0..60).for_each(|at| drop(database.run(&format!("CREATE TABLE t{at} (a text CHECK (g(a) <> ''))"))));
+    (0..60).for_each(|at| assert_eq!(database.run(&format!("DELETE FROM t{at}")), "DELETE 0"));
+    let counted = database.engine.kept_bytes();
+    let ((), bytes_freed) = freed_by(|| drop(database.engine));
+    assert!(
+        bytes_freed < counted + (1 << 20) && counted <= 32 << 20,
+        "{bytes_freed} bytes, of which {counted} were counted"
+    );
+}
+
+#[test]
+fn written_pages_are_charged_as_the_allocator_rounds_them() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE t (a text)");
+    let before = database.image.clone();
+    database.run("INSERT INTO t SELECT repeat('a', 1000) FROM generate_series(1, 4000)");
+    let charged = account::attributed(account::Use::Pages) as usize;
+    assert!(charged > database.image.bytes_written_since(&before) / 5 * 6);
+}
+
+fn freed_by<T>(work: impl FnOnce() -> T) -> (T, usize) {
+    const CREDIT: usize = 1 << 40;
+    let (done, left) = account::measure(|| {
+        account::allocated(CREDIT as isize);
+        work()
+    });
+    account::allocated(-(CREDIT as isize));
+    (done, CREDIT - left)
+}
+
+#[test]
+fn a_statement_counts_the_sequence_values_that_it_carries() {
+    let mut database = Database::new();
+    database.run(&String::from_iter((0..100).map(|at| format!("CREATE SEQUENCE s{at};"))));
+    let draws = "SELECT count(nextval(oid)) FROM pg_class WHERE relkind = 'S'";
+    let mut drew = sql::CurrentValues::default();
+    drew.learn(&mut attempt_on_a_path(&database, draws).answers[0]);
+    let mut statement = crate::statements("SELECT lastval()", 0).unwrap().remove(0);
+    let (database, path, settings) = Default::default();
+    let names = sql::SessionNames { database, path, may_write: true, settings, drew: Some(drew) };
+    statement.naming.session = Some(names.into());
+    assert!(statement.size_in_bytes() > 100 * 12);
+}

@@ -96,14 +96,9 @@ fn has_any_size(ty: &Type) -> bool {
     ty.length() < 0
 }
 
-/// The first argument depends on the row, or SQLite would make the call only once.
-fn endless(name: &str, mut arguments: Vec<String>) -> String {
-    const ROWS: &str = "generate_series(1, 1000000000000) n";
-    arguments[0] = format!("CASE WHEN n > 0 THEN {} END", arguments[0]);
+pub fn spell(name: &str, arguments: &[String]) -> String {
     let list = arguments.join(", ");
-    let call = match (name, &arguments[..]) {
-        _ if is_aggregate(name) => return format!("SELECT {name}({list}) FROM {ROWS}"),
-        _ if is_set_function(name) => return format!("SELECT count(*) FROM {ROWS}, {name}({list}) f"),
+    match (name, arguments) {
         ("array", _) => format!("ARRAY[{list}]"),
         ("subscript", [array, at]) => format!("({array})[{at}]"),
         ("slice", [array, from, to]) => format!("({array})[{from}:{to}]"),
@@ -112,6 +107,18 @@ fn endless(name: &str, mut arguments: Vec<String>) -> String {
         _ if name.starts_with(char::is_alphabetic) => format!("\"{name}\"({list})"),
         (_, [right]) => format!("{name} ({right})"),
         _ => format!("({})", arguments.join(&format!(") {name} ("))),
+    }
+}
+
+/// The first argument depends on the row, or SQLite would make the call only once.
+fn endless(name: &str, mut arguments: Vec<String>) -> String {
+    const ROWS: &str = "generate_series(1, 1000000000000) n";
+    arguments[0] = format!("CASE WHEN n > 0 THEN {} END", arguments[0]);
+    let list = arguments.join(", ");
+    let call = match name {
+        _ if is_aggregate(name) => return format!("SELECT {name}({list}) FROM {ROWS}"),
+        _ if is_set_function(name) => return format!("SELECT count(*) FROM {ROWS}, {name}({list}) f"),
+        _ => spell(name, &arguments),
     };
     format!("SELECT count({call}) FROM {ROWS}")
 }
@@ -133,7 +140,7 @@ fn try_all(trial: &mut Trial, calls: impl Iterator<Item = (String, Vec<Type>)>) 
     }
 }
 
-fn overloads(are_operators: bool) -> impl Iterator<Item = (String, Vec<Type>)> {
+pub fn overloads(are_operators: bool) -> impl Iterator<Item = (String, Vec<Type>)> {
     let mut all: Vec<_> =
         [Type::Text, Type::Numeric, Type::Jsonb].into_iter().flat_map(values::overloads).collect();
     all.sort_by_cached_key(|overload| format!("{overload:?}"));

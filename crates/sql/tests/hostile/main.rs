@@ -8,6 +8,7 @@
 //!     HOSTILE_MIB=60 HOSTILE_ROUNDS=100 cargo test -p sql --test hostile -- --nocapture
 
 mod calls;
+mod extremes;
 mod grammar;
 mod limits;
 mod shapes;
@@ -67,13 +68,22 @@ struct Trial {
     stopping_times: Vec<(Duration, String)>,
     /// As percentages of the limit.
     peaks: Vec<(usize, String)>,
+    /// Statements that met an internal error.
+    bugs: Vec<String>,
 }
 
 impl Trial {
     fn new() -> Self {
         let random = StdRng::seed_from_u64(setting("HOSTILE_SEED", 1) as u64);
         let database = Database::new();
-        Self { database, random, inline_times: Vec::new(), stopping_times: Vec::new(), peaks: Vec::new() }
+        Self {
+            database,
+            random,
+            inline_times: Vec::new(),
+            stopping_times: Vec::new(),
+            peaks: Vec::new(),
+            bugs: Vec::new(),
+        }
     }
 
     /// Gives `text` the budget of an inline run, and then one that runs out somewhere else.
@@ -140,6 +150,7 @@ impl Trial {
             worst("peaks, in percent of the limit", &mut self.peaks, 300),
         ];
         assert_eq!(kept, [true; 3]);
+        assert!(self.bugs.is_empty(), "these met a bug:\n{}", self.bugs.join("\n"));
     }
 }
 

@@ -30,7 +30,9 @@ pub fn statements(text: &str, moment: i64) -> Result<Vec<Statement>, SqlError> {
 }
 
 pub fn attempt(engine: &Engine, image: &Image, all: &[Statement], options: &RunOptions) -> Result<Run, Stop> {
-    engine.run(image, &all.iter().collect::<Vec<_>>(), options)
+    let run = engine.run(image, &all.iter().collect::<Vec<_>>(), options);
+    assert_eq!(account::panics(), 0, "the engine has contained a panic");
+    run
 }
 
 pub struct Database {
