@@ -68,3 +68,46 @@ async fn a_small_node_refuses_what_it_has_no_room_for() -> Result<()> {
     assert_empty(client).await?;
     eventually("the pool has room again", async || Ok(client.query(&insert(110)).await.is_ok())).await
 }
+
+/// A number for each of the databases at each of the savepoints would come to 160 MB. The statements take 30.
+#[tokio::test]
+async fn savepoints_cost_nothing_for_a_shard_that_is_left_alone() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    let for_each = |sql: &str, all: std::ops::Range<u32>| {
+        String::from_iter(all.map(|it| sql.replace('#', &it.to_string())))
+    };
+    for first in (0..1000).step_by(100) {
+        insist(client, &for_each("CREATE DATABASE m#; CREATE TABLE m#.t (a int);", first..first + 100))
+            .await?;
+    }
+    client.query("BEGIN").await?;
+    client.query(&for_each("DELETE FROM m#.t;", 0..1000)).await?;
+    let before = cluster.node(0).peak_resident_bytes()?;
+    for _ in 0..20 {
+        client.query(&"SAVEPOINT a; DELETE FROM m0.t; RELEASE a;".repeat(1000)).await?;
+    }
+    let growth = cluster.node(0).peak_resident_bytes()? - before;
+    assert!(growth < 100 << 20, "{} MiB", growth >> 20);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_has_stacks_for_the_longest_chains() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (a bool)").await?;
+    for (name, length) in [("short", 700), ("long", 4900)] {
+        insist(
+            client,
+            &format!(
+                "CREATE MATERIALIZED VIEW m.{name} AS SELECT 1 FROM m.t WHERE a{}",
+                " OR a".repeat(length)
+            ),
+        )
+        .await?;
+    }
+    Ok(())
+}

@@ -19,7 +19,7 @@ use super::{
     scratch::Scratch,
     temporary::Temporary,
 };
-use crate::{PAGE_FOOTPRINT, PAGE_SIZE};
+use crate::page::{PAGE_FOOTPRINT, PAGE_SIZE};
 
 pub const NAME: &CStr = c"bucketbound";
 

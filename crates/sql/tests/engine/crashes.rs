@@ -102,7 +102,7 @@ fn the_highest_trees_fit_the_stack() {
             "CREATE MATERIALIZED VIEW v AS #",
             "MERGE INTO t USING (#) s ON false WHEN MATCHED THEN DELETE",
             "CREATE INDEX ON t (((#)::text COLLATE \"C\"))",
-            "CREATE FUNCTION f() RETURNS int RETURN (#)",
+            "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS $$#$$",
         ];
         for (place, (query, link, tokens)) in
             places.iter().flat_map(|place| queries.map(|query| (place, query)))
@@ -144,7 +144,9 @@ fn what_a_tables_checks_expand_to_is_counted_and_bounded() {
     let bodies =
         [("f", format!("coalesce(a{})", ", a".repeat(19))), ("g", format!("f(f(a || '{:2000}'))", ""))];
     for (name, body) in bodies {
-        database.run(&format!("CREATE FUNCTION {name}(a text) RETURNS text IMMUTABLE RETURN {body}"));
+        database.run(&format!(
+            "CREATE FUNCTION {name}(a text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT {body}$$"
+        ));
     }
     (0..60).for_each(|at| drop(database.run(&format!("CREATE TABLE t{at} (a text CHECK (g(a) <> ''))"))));
     (0..60).for_each(|at| assert_eq!(database.run(&format!("DELETE FROM t{at}")), "DELETE 0"));

@@ -41,7 +41,7 @@ const DEFINITIONS: &str = "CREATE TABLE @ (a int PRIMARY KEY, b ^); CREATE TABLE
     CREATE MATERIALIZED VIEW @ AS SELECT a, ? AS b FROM @; REFRESH MATERIALIZED VIEW @; CREATE INDEX @ ON @ (#); CREATE UNIQUE INDEX @ ON @ (#) INCLUDE (#);
     CREATE INDEX ON @ ((?)) WHERE ? IS NULL; CREATE SEQUENCE @; CREATE SEQUENCE @ OWNED BY @.#; ALTER SEQUENCE @ OWNED BY @.#; ALTER SEQUENCE @ OWNED BY NONE;
     CREATE TYPE @ AS ENUM ('a'); CREATE TYPE @ AS (a ^, b ^); CREATE DOMAIN @ AS ^ DEFAULT ? CHECK (VALUE IS NOT NULL); ALTER TYPE @ RENAME TO @;
-    CREATE OR REPLACE FUNCTION f(a int) RETURNS ^ IMMUTABLE RETURN ?; CREATE FUNCTION g() RETURNS SETOF @ LANGUAGE sql AS 'TABLE @';
+    CREATE OR REPLACE FUNCTION f(a int) RETURNS ^ LANGUAGE sql IMMUTABLE AS $$SELECT ?$$; CREATE FUNCTION g() RETURNS SETOF @ LANGUAGE sql AS 'TABLE @';
     ALTER TABLE @ ADD # ^; ALTER TABLE @ ADD # serial; ALTER TABLE @ ADD # ^ GENERATED ALWAYS AS (?) STORED; ALTER TABLE @ DROP #; ALTER TABLE @ DROP # CASCADE;
     ALTER TABLE @ ALTER # TYPE ^; ALTER TABLE @ ALTER # TYPE ^ USING ?; ALTER TABLE @ ALTER # SET DEFAULT ?; ALTER TABLE @ ALTER # DROP DEFAULT;
     ALTER TABLE @ ALTER # ADD GENERATED ALWAYS AS IDENTITY; ALTER TABLE @ ALTER # DROP IDENTITY; ALTER TABLE @ ALTER # SET NOT NULL;
@@ -112,8 +112,8 @@ fn try_call(trial: &mut Trial, name: &str, call: &str) {
 fn with_some_objects(test: impl FnOnce(&mut Trial) + Send + 'static) {
     on_a_small_stack(|trial| {
         let objects = "CREATE TABLE t (a serial PRIMARY KEY, b text CHECK (b > '')); CREATE SEQUENCE s; CREATE VIEW a AS TABLE t;
-            CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE EXTENSION pgcrypto; CREATE EXTENSION citext";
-        assert!(commits(trial, objects));
+            CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE EXTENSION pgcrypto; CREATE EXTENSION citext";
+        objects.split(';').for_each(|object| assert!(commits(trial, object), "{object}"));
         test(trial);
     });
 }
