@@ -1,5 +1,8 @@
 //! Asking databases whether they exist. No object lists them, so that creating one touches nothing shared:
 //! the bucket says which names have ever had a lease, and each one's owner whether it exists now.
+//!
+//! A name that cannot be read is listed. It is taken, whoever uses it hears which object is damaged, and the list is
+//! how tools find all the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,7 +48,14 @@ impl Client {
         if first {
             self.open_all(&shards, cancel).await?;
         }
-        let ask = |shard| async move { self.existence(&shard, cancel).await.map(|found| (shard, found)) };
+        let ask = |shard| async move {
+            match self.existence(&shard, cancel).await {
+                Err(refusal) if refusal.is_damage() => {
+                    Ok((shard, Existence { exists: true, ..Existence::default() }))
+                }
+                found => found.map(|found| (shard, found)),
+            }
+        };
         let mut census: Census =
             stream::iter(shards).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
         census.retain(|_, existence| *existence != Existence::default());
@@ -60,6 +70,7 @@ impl Client {
         let open = |shard: ShardId| async move {
             match self.ask(&shard, Task::Open, false, cancel).await {
                 Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
+                Err(refusal) if refusal.is_damage() => Ok(()),
                 Err(refusal) => Err(refusal),
             }
         };

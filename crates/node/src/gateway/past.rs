@@ -106,6 +106,7 @@ impl Client {
                 Ok(Reply::Exists(existence)) => Ok(existence.into_inner().exists.then_some(shard)),
                 Ok(reply) => Err(Refusal::unexpected(reply)),
                 Err(Refusal::NoSuchShard(_)) => Ok(None),
+                Err(refusal) if refusal.is_damage() => Ok(Some(shard)),
                 Err(refusal) => Err(refusal),
             }
         };

@@ -79,6 +79,11 @@ impl Refusal {
         Self::Unknown(Cause::Unreachable)
     }
 
+    /// Whether an object that the request needs is damaged or lost.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Failed(error) if error.state == SqlState::CORRUPT)
+    }
+
     /// What the client hears.
     pub fn into_error(self) -> SqlError {
         match self {
