@@ -84,7 +84,8 @@ impl Node {
         let pool = config.front.pool.insert(Arc::new(Pool::new(budget.statements))).clone();
         config.front.transit_bytes = Some(budget.transit);
         let front = Front::new(host.clone(), config.front.clone());
-        let engine = Engine::new(pool).with_planted_bug(config.tuning.planted_bug);
+        let engine =
+            Engine::new(pool).with_secret(&config.front.secret).with_planted_bug(config.tuning.planted_bug);
         let (metrics, started_at) = (Metrics::default(), host.now());
         let clock = Clock::new(&host);
         let retention = Retention::new(&host, &bucket, &clock, &config.tuning.protocol);

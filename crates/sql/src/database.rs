@@ -85,7 +85,9 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
          CREATE TABLE {SEQUENCES} (id INTEGER PRIMARY KEY, last INTEGER, called INTEGER, life INTEGER, made_in INTEGER);
          CREATE TABLE {DEFERRED} (foreign_key INTEGER, value BLOB, PRIMARY KEY (foreign_key, value)) WITHOUT ROWID"
     );
-    let made = connection.execute_once(&tables).and_then(|()| schema::store(&connection, &Catalog::blank()));
+    let made = connection
+        .execute_once(&tables)
+        .and_then(|()| schema::store(&connection, &Catalog::blank(), &Default::default()));
     made.expect("a new file takes our tables");
     connection
         .file

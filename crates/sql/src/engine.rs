@@ -12,6 +12,7 @@ use values::{SqlError, SqlState};
 use crate::{
     Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
     database::{self, Management},
+    schema::FingerprintKey,
     seats::Seats,
     syntax,
     worker::Worker,
@@ -91,6 +92,7 @@ pub enum Stop {
 pub struct Engine {
     seats: Seats,
     pool: Arc<Pool>,
+    fingerprint_key: FingerprintKey,
     planted_bug: Option<PlantedBug>,
 }
 
@@ -106,7 +108,20 @@ impl Default for Engine {
 impl Engine {
     /// Its runs draw their memory, scratch files and written pages from `pool`.
     pub fn new(pool: Arc<Pool>) -> Self {
-        Self { seats: Seats::new(pool.size_in_bytes() / POOL_BYTES_PER_KEPT_BYTE), pool, planted_bug: None }
+        Self {
+            seats: Seats::new(pool.size_in_bytes() / POOL_BYTES_PER_KEPT_BYTE),
+            pool,
+            fingerprint_key: FingerprintKey::default(),
+            planted_bug: None,
+        }
+    }
+
+    /// Keys the fingerprints of the schemas that it makes. Databases share connections best if all nodes have one secret.
+    pub fn with_secret(self, secret: &[u8; 32]) -> Self {
+        Self {
+            fingerprint_key: blake3::derive_key("bucketbound 2027-01 fingerprints of schemas", secret),
+            ..self
+        }
     }
 
     pub fn with_planted_bug(self, planted_bug: Option<PlantedBug>) -> Self {
@@ -187,6 +202,7 @@ impl Engine {
         work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
         self.seats.lend(|worker| {
+            worker.caches.fingerprint_key = self.fingerprint_key;
             let done = self.on_account(options, || work(worker));
             if account::panics() > 0 {
                 *worker = Worker::default();

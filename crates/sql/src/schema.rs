@@ -24,6 +24,10 @@ use crate::{
 const USER_VERSION: usize = 60;
 const APPLICATION_ID: usize = 68;
 
+/// A fingerprint has only 64 bits. If a merchant could work one out, it could search for a schema of its own with the
+/// fingerprint of another's, whose statements would then run under its definitions.
+pub type FingerprintKey = [u8; 32];
+
 pub struct Schema {
     pub catalog: Arc<Catalog>,
     pub digest: blake3::Hash,
@@ -98,10 +102,10 @@ pub fn load(connection: &Connection) -> Result<Vec<u8>> {
 }
 
 /// Ends a change of schema: stores the catalog, and the fingerprint of it and of SQLite's own.
-pub fn store(connection: &Connection, catalog: &Catalog) -> Result<()> {
+pub fn store(connection: &Connection, catalog: &Catalog, key: &FingerprintKey) -> Result<()> {
     let encoded = catalog.encode();
     connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (1, ?)"), [&encoded])?;
-    let mut hasher = blake3::Hasher::new();
+    let mut hasher = blake3::Hasher::new_keyed(key);
     hasher.update(blake3::hash(&encoded).as_bytes());
     let mut objects = connection.prepare("SELECT rootpage, coalesce(sql, name) FROM sqlite_schema")?;
     for object in

@@ -102,7 +102,7 @@ impl<'a> Transaction<'a> {
             run::check_deferred(self.connection, &self.schema, None)?;
         }
         if *self.defined {
-            schema::store(self.connection, &self.schema.catalog)?;
+            schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;
         }
         if !one_read {
             self.connection.execute("COMMIT", ())?;

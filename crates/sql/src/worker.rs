@@ -23,7 +23,7 @@ use crate::{
     catalog::Catalog,
     namespace::Path,
     plan::Plan,
-    schema::{self, Schema, schema_fingerprint},
+    schema::{self, FingerprintKey, Schema, schema_fingerprint},
     sqlite::{Connection, context::Shelf},
     syntax::{self, Tree},
     transaction::Transaction,
@@ -95,7 +95,7 @@ impl Pooled {
 impl Worker {
     /// Roughly what it keeps between runs.
     pub fn bytes(&self) -> usize {
-        let Caches { schemas, trees, plans, writer_bytes } = &self.caches;
+        let Caches { schemas, trees, plans, writer_bytes, fingerprint_key: _ } = &self.caches;
         let connection = |pooled: &Pooled| NEW_CONNECTION_BYTES.saturating_add_signed(pooled.bytes);
         let connections: usize = self.connections.iter().map(connection).sum();
         let cached = schemas.bytes() + trees.bytes() + plans.bytes() + writer_bytes.load(Relaxed);
@@ -203,6 +203,8 @@ pub struct Caches {
     /// By a weak hash, so each says in full what it is for.
     plans: Cache<u64, Arc<Cached>>,
     writer_bytes: Arc<AtomicUsize>,
+    /// For the fingerprints by which connections are found.
+    pub fingerprint_key: FingerprintKey,
 }
 
 pub struct Cached {
@@ -220,6 +222,7 @@ impl Default for Caches {
             trees: Cache::new(CACHE_BYTES / 2),
             plans: Cache::new(CACHE_BYTES),
             writer_bytes: Arc::default(),
+            fingerprint_key: FingerprintKey::default(),
         }
     }
 }

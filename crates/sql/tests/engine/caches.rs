@@ -42,6 +42,16 @@ fn the_same_definitions_give_the_same_fingerprint_whatever_data_came_between() {
     assert_ne!(schema_fingerprint(&small.image), before);
 }
 
+#[test]
+fn a_fingerprint_cannot_be_worked_out_without_the_clusters_secret() {
+    let blank = Database::new().image;
+    let [ours, again, theirs] = [1, 1, 2].map(|secret| {
+        let engine = Engine::default().with_secret(&[secret; 32]);
+        schema_fingerprint(&run(&engine, &blank, "CREATE TABLE t (a int)").result.unwrap())
+    });
+    assert!(ours == again && ours != theirs);
+}
+
 /// More schemas than there are connections, all with the same names, and all descending from one image.
 #[test]
 fn databases_that_share_an_engine_see_only_their_own() {
