@@ -1,6 +1,6 @@
 //! `backup`: one moment of a running cluster, copied to another bucket. [`node::Backup`] says how.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bucket::{Class, FORMAT_KEY};
 use host::Host;
 use node::{Backup, BackupError, BackupReport, ClusterKey, Source, Target};
@@ -45,7 +45,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         bar.set_length(total);
         bar.set_position(done);
     };
-    let BackupReport { moment, names, changed, bytes } = backup.run(advance).await?;
+    let BackupReport { moment, names, changed, bytes, left_out } = backup.run(advance).await?;
     bar.finish_and_clear();
 
     let (moment, seconds) = (Zone::UTC.spell_moment(moment.micros()), (host.now() - began).as_secs_f64());
@@ -58,6 +58,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             "Databases that had changed: {changed} of {names}. Uploaded {bytes} bytes in {seconds:.1} s."
         );
     }
+    left_out.iter().for_each(|(name, damage)| eprintln!("{name} is left out: {damage}"));
+    ensure!(
+        left_out.is_empty(),
+        "the backup is incomplete. Damaged databases that it lacks: {}",
+        left_out.len()
+    );
     Ok(())
 }
 

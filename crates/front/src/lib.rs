@@ -32,7 +32,7 @@ pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report};
-pub use roles::RoleId;
+pub use roles::{ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};

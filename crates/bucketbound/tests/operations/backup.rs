@@ -7,7 +7,7 @@ use bucket::Bucket;
 use host::Host;
 use lab::{
     bucket::{Faults, Outage},
-    cluster::{Cluster, NodeOptions, Options, Storage},
+    cluster::{Cache, Cluster, NodeOptions, Options, Storage},
 };
 use serde_json::Value;
 
@@ -163,5 +163,49 @@ async fn a_backup_that_is_killed_after_its_commit_is_exported_and_verified_as_a_
     bucket.put(staged, body.into()).await;
     let said = String::from_utf8(command(&target, &["verify"]).await?.stdout)?;
     assert!(said.contains(&format!("BAD {staged}")) && said.contains("which harms slow"), "{said}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_database_is_left_out_unless_that_would_lose_its_last_good_copy() -> Result<()> {
+    const OLDER: &str = "s3://bucketbound/older";
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (sql, target) = (&mut connect(&source, 0).await?, target_of(&source, restored_dir.path()).await?);
+    insist(sql, "CREATE DATABASE sound; CREATE DATABASE small").await?;
+    create_large(sql, "large").await?;
+    printed(&source, &["backup", "--to", OLDER]).await?;
+    for name in ["small", "large"] {
+        printed(&source, &["export", name]).await?;
+    }
+    source.node(0).kill().await;
+
+    // The owner finds the one, and only the backup itself the other.
+    let bucket = Bucket::new(Host::real(), Arc::new(source.store()?));
+    let (listed, mut damaged) = (bucket.list("", None).await, Vec::new());
+    for [kind, name] in [["/history/", "/db/small/"], ["/pages/", "/db/large/"]] {
+        for object in listed.iter().filter(|it| it.key.contains(kind) && it.key.contains(name)) {
+            let body = bucket.get(&object.key).await.unwrap();
+            let mut flipped = body.to_vec();
+            flipped[40] ^= 1;
+            bucket.put(&object.key, flipped.into()).await;
+            damaged.push((&object.key, body));
+        }
+    }
+    source.node(0).restart(Cache::Empty).await?;
+
+    assert!(complaint(&source, &["backup", "--to", OLDER]).await?.contains("holds its last good copy"));
+    for _ in 0..2 {
+        let said = complaint(&source, &["backup", "--to", TARGET]).await?;
+        assert!(said.contains("small is left out") && said.contains("large is left out"), "{said}");
+        assert!(printed(&target, &["verify"]).await?.contains("Sound databases: 1."));
+    }
+
+    for (key, body) in damaged {
+        bucket.put(key, body).await;
+    }
+    source.node(0).restart(Cache::Empty).await?;
+    back_up(&source).await?;
+    assert!(printed(&target, &["verify"]).await?.contains("Sound databases: 3."));
     Ok(())
 }

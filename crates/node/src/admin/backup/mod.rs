@@ -4,13 +4,20 @@
 //! from bucket to bucket through this process, and only those that the [`target`] lacks. So a run is incremental, and
 //! one that was cut short loses little. We hold nothing in the source: the retention keeps what we need, and if that
 //! runs out we take a later moment.
+//!
+//! A damaged database is left out, so that the others still get a backup. But a target holds only one moment, so a run
+//! that would have to give up that database's last good copy fails instead.
 
 mod source;
 mod target;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use bucket::envelope;
+use front::ROLES_DATABASE;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Host;
 use pages::{Image, PageError};
@@ -44,6 +51,8 @@ pub struct BackupReport {
     pub changed: usize,
     /// What this run has uploaded.
     pub bytes: u64,
+    /// The databases that it lacks, with the damage to each.
+    pub left_out: BTreeMap<ShardId, String>,
 }
 
 impl Backup {
@@ -53,9 +62,9 @@ impl Backup {
         if last.is_served {
             return Err(BackupError::Served);
         }
-        let mut attempts = 1..;
-        let record = loop {
-            match self.copy_a_moment(&last, &progress).await {
+        let (mut attempts, mut missed) = (1.., Vec::new());
+        let (record, left_out) = loop {
+            match self.copy_a_moment(&last, &missed, &progress).await {
                 // A rival that has committed deletes what we were building on.
                 Err(_) if self.target.has_record_after(&last).await => return Err(BackupError::Overtaken),
                 // Either is what an expired moment looks like. If an object is really lost, we will find it so again.
@@ -63,6 +72,9 @@ impl Backup {
                     if attempts.next() < Some(MOMENTS) =>
                 {
                     tracing::warn!(%error, "going on with a later moment");
+                    if let BackupError::Damage(PageError::Missing(key)) = error {
+                        missed.push(key);
+                    }
                 }
                 copied => break copied?,
             }
@@ -73,27 +85,57 @@ impl Backup {
             names: record.databases.len(),
             changed: record.databases.values().filter(|copied| copied.record == record.number).count(),
             bytes: self.target.pages.stats().bucket_bytes_written,
+            left_out,
         })
     }
 
-    /// Returns the record that would commit it.
+    /// Returns the record that would commit it, and what that leaves out. Earlier moments lacked the `missed` objects.
     async fn copy_a_moment(
         &self,
         last: &Record,
+        missed: &[String],
         progress: &impl Fn(u64, u64),
-    ) -> Result<Record, BackupError> {
+    ) -> Result<(Record, BTreeMap<ShardId, String>), BackupError> {
         let (moment, retention, names) = self.source.survey().await?;
         let (total, done) = (names.len() as u64, AtomicU64::new(0));
-        let copy = async |shard: ShardId| {
-            let copied = self.copy(&shard, moment, last).await?;
-            progress(done.fetch_add(1, Relaxed) + 1, total);
-            Ok::<_, BackupError>(copied.map(|copied| (shard, copied)))
+        let is_damage = |error: &BackupError| match error {
+            BackupError::Damage(PageError::Missing(key)) => missed.contains(key),
+            error => matches!(error, BackupError::Damage(_) | BackupError::Unreadable(_)),
         };
-        let changed: Vec<_> =
+        let copy = async |shard: ShardId| {
+            let (copied, damage) = match self.copy(&shard, moment, last).await {
+                // Without the roles, the others could not be served as they were.
+                Err(error) if is_damage(&error) && *shard.0 != *ROLES_DATABASE => {
+                    (self.leave_out(&shard, last, &error).await?, Some(error.to_string()))
+                }
+                copied => (copied?, None),
+            };
+            progress(done.fetch_add(1, Relaxed) + 1, total);
+            Ok::<_, BackupError>((shard, copied, damage))
+        };
+        let outcomes: Vec<_> =
             stream::iter(names).map(copy).buffer_unordered(self.concurrency).try_collect().await?;
         let mut record = Record { number: last.number + 1, moment, retention, ..last.clone() };
-        record.databases.extend(changed.into_iter().flatten());
-        Ok(record)
+        let mut left_out = BTreeMap::new();
+        for (shard, copied, damage) in outcomes {
+            record.databases.extend(copied.map(|copied| (shard.clone(), copied)));
+            left_out.extend(damage.map(|damage| (shard, damage)));
+        }
+        Ok((record, left_out))
+    }
+
+    /// Stages a damaged database as absent, unless the last backup has it so. Some of its pages may have been copied.
+    async fn leave_out(
+        &self,
+        shard: &ShardId,
+        last: &Record,
+        damage: &BackupError,
+    ) -> Result<Option<Copied>, BackupError> {
+        match last.databases.get(shard) {
+            None => self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some),
+            Some(before) if before.changed_at == Timestamp::default() => Ok(None),
+            Some(_) => Err(BackupError::LastGoodCopy(shard.clone(), damage.to_string())),
+        }
     }
 
     /// Stages what a name held at `moment`, unless the last backup has that.
@@ -103,22 +145,32 @@ impl Backup {
         moment: Timestamp,
         last: &Record,
     ) -> Result<Option<Copied>, BackupError> {
-        let before = last.databases.get(shard);
-        let known = before.map(|copied| copied.changed_at).unwrap_or_default();
+        let known = last.databases.get(shard).map(|copied| copied.changed_at).unwrap_or_default();
         let Some(Forked { moment: changed_at, fork, .. }) = self.source.fork(shard, moment, known).await?
         else {
             return Ok(None);
         };
-        let epoch = before.map_or(Epoch(0), |copied| copied.epoch.next());
+        let mut image = Image::empty();
+        self.source.pages.apply(&keys::shard(shard), &mut image, &fork.into_delta(None))?;
+        self.stage(shard, changed_at, image, last).await.map(Some)
+    }
+
+    async fn stage(
+        &self,
+        shard: &ShardId,
+        changed_at: Timestamp,
+        image: Image,
+        last: &Record,
+    ) -> Result<Copied, BackupError> {
+        let epoch = last.databases.get(shard).map_or(Epoch(0), |copied| copied.epoch.next());
         let copied = Copied { changed_at, epoch, nonce: self.host.random(), record: last.number + 1 };
         if let Some(nonce) = self.target.claim(shard, &copied).await {
-            return Ok(Some(Copied { nonce, ..copied }));
+            return Ok(Copied { nonce, ..copied });
         }
-        let (prefix, mut image) = (keys::shard(shard), Image::empty());
-        self.source.pages.apply(&prefix, &mut image, &fork.into_delta(None))?;
         let note = envelope::wrap(&Version { epoch, counter: 1 });
-        let manifest = self.target.pages.import(&prefix, epoch.0, &image, changed_at.0, note).await?;
+        let manifest =
+            self.target.pages.import(&keys::shard(shard), epoch.0, &image, changed_at.0, note).await?;
         self.target.stage(shard, &copied, manifest).await;
-        Ok(Some(copied))
+        Ok(copied)
     }
 }

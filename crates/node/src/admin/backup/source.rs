@@ -95,6 +95,9 @@ impl Source {
                 {
                     refusal
                 }
+                Err(refusal) if refusal.is_damage() => {
+                    return Err(BackupError::Unreadable(refusal.into_error().message));
+                }
                 Err(refusal) => return Err(BackupError::Source(refusal.into_error().message)),
             };
             match refusal {

@@ -50,6 +50,13 @@ pub enum BackupError {
     Expired(String),
     #[error("{0}")]
     Source(String),
+    #[error("{0}")]
+    Unreadable(String),
+    #[error(
+        "{0} is damaged, and the target holds its last good copy, so it stays as it was. Restore the object, or back up \
+         the other databases to another place ({1})"
+    )]
+    LastGoodCopy(ShardId, String),
     #[error(transparent)]
     Damage(#[from] PageError),
 }
@@ -75,7 +82,7 @@ pub(super) struct Record {
 /// One version of a database, or of a name that no longer holds one.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(in crate::admin) struct Copied {
-    /// The stamp of the source's last write to it.
+    /// The stamp of the source's last write to it. Zero if it was damaged, and has been left out.
     pub changed_at: Timestamp,
     pub epoch: Epoch,
     /// Tells its manifest from those that other runs have staged for the same version.
