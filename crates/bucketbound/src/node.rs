@@ -238,7 +238,7 @@ async fn accept(node: &Arc<Node>, clients: &TcpListener) {
     loop {
         match clients.accept().await {
             Ok((stream, address)) => {
-                let _ = stream.set_nodelay(true);
+                let _ = host::set_options(&stream);
                 node.welcome(stream, address).await;
             }
             Err(error) => {

@@ -17,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use fair::{Admission, Debts, FairQueue, Stage, TenantThreads, Thread, give_way};
 use futures::future::BoxFuture;
-pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind};
+pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_runtime};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};

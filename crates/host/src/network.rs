@@ -3,9 +3,11 @@
 use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -54,7 +56,7 @@ impl Network for Tcp {
     fn accept(&self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
         Box::pin(async move {
             let (stream, _) = self.listener.accept().await?;
-            stream.set_nodelay(true)?;
+            set_options(&stream)?;
             Ok(Box::new(stream) as Box<dyn Stream>)
         })
     }
@@ -81,6 +83,15 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// For a connection with a client or a peer. If the machine at the other end vanishes, nothing else would ever end
+/// an idle one, and its session would keep its locks. Its kernel answers the probes, so a paused process is safe.
+pub fn set_options(stream: &TcpStream) -> io::Result<()> {
+    let probes =
+        TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+    SockRef::from(stream).set_tcp_keepalive(&probes.with_retries(6))?;
+    stream.set_nodelay(true)
+}
+
 fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
@@ -104,6 +115,19 @@ async fn dial(from: IpAddr, address: &str) -> io::Result<TcpStream> {
         socket.bind(SocketAddr::new(from, 0))?;
     }
     let stream = socket.connect(target).await?;
-    stream.set_nodelay(true)?;
+    set_options(&stream)?;
     Ok(stream)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connections_are_probed() -> io::Result<()> {
+        let peer = Tcp::listen("127.0.0.1:0").await?;
+        let stream = dial(Ipv4Addr::UNSPECIFIED.into(), &peer.address().to_string()).await?;
+        assert!(SockRef::from(&stream).keepalive()?);
+        Ok(())
+    }
 }
