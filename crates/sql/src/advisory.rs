@@ -15,6 +15,7 @@ use crate::{
 
 /// No client can send this template, since it has no statement in it.
 pub(crate) const TEMPLATE: &str = "-- advisory locks";
+const THE_ROW: &str = "key = ? AND hold = ?";
 /// The statement is evaluated again after each call.
 const MAX_CALLS: usize = 1000;
 
@@ -49,6 +50,8 @@ pub struct Change {
     /// Fails with [`lost`] unless these are all there.
     pub check: Vec<Hold>,
     pub remove: Vec<Hold>,
+    /// This hold stays, and its temporary tables go.
+    pub discard: Option<Hold>,
     /// For a copy of the database, which no session has used.
     pub removes_all: bool,
     /// It is added unless others conflict with it, which are then the answer.
@@ -108,16 +111,26 @@ pub(crate) fn all_holds(connection: &Connection) -> Result<Vec<Hold>> {
     rows.map(|bytes| decode(&bytes.map_err(failure)?)).collect()
 }
 
-pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> {
-    let &Change { ref check, ref remove, add, beside, lists_sharers, .. } = change;
-    let row = |hold: &Hold| [encode(&hold.lock.key), encode(hold)];
-    let the_row = format!("FROM {LOCKS} WHERE key = ? AND hold = ?");
-    for hold in check {
-        if !connection.prepare(&format!("SELECT 1 {the_row}"))?.exists(row(hold)).map_err(failure)? {
-            return Err(lost());
-        }
+fn row(hold: &Hold) -> [Vec<u8>; 2] {
+    [encode(&hold.lock.key), encode(hold)]
+}
+
+/// Fails with [`lost`] unless their rows are all there.
+pub(crate) fn check(connection: &Connection, holds: &[Hold]) -> Result<()> {
+    if !has_table(connection)? {
+        return Err(lost());
     }
-    remove.iter().try_for_each(|hold| connection.execute(&format!("DELETE {the_row}"), row(hold)))?;
+    let mut query = connection.prepare(&format!("SELECT 1 FROM {LOCKS} WHERE {THE_ROW}"))?;
+    holds.iter().try_for_each(|hold| query.exists(row(hold)).map_err(failure)?.then_some(()).ok_or_else(lost))
+}
+
+pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> {
+    let &Change { ref remove, add, beside, lists_sharers, .. } = change;
+    if !change.check.is_empty() {
+        check(connection, &change.check)?;
+    }
+    let delete = format!("DELETE FROM {LOCKS} WHERE {THE_ROW}");
+    remove.iter().try_for_each(|hold| connection.execute(&delete, row(hold)))?;
     let mut conflicts = Vec::new();
     if let Some(new) = add {
         let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS} WHERE key = ?"))?;

@@ -31,6 +31,8 @@ pub struct RunOptions<'a> {
     /// Must be a new one whenever versions of the database may have been lost. Sequences then skip
     /// the values that those versions may have granted.
     pub era: u64,
+    /// The image is that of a past moment, whose answers are the same in every era.
+    pub is_past: bool,
     /// Stop with [`Stop::OverBudget`] after about this many steps (some 20 ns each), or on needing more
     /// than a few MiB. Such a run never touches the pool.
     pub budget: Option<u64>,
@@ -51,6 +53,7 @@ impl<'a> RunOptions<'a> {
             database,
             last: true,
             era: 0,
+            is_past: false,
             budget: None,
             on_miss: OnMiss::Stop,
             cancel: None,

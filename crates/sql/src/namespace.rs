@@ -112,8 +112,9 @@ impl Catalog {
         let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
         let find = |name| match name {
             PG_TEMP => temporary,
-            "$user" => self.find_schema(user),
-            name => self.find_schema(name).filter(|&id| !self.is_temporary(id)),
+            name => self
+                .find_schema(if name == "$user" { user } else { name })
+                .filter(|&id| !self.is_temporary(id)),
         };
         for id in names.into_iter().filter_map(find) {
             path.extend((!path.contains(&id)).then_some(id));

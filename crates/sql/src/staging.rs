@@ -8,7 +8,7 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, SqlState, Type};
+use values::{Result, SqlError, SqlState, Type, Value};
 
 use crate::{
     Arguments, Effect, Format, Naming, Settings, Statement,
@@ -25,11 +25,12 @@ pub struct Staging {
     /// Tells the table from those of the session's other COPYs.
     token: u64,
     batches: u32,
+    bytes: u64,
 }
 
 impl Staging {
     pub fn new(token: u64) -> Self {
-        Self { token, batches: 0 }
+        Self { token, batches: 0, bytes: 0 }
     }
 
     fn name(self) -> String {
@@ -38,7 +39,11 @@ impl Staging {
 
     fn statement(hold: Hold, template: String, arguments: Arguments) -> Statement {
         Statement {
-            settings: Some(Arc::new(Settings { temporary: Some(hold), ..Settings::default() })),
+            settings: Some(Arc::new(Settings {
+                temporary: Some(hold),
+                expects_hold: true,
+                ..Settings::default()
+            })),
             naming: Naming { sees_schemas: true, ..Naming::default() },
             ..Statement::new(template.into(), arguments, Effect::Write)
         }
@@ -55,7 +60,7 @@ impl Staging {
         let mut arguments = Arguments::with_capacity(fields.size_in_bytes() + 32);
         arguments.push_number(&self.batches.to_string());
         arguments.push_parameter(Type::Bytea.oid(), Format::Binary, Some(fields.as_bytes()));
-        self.batches += 1;
+        (self.batches, self.bytes) = (self.batches + 1, self.bytes + fields.size_in_bytes() as u64);
         let template = format!("INSERT INTO pg_temp.{} VALUES ($1, $2) ON CONFLICT DO NOTHING", self.name());
         Self::statement(hold, template, arguments)
     }
@@ -64,7 +69,7 @@ impl Staging {
         Self::statement(hold, format!("DROP TABLE IF EXISTS pg_temp.{}", self.name()), Arguments::default())
     }
 
-    /// Hands `visit` each batch in turn. Fails unless they are all there.
+    /// Hands `visit` each batch in turn. Fails unless they are all there, and whole.
     pub(crate) fn each(
         self,
         runner: Runner,
@@ -78,11 +83,15 @@ impl Staging {
             return Err(lost());
         };
         let (query, mut count) =
-            (finish(&format!("SELECT fields FROM {} ORDER BY n", layout::table(table))), 0);
-        runner.each(&query, Inputs::default(), &[Type::Bytea], |row| {
-            count += 1;
-            visit(&Arguments::from_bytes(row[0].bytes())).map(ControlFlow::Continue)
+            (finish(&format!("SELECT n, fields FROM {} ORDER BY n", layout::table(table))), 0);
+        let mut bytes = 0;
+        runner.each(&query, Inputs::default(), &[Type::Int8, Type::Bytea], |row| {
+            if row[0] != Value::from(i64::from(count)) || row[1].is_null() {
+                return Err(lost());
+            }
+            (count, bytes) = (count + 1, bytes + row[1].bytes().len() as u64);
+            visit(&Arguments::from_bytes(row[1].bytes())).map(ControlFlow::Continue)
         })?;
-        if count == self.batches { Ok(()) } else { Err(lost()) }
+        if (count, bytes) == (self.batches, self.bytes) { Ok(()) } else { Err(lost()) }
     }
 }

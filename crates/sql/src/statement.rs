@@ -15,8 +15,8 @@
 //!
 //! `$k` is the k-th argument. A client's parameters keep their numbers, and literals follow them.
 //!
-//! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, and
-//! describing it gives the columns' types as its parameters. The arguments of `COPY t TO STDOUT` ask for a slice of
+//! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, or one NULL for each row if it fills no column.
+//! Describing it gives the columns' types as its parameters. The arguments of `COPY t TO STDOUT` ask for a slice of
 //! the table: see `run::scan`.
 
 use std::{sync::Arc, time::Duration};
@@ -124,6 +124,8 @@ pub struct Settings {
     pub iso_intervals: bool,
     /// What the session's temporary tables in this database are held by.
     pub temporary: Option<crate::advisory::Hold>,
+    /// That hold is older than any version that the statement may run on, so one that lacks it has lost it.
+    pub expects_hold: bool,
 }
 
 impl Settings {
@@ -150,6 +152,7 @@ impl Default for Settings {
             search_path: None,
             iso_intervals: false,
             temporary: None,
+            expects_hold: false,
         }
     }
 }

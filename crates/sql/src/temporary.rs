@@ -1,17 +1,19 @@
 //! Temporary tables. They are plain tables in a schema of the session's own, which comes first on its search path.
 //!
 //! The schema belongs to the session's hold of an [advisory lock](crate::advisory), and goes in the transaction that
-//! removes that hold's row. So a session that has lost its tables commits nothing, and cannot take a lasting table of the
-//! same name for one of them.
+//! removes that hold's row. A session that has lost its tables commits nothing, and fails at its next statement, so it
+//! cannot take a lasting table of the same name for one of them. No other session may read or change them.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use values::{Result, SqlError, SqlState, quote_identifier as quote};
 
 use crate::{
     Arguments, Naming, Settings, Statement,
-    advisory::Change,
+    advisory::{self, Change},
     catalog::{Catalog, Id},
+    sqlite::Connection,
 };
 
 /// What a session calls its own schema.
@@ -33,6 +35,33 @@ impl Catalog {
         account::charge(self.schemas.len() / 8);
         self.schemas.iter().any(|schema| schema.id == id && schema.holder.is_some())
     }
+
+    /// The session's own among the schemas of its search path, which has no other temporary one.
+    pub fn temporary_in(&self, path: &[Id]) -> Option<Id> {
+        path.iter().copied().find(|&id| self.is_temporary(id))
+    }
+
+    /// For whatever is about to read or change something in `schema`, for a session whose temporary one is `own`.
+    pub fn check_reachable(&self, schema: Id, own: Option<Id>) -> Result<()> {
+        if own != Some(schema) && self.is_temporary(schema) {
+            let message = "cannot access temporary tables of other sessions";
+            let hint = "Share rows through a lasting table. Under bucketbound.as_of a session has no temporary tables.";
+            return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
+        }
+        Ok(())
+    }
+}
+
+/// Comes before a statement's names are looked up. While the session's schema is there, so is its hold.
+pub fn check_not_lost(connection: &Connection, catalog: &Catalog, statement: &Statement) -> Result<()> {
+    match statement.settings.as_deref() {
+        own @ Some(Settings { temporary: Some(hold), expects_hold: true, .. })
+            if catalog.temporary_schema(own).is_none() =>
+        {
+            advisory::check(connection, &[*hold])
+        }
+        _ => Ok(()),
+    }
 }
 
 /// What must run with a change of locks, which `beside` has brought. A hold is checked only as its session commits.
@@ -49,8 +78,8 @@ pub fn clearings(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<
                 ..beside.clone()
             });
         };
-        if change.remove.contains(&hold) {
-            add(format!("DROP SCHEMA {} CASCADE", schema.name));
+        if change.remove.contains(&hold) || change.discard == Some(hold) {
+            add(format!("DROP SCHEMA {} CASCADE", quote(&schema.name)));
         } else if change.check.contains(&hold) {
             for (action, verb) in [(OnCommit::DeleteRows, "TRUNCATE"), (OnCommit::Drop, "DROP TABLE")] {
                 let tables =

@@ -40,6 +40,7 @@ impl<'a> Transaction<'a> {
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
+        crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         self.caches.plan(&self.schema, statement)
     }
 

@@ -118,7 +118,7 @@ impl Worker {
         pooled.connection.file.attach(image, options.on_miss);
         let mut context = pooled.connection.context();
         options.database.clone_into(&mut context.database);
-        context.counters.era = options.era;
+        (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
         drop(context);
 
         let (mut defined, was_loaded) = (false, pooled.is_loaded);

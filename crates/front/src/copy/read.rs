@@ -9,10 +9,19 @@ use values::{Result, fail};
 use super::{BINARY_SIGNATURE, field_format};
 use crate::wire::Fields;
 
+const END_MARKER: &[u8] = b"\\.";
 /// Rows are handed on in statements of about this size.
 const BATCH_BYTES: usize = 1 << 20;
 /// A COPY is one transaction. Unless its rows can be staged, they are all held in memory until it commits.
 pub const MAX_BYTES: usize = 256 << 20;
+
+/// The first line says how they all end.
+#[derive(Clone, Copy, PartialEq)]
+enum LineEnd {
+    Newline,
+    Return,
+    Both,
+}
 
 pub struct Reader {
     options: CopyOptions,
@@ -22,6 +31,9 @@ pub struct Reader {
     partial: Vec<u8>,
     in_quotes: bool,
     after_escape: bool,
+    line_end: Option<LineEnd>,
+    /// The last byte was a carriage return that ended a line, and a newline may belong to it.
+    after_return: bool,
     header_due: bool,
     ended: bool,
     field: Vec<u8>,
@@ -40,6 +52,8 @@ impl Reader {
             partial: Vec::new(),
             in_quotes: false,
             after_escape: false,
+            line_end: None,
+            after_return: false,
             ended: false,
             field: Vec::new(),
             batch: Arguments::default(),
@@ -57,7 +71,9 @@ impl Reader {
             partial.drain(..used);
         } else {
             for &byte in data {
-                if self.ends_line(byte) {
+                if self.completes_line_end(byte)? || self.ended {
+                    continue;
+                } else if self.ends_line(byte, &partial)? {
                     self.line(&partial)?;
                     partial.clear();
                 } else {
@@ -69,17 +85,23 @@ impl Reader {
         self.check_size()
     }
 
-    /// The fields of all rows, in batches of whole rows, and the number of rows.
-    pub fn finish(&mut self) -> Result<(Vec<Arguments>, u64)> {
+    /// The fields of all rows, in batches of whole rows.
+    pub fn finish(&mut self) -> Result<Vec<Arguments>> {
         let last = std::mem::take(&mut self.partial);
+        self.completes_line_end(0)?;
         match self.options.format {
+            CopyFormat::Binary if self.header_due => {
+                fail!(BAD_COPY_FORMAT, "COPY file signature not recognized")
+            }
             _ if last.is_empty() || self.ended => {}
             CopyFormat::Binary => fail!(BAD_COPY_FORMAT, "unexpected EOF in COPY data"),
             _ if self.in_quotes => fail!(BAD_COPY_FORMAT, "unterminated CSV quoted field"),
+            // Without a line end after it, the marker is a value.
+            CopyFormat::Csv if last == END_MARKER => self.row(&last)?,
             _ => self.line(&last)?,
         }
         self.full_batches.push(std::mem::take(&mut self.batch));
-        Ok((std::mem::take(&mut self.full_batches), self.rows))
+        Ok(std::mem::take(&mut self.full_batches))
     }
 
     /// The oldest batches, as many as come to about `bytes`.
@@ -101,22 +123,55 @@ impl Reader {
         Ok(())
     }
 
-    fn ends_line(&mut self, byte: u8) -> bool {
+    /// Whether this is the newline of a line that its carriage return has ended already.
+    fn completes_line_end(&mut self, byte: u8) -> Result<bool> {
+        if !std::mem::take(&mut self.after_return) {
+            return Ok(false);
+        }
+        self.check_line_end(if byte == b'\n' { LineEnd::Both } else { LineEnd::Return })?;
+        Ok(byte == b'\n')
+    }
+
+    /// Any other line end is either a mistake or a part of a field, and we must not guess which.
+    fn check_line_end(&mut self, found: LineEnd) -> Result<()> {
+        if *self.line_end.get_or_insert(found) != found {
+            let kind = if self.options.format == CopyFormat::Csv { "unquoted" } else { "literal" };
+            let byte = if found == LineEnd::Newline { "newline" } else { "carriage return" };
+            fail!(BAD_COPY_FORMAT, "{kind} {byte} found in data");
+        }
+        Ok(())
+    }
+
+    /// Takes the byte that follows `line`.
+    fn ends_line(&mut self, byte: u8, line: &[u8]) -> Result<bool> {
         let CopyOptions { quote, escape, format, .. } = self.options;
         let escaped = std::mem::take(&mut self.after_escape);
         match format {
-            _ if escaped => return false,
+            CopyFormat::Text if escaped && byte == b'.' && line.len() > 1 => return misplaced_end(),
+            _ if escaped => return Ok(false),
+            CopyFormat::Text if line == END_MARKER && !matches!(byte, b'\r' | b'\n') => {
+                return misplaced_end();
+            }
             CopyFormat::Csv if byte == quote => self.in_quotes = !self.in_quotes,
             CopyFormat::Csv => self.after_escape = self.in_quotes && byte == escape,
             _ => self.after_escape = byte == b'\\',
         }
-        byte == b'\n' && !self.in_quotes
+        match byte {
+            _ if self.in_quotes => return Ok(false),
+            b'\n' => self.check_line_end(LineEnd::Newline)?,
+            b'\r' => self.after_return = true,
+            _ => return Ok(false),
+        }
+        Ok(true)
     }
 
     fn line(&mut self, line: &[u8]) -> Result<()> {
-        let mut rest = line.strip_suffix(b"\r").unwrap_or(line);
-        self.ended |= rest == b"\\.";
-        if self.ended || std::mem::take(&mut self.header_due) {
+        self.ended = line == END_MARKER;
+        if self.ended { Ok(()) } else { self.row(line) }
+    }
+
+    fn row(&mut self, mut rest: &[u8]) -> Result<()> {
+        if std::mem::take(&mut self.header_due) {
             return Ok(());
         }
         for column in 0..self.types.len() {
@@ -142,13 +197,16 @@ impl Reader {
     fn binary_rows(&mut self, data: &[u8]) -> Result<usize> {
         let mut rest = Fields(data);
         if self.header_due {
-            let (Ok(signature), Ok(_flags), Ok(_extension)) =
+            let (Ok(signature), Ok(flags), Ok(extension)) =
                 (rest.bytes(BINARY_SIGNATURE.len()), rest.integer(), rest.nullable())
             else {
                 return Ok(0);
             };
             if signature != BINARY_SIGNATURE {
                 fail!(BAD_COPY_FORMAT, "COPY file signature not recognized");
+            } else if flags >> 16 != 0 || extension.is_none() {
+                // The upper flags say that the rows are laid out in another way.
+                fail!(BAD_COPY_FORMAT, "invalid COPY file header");
             }
             self.header_due = false;
         }
@@ -156,7 +214,7 @@ impl Reader {
             let mut row = rest;
             match row.count() {
                 Err(_) => return Ok(data.len() - rest.0.len()),
-                Ok(0xffff) => self.ended = true,
+                Ok(0xffff) => (self.ended, rest) = (true, row),
                 Ok(count) if count != self.types.len() => {
                     fail!(BAD_COPY_FORMAT, "row field count is {count}, expected {}", self.types.len())
                 }
@@ -173,10 +231,17 @@ impl Reader {
                 }
             }
         }
+        if !rest.0.is_empty() {
+            fail!(BAD_COPY_FORMAT, "received copy data after EOF marker");
+        }
         Ok(data.len())
     }
 
     fn end_row(&mut self) -> Result<()> {
+        // A row without fields would otherwise leave no trace.
+        if self.types.is_empty() {
+            self.batch.push_parameter(0, field_format(&self.options), None);
+        }
         self.rows += 1;
         if self.batch.size_in_bytes() >= BATCH_BYTES {
             self.full_bytes += self.batch.size_in_bytes();
@@ -186,12 +251,16 @@ impl Reader {
     }
 }
 
+fn misplaced_end<T>() -> Result<T> {
+    fail!(BAD_COPY_FORMAT, "end-of-copy marker is not alone on its line")
+}
+
 /// Resolves the escapes of the field at the start of `line`, and returns its length there.
 fn text_field(line: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
     let mut rest = line;
     loop {
         let (byte, length) = match *rest {
-            [] => return line.len(),
+            [] | [b'\\'] => return line.len(),
             [byte, ..] if byte == delimiter => return line.len() - rest.len(),
             [b'\\', b'0'..=b'7', ..] => number(rest, 1, 3, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 2, 16),

@@ -15,7 +15,7 @@ use host::Instant;
 use sql::advisory::{self, Call, Change, Hold, Lock};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::Session;
+use super::{Origin, Session, pending::Reply, transaction::not_committed};
 use crate::{
     Backend, Ending, Routed,
     limits::{Limit, UNLIMITED},
@@ -47,6 +47,16 @@ impl Locks {
         self.holds.is_empty()
     }
 
+    /// The holds that neither the session nor its transaction wants any more.
+    fn unused(&self) -> impl Iterator<Item = Hold> {
+        let of_transaction = BTreeSet::from_iter(&self.of_transaction);
+        self.holds.values().copied().filter(move |hold| {
+            self.temporary != Some(*hold)
+                && !self.of_session.contains_key(&hold.lock)
+                && !of_transaction.contains(&hold.lock)
+        })
+    }
+
     /// A mark for [`Session::release_transaction_locks`].
     pub fn count_of_transaction(&self) -> usize {
         self.of_transaction.len()
@@ -57,9 +67,12 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn call_lock_function(&mut self, call: Call) -> Result<bool> {
         match call {
             Call::Lock { lock, waits, for_transaction } => {
-                if !self.locks.holds.contains_key(&lock) && !self.take_lock(lock, waits).await? {
-                    return Ok(false);
-                } else if !for_transaction {
+                match self.locks.holds.get(&lock).copied() {
+                    Some(hold) => self.confirm(vec![hold]).await?,
+                    None if self.take_lock(lock, waits).await? => {}
+                    None => return Ok(false),
+                }
+                if !for_transaction {
                     *self.locks.of_session.entry(lock).or_default() += 1;
                 } else if !self.locks.of_transaction.contains(&lock) {
                     self.locks.of_transaction.push(lock);
@@ -73,7 +86,7 @@ impl<B: Backend> Session<'_, B> {
                 };
                 *count -= 1;
                 self.locks.of_session.retain(|_, count| *count > 0);
-                self.forget_unused_holds();
+                self.release_unused_holds().await?;
             }
             Call::UnlockAll => self.release_session_locks().await?,
         }
@@ -85,7 +98,32 @@ impl<B: Backend> Session<'_, B> {
             // A release cannot be taken back if a statement before it turns out to have failed.
             self.run_pending_in_passing().await?;
             self.locks.of_session.clear();
-            self.forget_unused_holds();
+            self.release_unused_holds().await?;
+        }
+        Ok(())
+    }
+
+    /// The commit will not check these holds, so what has been written under them is checked now.
+    async fn release_unused_holds(&mut self) -> Result<()> {
+        let unused = Vec::from_iter(self.locks.unused().filter(|_| self.block.has_written));
+        let confirmed = self.confirm(unused).await;
+        self.forget_unused_holds();
+        // No ROLLBACK TO may spare those writes.
+        confirmed.inspect_err(|_| self.block.savepoint = None)
+    }
+
+    /// For a `setval`, which takes effect even if its commit is refused.
+    pub(super) async fn confirm_locks(&mut self) -> Result<()> {
+        let locks = self.locks.holds.values().filter(|hold| self.locks.temporary != Some(**hold));
+        self.confirm(locks.copied().collect()).await
+    }
+
+    /// Fails unless the rows of these holds are still there.
+    async fn confirm(&mut self, check: Vec<Hold>) -> Result<()> {
+        if !check.is_empty() {
+            let changed = self.change_locks(Change { check, ..Change::default() }, self.time_limit()).await;
+            self.begin_turn();
+            changed.map_err(not_committed)?;
         }
         Ok(())
     }
@@ -99,12 +137,9 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn forget_unused_holds(&mut self) {
-        let Locks { holds, of_session, of_transaction, released, temporary } = &mut self.locks;
-        let of_transaction = BTreeSet::from_iter(of_transaction.iter());
-        let is_unused = |lock: &Lock, hold: &mut Hold| {
-            *temporary != Some(*hold) && !of_session.contains_key(lock) && !of_transaction.contains(lock)
-        };
-        for (_, hold) in holds.extract_if(.., is_unused) {
+        for hold in Vec::from_iter(self.locks.unused()) {
+            let Locks { holds, released, .. } = &mut self.locks;
+            holds.remove(&hold.lock);
             self.seat.line.locks.lock().holds.remove(&hold);
             released.extend((released.len() < 2 * MAX_LOCKS).then_some(hold));
         }
@@ -155,7 +190,7 @@ impl<B: Backend> Session<'_, B> {
         let change = Change { add: Some(hold), lists_sharers: true, ..Change::default() };
         let mut others =
             self.change_locks(change, self.time_limit()).await.inspect_err(|_| self.forget_unused_holds())?;
-        self.locks.temporary = Some(hold);
+        (self.locks.temporary, self.block.took_temporary_hold) = (Some(hold), true);
         if !others.is_empty() {
             let held = self.still_held(&others).await;
             others.retain(|other| !held.contains_key(other));
@@ -167,14 +202,23 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// DISCARD TEMP. Unless it is its whole transaction it may yet be undone, so the hold stays.
     pub(super) async fn discard_temporary(&mut self) -> Result<()> {
+        if self.position.origin == Origin::Query && !self.is_in_block() && self.block.statements == 1 {
+            return self.release_temporary().await;
+        }
+        let Some(hold) = self.locks.temporary else { return Ok(()) };
+        self.check_access(|access| access.check_writing(&self.own))?;
+        let statement = Change { discard: Some(hold), ..Change::default() }.statement();
+        let routed = self.routed(self.own.clone(), statement).await?;
+        self.pending.changes_schema = true;
+        self.defer(routed, Reply::Silent)
+    }
+
+    /// Drops the temporary tables in a transaction of its own.
+    pub(super) async fn release_temporary(&mut self) -> Result<()> {
         if self.locks.temporary.is_none() {
             return Ok(());
-        } else if self.block.is_begun() || self.block.has_written {
-            return Err(SqlError::unsupported(
-                "DISCARD TEMP inside a transaction",
-                "Drop the tables by name.",
-            ));
         }
         self.run_pending_in_passing().await?;
         self.locks.temporary = None;
@@ -213,7 +257,10 @@ impl<B: Backend> Session<'_, B> {
             let time_left =
                 self.time_limit().map(|limit| limit.saturating_sub(self.front.host.now() - began));
             let in_the_way = match self.change_locks(change, time_left).await {
-                Ok(in_the_way) if in_the_way.is_empty() => return Ok(true),
+                // The statement is about to fail if it was cancelled meanwhile, and nobody would release the lock.
+                Ok(in_the_way) if in_the_way.is_empty() => {
+                    return self.cancel.get().cloned().map_or(Ok(true), Err);
+                }
                 Ok(in_the_way) => in_the_way,
                 // To make the same change twice does no harm.
                 Err(error) if [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {

@@ -50,7 +50,8 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn show_temporary(&self, database: &str, statement: &mut Statement) {
         if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own && self.as_of().is_none())
         {
-            Arc::make_mut(statement.settings.get_or_insert_default()).temporary = Some(hold);
+            let settings = Arc::make_mut(statement.settings.get_or_insert_default());
+            (settings.temporary, settings.expects_hold) = (Some(hold), !self.block.took_temporary_hold);
         }
     }
 

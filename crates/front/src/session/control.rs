@@ -212,7 +212,7 @@ impl<B: Backend> Session<'_, B> {
         self.check_placement(Placement::Alone("DISCARD ALL"))?;
         self.statements.remove_all_named();
         self.portals.cursors.clear();
-        self.discard_temporary().boxed().await?;
+        self.release_temporary().boxed().await?;
         self.release_session_locks().boxed().await?;
         self.reset_all()?;
         self.drew = Default::default();

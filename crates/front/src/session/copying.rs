@@ -178,45 +178,50 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// To its client a COPY is one statement, so only its first piece adds to the time that the batch has.
-    fn defer_rows(&mut self, copy: &CopyIn, fields: Arguments, piece: Piece, is_first: bool) -> Result<()> {
+    fn defer_rows(
+        &mut self,
+        copy: &CopyIn,
+        fields: Arguments,
+        piece: Piece,
+        is_first: bool,
+        reply: Reply,
+    ) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
         statement.piece = piece;
         self.show_temporary(&copy.database, &mut statement);
         let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
         let routed = Routed { database, statement, terms };
-        if is_first {
-            self.defer(routed, Reply::Silent)
-        } else {
-            self.defer_untimed(routed, Reply::Silent).map(drop)
-        }
+        if is_first { self.defer(routed, reply) } else { self.defer_untimed(routed, reply).map(drop) }
     }
 
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
     /// A COPY of no rows finds that out, and its error comes first.
     fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
-        self.defer_rows(copy, Arguments::default(), Piece::Last, true).err().unwrap_or(error)
+        self.defer_rows(copy, Arguments::default(), Piece::Last, true, Reply::Silent).err().unwrap_or(error)
     }
 
     async fn finish_copy(&mut self, copy: &mut CopyIn) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
-        let (batches, rows) = copy.reader.finish().map_err(|error| self.misfit(copy, error))?;
+        let batches = copy.reader.finish().map_err(|error| self.misfit(copy, error))?;
         if let Some(stage) = &mut copy.stage {
             self.stage(stage, batches).await?;
             let piece = Piece::Staged(stage.staging);
-            self.defer_rows(copy, Arguments::default(), piece, true)?;
+            self.defer_rows(
+                copy,
+                Arguments::default(),
+                piece,
+                true,
+                Reply::Copied { is_first: true, is_last: true },
+            )?;
         } else {
             let last = batches.len() - 1;
             for (index, fields) in batches.into_iter().enumerate() {
-                self.defer_rows(
-                    copy,
-                    fields,
-                    if index < last { Piece::Early } else { Piece::Last },
-                    index == 0,
-                )?;
+                let (is_first, is_last) = (index == 0, index == last);
+                let piece = if is_last { Piece::Last } else { Piece::Early };
+                self.defer_rows(copy, fields, piece, is_first, Reply::Copied { is_first, is_last })?;
             }
         }
-        self.replies.command_complete(format_args!("COPY {rows}"));
         if copy.origin == Origin::Query { self.finish_request().await } else { Ok(()) }
     }
 }

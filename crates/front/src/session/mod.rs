@@ -424,6 +424,9 @@ impl<'a, B: Backend> Session<'a, B> {
         if let Some(prepared) = self.pending.left_untyped.take() {
             self.type_after_failure(prepared).await;
         }
+        if error == sql::advisory::lost() {
+            self.seat.line.end(&error.message);
+        }
         self.renew_cancel();
         if let Some(why) = self.seat.line.ended.get() {
             self.closed = Some(why.clone().into());
@@ -499,6 +502,9 @@ impl<'a, B: Backend> Session<'a, B> {
                     && database == self.own
                 {
                     self.hold_temporary().boxed().await?;
+                }
+                if statement.sets_sequence() && !statement.read_only {
+                    self.confirm_locks().boxed().await?;
                 }
                 if let Some(deferred) = query.defers_all() {
                     self.settings.change(true, |settings| settings.defer_all(deferred))?;

@@ -33,6 +33,11 @@ pub enum Reply {
         fetch: Option<Fetch>,
     },
     Copy(Box<CopyOptions>),
+    /// A piece of a COPY FROM. The last reports how many rows the owner has stored for them all.
+    Copied {
+        is_first: bool,
+        is_last: bool,
+    },
     /// A part of the dump that is in progress.
     Slice,
     /// The rows are kept for FETCH. `describes` says that the client has asked what DECLARE itself returns.
@@ -103,6 +108,8 @@ pub struct Pending {
     /// One for each statement. They stay while the batch is with the backend.
     gaps: Vec<Gap>,
     bytes: usize,
+    /// The rows of the latest COPY FROM that have been answered for.
+    copied_rows: u64,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
     /// If one of them fails, a savepoint may spare the portals up to this one.
@@ -245,6 +252,14 @@ impl<B: Backend> Session<'_, B> {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Slice => return self.answer_slice(answer),
             Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
+            Reply::Copied { is_first, is_last } => {
+                let rows = answer.count + if is_first { 0 } else { self.pending.copied_rows };
+                self.pending.copied_rows = rows;
+                if is_last {
+                    self.replies.command_complete(answer.command.tag(rows));
+                }
+                return;
+            }
             Reply::Cursor { declaration, describes } => {
                 if describes {
                     self.replies.columns(None, &super::TEXT);

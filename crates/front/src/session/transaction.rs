@@ -58,6 +58,8 @@ pub struct Block<T> {
     /// How many of those run on its snapshot, and so may have seen its `now()`.
     pub queries: usize,
     pub has_written: bool,
+    /// The hold of the session's temporary tables is its own work, and so may be newer than its snapshot.
+    pub took_temporary_hold: bool,
     /// When the EXPLAIN ANALYZE that is running began. The time is no part of its answer, which a replay must repeat.
     pub analyzing_since: Option<host::Instant>,
     /// There once a statement has had to run before the end was in sight.
@@ -93,6 +95,7 @@ impl<T> Default for Block<T> {
             statements: 0,
             queries: 0,
             has_written: false,
+            took_temporary_hold: false,
             analyzing_since: None,
             interactive: None,
             changes_roles: false,
@@ -213,20 +216,19 @@ impl<B: Backend> Session<'_, B> {
         if self.block.interactive.is_some() || may_go_on || self.pending.is_empty() {
             return self.run_pending_in_passing().await;
         }
-        self.run_whole(Ending::Rollback).await?.map_or(Ok(()), Err)
+        self.run_whole(Ending::Rollback, None).await?.map_or(Ok(()), Err)
     }
 
     /// Assumes that no savepoint will be needed. If a statement under one fails, nothing was committed,
     /// and all run again interactively, so that the client can roll back to it and go on. A `setval` must
     /// not run twice, so with one they run interactively from the start.
-    async fn run_whole(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+    async fn run_whole(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
         if again.is_some() && self.pending.sets_sequence() {
-            return Box::pin(self.end_interactive(ending)).await;
+            return Box::pin(self.end_interactive(ending, check)).await;
         }
-        let check = self.checks_of(ending).await?;
         let Batch { mut statements, time } = self.take_batch();
-        statements.extend(check);
+        statements.extend(check.clone());
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, whole).await
@@ -240,7 +242,7 @@ impl<B: Backend> Session<'_, B> {
             }
             (Some(again), _) if self.failed_under_savepoint(&outcome) => {
                 self.pending.put_back(again);
-                return Box::pin(self.end_interactive(ending)).await;
+                return Box::pin(self.end_interactive(ending, check)).await;
             }
             _ => {}
         }
@@ -273,7 +275,7 @@ impl<B: Backend> Session<'_, B> {
             && self.pending.savepoint_of(outcome.answers.len()).is_some()
     }
 
-    async fn end_interactive(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+    async fn end_interactive(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         // If one under a savepoint fails, the client may yet roll back to it and go on.
         if ending == Ending::Rollback || self.pending.is_under_savepoint() {
             self.run_pending_in_passing().await?;
@@ -281,7 +283,6 @@ impl<B: Backend> Session<'_, B> {
         let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
             return Ok(None);
         };
-        let check = self.checks_of(ending).await?;
         let Batch { mut statements, time } = self.take_batch();
         statements.extend(check);
         let outcome = {
@@ -297,9 +298,6 @@ impl<B: Backend> Session<'_, B> {
         self.begin_turn();
         if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             self.report_changes("unknown");
-        }
-        if let Some(lost) = outcome.error.as_ref().filter(|error| **error == sql::advisory::lost()) {
-            self.seat.line.end(&lost.message);
         }
         // A cancel request that came too late for this call still stops the rest of the client's request.
         if outcome.error.is_some() || self.cancel.has_timed_out() {
@@ -336,13 +334,18 @@ impl<B: Backend> Session<'_, B> {
 
     /// Gives the errors of [`Session::fill_gaps`].
     async fn try_ending(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+        // A commit whose check cannot be made is refused like any other, and so its transaction is over.
+        let (ending, check, unchecked) = match self.checks_of(ending).await {
+            Ok(check) => (ending, check, None),
+            Err(error) => (Ending::Rollback, None, Some(error)),
+        };
         let refused = match self.block.interactive {
-            Some(_) => Box::pin(self.end_interactive(ending)).await?,
+            Some(_) => Box::pin(self.end_interactive(ending, check)).await?,
             None if self.pending.is_empty() => None,
-            None => self.run_whole(ending).await?,
+            None => self.run_whole(ending, check).await?,
         };
         self.forget_transaction(ending == Ending::Commit && refused.is_none());
-        Ok(refused)
+        Ok(refused.or(unchecked))
     }
 
     pub(super) fn forget_transaction(&mut self, committed: bool) {
@@ -459,12 +462,16 @@ impl<B: Backend> Session<'_, B> {
 }
 
 /// The outcome of a call that could not have committed is never unknown.
-fn uncommitted(mut outcome: Outcome) -> Outcome {
-    if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
-        let message = "the transaction was not committed: a database's owner did not answer";
-        outcome.error = Some(SqlError::new(SqlState::RETRY, message).with_hint("Run it again."));
+fn uncommitted(outcome: Outcome) -> Outcome {
+    Outcome { error: outcome.error.map(not_committed), ..outcome }
+}
+
+pub fn not_committed(error: SqlError) -> SqlError {
+    if error.state != SqlState::OUTCOME_UNKNOWN {
+        return error;
     }
-    outcome
+    let message = "the transaction was not committed: a database's owner did not answer";
+    SqlError::new(SqlState::RETRY, message).with_hint("Run it again.")
 }
 
 /// One call for each stretch of statements in which no new savepoint begins.

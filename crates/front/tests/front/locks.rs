@@ -6,7 +6,7 @@ use front::Config;
 
 use crate::{
     Server,
-    databases::Caller,
+    databases::{Caller, Fault},
     wire::{Wire, startup},
 };
 
@@ -116,4 +116,43 @@ async fn temporary_tables_are_a_sessions_own_and_go_with_it() {
     first.send("Q INSERT INTO t VALUES (1)").await;
     assert!(first.receive_until_ready(2).await.ends_with("(57P01) closed"));
     successor.check("Q TABLE public.t", "T(a:23) C(SELECT 0) Z(I)").await;
+}
+
+#[tokio::test]
+async fn a_holder_that_was_given_up_cannot_get_round_the_check_of_its_commit() {
+    for request in [
+        "INSERT INTO t VALUES (1); SELECT pg_advisory_unlock(1)",
+        "BEGIN; INSERT INTO t VALUES (1); SELECT pg_advisory_unlock_all(); COMMIT",
+        "BEGIN; SELECT setval('s', 9)",
+        "SELECT pg_try_advisory_lock(1)",
+    ] {
+        let (server, mut holder) = Server::with_table().await;
+        holder.check("Q CREATE SEQUENCE s", "C(CREATE SEQUENCE) Z(I)").await;
+        let elsewhere = Server::over(server.databases.clone(), Config::default(), Caller::Duties);
+        let mut successor = elsewhere.connect().await;
+        try_lock(&mut holder, "lock(1)", "t").await;
+        try_lock(&mut successor, "lock(1)", "t").await;
+        holder.send(&format!("Q {request}")).await;
+        assert!(holder.receive_until_ready(1).await.contains("(57P01)"), "{request}");
+        successor.check("Q SELECT a FROM m1.t", "T(a:23) C(SELECT 0) Z(I)").await;
+    }
+}
+
+#[tokio::test]
+async fn a_write_commits_though_its_lock_was_released_and_taken_by_another_before() {
+    let (server, mut holder) = Server::with_table().await;
+    try_lock(&mut holder, "lock(1)", "t").await;
+    holder.send("Q BEGIN; INSERT INTO t VALUES (1); SELECT pg_advisory_unlock(1)").await;
+    holder.receive_until_ready(1).await;
+    try_lock(&mut server.connect().await, "lock(1)", "t").await;
+    holder.check("Q COMMIT", "C(COMMIT) Z(I)").await;
+}
+
+#[tokio::test]
+async fn a_call_that_times_out_while_its_row_commits_takes_no_lock() {
+    let (server, mut late) = Server::with_table().await;
+    late.check("Q SET statement_timeout = '50ms'", "C(SET) Z(I)").await;
+    server.databases.fail_next(Fault::CommitLate);
+    late.check("Q SELECT pg_advisory_lock(1)", "E(57014) Z(I)").await;
+    try_lock(&mut server.connect().await, "lock(1)", "t").await;
 }

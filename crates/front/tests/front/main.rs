@@ -1,6 +1,7 @@
 //! The front, message by message, over the real SQL engine and databases in memory.
 
 mod cancels;
+mod copying;
 mod databases;
 mod door;
 mod explain;
@@ -14,6 +15,7 @@ mod reused_names;
 mod roles;
 mod schemas;
 mod scripts;
+mod temporary;
 mod wire;
 
 use std::sync::Arc;

@@ -457,7 +457,8 @@ fn perform(
     options: RunOptions,
 ) -> Result<Ran, Halt> {
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
-    let mut options = RunOptions { limits: part.terms.limits, ..options };
+    let mut options =
+        RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let last = mem::replace(&mut options.last, false);
     let mut standing: Vec<&Step> = Vec::new();
     for step in earlier {

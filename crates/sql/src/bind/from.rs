@@ -339,7 +339,7 @@ impl Binder<'_> {
         }
         let found = match known {
             Some(source) => self.catalog.find_id(source.relation),
-            None => self.catalog.find(written, self.path),
+            None => self.find_relation(written)?,
         };
         let relation = found.ok_or_else(|| no_relation(&written.to_string()))?;
         let mut source = match relation {

@@ -189,6 +189,8 @@ pub fn finish(draft: &str) -> Sql {
 
 pub struct Binder<'a> {
     catalog: &'a Catalog,
+    /// The one temporary schema whose relations the statement may name.
+    pub temporary: Option<Id>,
     /// Where the statement's unqualified names are looked for. See also [`Binder::path_of_text`].
     pub path: &'a [Id],
     arguments: &'a [Argument<'a>],
@@ -259,6 +261,7 @@ impl<'a> Binder<'a> {
         let parameters = arguments.iter().map(declared).collect::<Result<_>>()?;
         let constants = Constants::of_statement();
         Ok(Self {
+            temporary: catalog.temporary_in(path),
             path,
             arguments,
             parameters,
@@ -272,6 +275,7 @@ impl<'a> Binder<'a> {
     pub fn for_definition(catalog: &'a Catalog, zone_is_utc: bool) -> Self {
         Self {
             catalog,
+            temporary: None,
             path: STORED_PATH,
             arguments: &[],
             parameters: Vec::new(),
@@ -311,6 +315,13 @@ impl<'a> Binder<'a> {
     /// The path for any name outside FROM. A definition has had those qualified before it is bound.
     fn path_of_text(&self) -> &'a [Id] {
         if self.stored.is_some() && !self.is_in_function { STORED_PATH } else { self.path }
+    }
+
+    /// The relation that the statement reads or writes by this name.
+    fn find_relation(&self, name: &Name) -> Result<Option<Relation<'a>>> {
+        let found = self.catalog.find(name, self.path);
+        found.iter().try_for_each(|it| self.catalog.check_reachable(it.schema(), self.temporary))?;
+        Ok(found)
     }
 
     /// Of all that it has bound.
@@ -485,7 +496,9 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
 
 fn check_upkeep(catalog: &Catalog, path: &[Id], Upkeep { command, targets }: &Upkeep) -> Result<Command> {
     for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(name, path).is_none()) {
-        match catalog.relation(name, path)? {
+        let relation = catalog.relation(name, path)?;
+        catalog.check_reachable(relation.schema(), catalog.temporary_in(path))?;
+        match relation {
             relation if *command == Command::Reindex => match (relation, columns.is_empty()) {
                 (Relation::Table(_), true) | (Relation::Index(..), false) => {}
                 _ => fail!(WRONG_OBJECT_TYPE, "\"{name}\" cannot be reindexed so"),

@@ -39,7 +39,8 @@ pub fn fields(columns: &[SystemColumn]) -> Vec<Field> {
 
 /// What a query of one sequence's counter selects for its last value, and the rest of that query.
 pub fn counter(sequence: &str) -> (String, String) {
-    let last = format!("{}('pg_last_value', own.last, ceiling.last, ceiling.made_in)", names::BUILTIN);
+    let last =
+        format!("{}('pg_last_value', own.last, ceiling.last, ceiling.made_in, own.id)", names::BUILTIN);
     let tables = format!("{SEQUENCES} own LEFT JOIN {SEQUENCES} ceiling ON ceiling.id = -own.id");
     (last, format!(" FROM {tables} WHERE own.id = {sequence}"))
 }

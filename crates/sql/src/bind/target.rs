@@ -105,7 +105,7 @@ impl<'a> Binder<'a> {
         if system::table(&name, self.path).is_some() {
             return refuse(format_args!("writing to the system table {name}"));
         }
-        match self.catalog.find(&name, self.path) {
+        match self.find_relation(&name)? {
             None => Err(no_relation(&name.to_string())),
             Some(Relation::View(view)) => self.view_as_target(view),
             Some(Relation::Table(Table { query: Some(_), .. })) => {

@@ -224,7 +224,7 @@ impl<'a> Binder<'a> {
         name: &ObjectName,
         columns: &[ast::Ident],
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
-        let table = match self.catalog.find(&syntax::object_name(name)?, self.path) {
+        let table = match self.find_relation(&syntax::object_name(name)?)? {
             Some(Relation::Table(table)) if table.query.is_none() => table,
             Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a table"),
             None => {

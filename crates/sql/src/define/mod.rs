@@ -120,12 +120,20 @@ impl<'a> Definer<'a> {
     fn binder(&self) -> Binder<'_> {
         let mut binder =
             Binder::for_definition(&self.catalog, self.runner.connection.context().env.zone == Zone::UTC);
-        binder.path = &self.path;
+        (binder.path, binder.temporary) = (&self.path, self.catalog.temporary_in(&self.path));
         binder
     }
 
     fn find(&self, name: &Name) -> Option<Relation<'_>> {
-        self.catalog.find(name, &self.path)
+        self.catalog.find(name, &self.path).filter(|_| self.check_reachable(name).is_ok())
+    }
+
+    /// Only a qualifier can lead to another session's temporary schema.
+    fn check_reachable(&self, name: &Name) -> Result<()> {
+        let Some(schema) = name.schema.as_ref().and_then(|it| self.catalog.find_schema(it)) else {
+            return Ok(());
+        };
+        self.catalog.check_reachable(schema, self.catalog.temporary_in(&self.path))
     }
 
     fn is_composite(&self, name: &Name, path: &[Id]) -> bool {
@@ -135,6 +143,7 @@ impl<'a> Definer<'a> {
     }
 
     fn relation(&self, name: &Name) -> Result<Relation<'_>> {
+        self.check_reachable(name)?;
         if self.find(name).is_none() && self.is_composite(name, &self.path) {
             return refuse("a composite type as a relation");
         }
@@ -142,11 +151,13 @@ impl<'a> Definer<'a> {
     }
 
     fn table_named(&self, name: &Name) -> Result<&Table> {
+        self.check_reachable(name)?;
         self.catalog.table_named(name, &self.path)
     }
 
     /// The schema in which something of this name is created.
     fn home(&self, name: &Name) -> Result<Id> {
+        self.check_reachable(name)?;
         let id = match (&name.schema, self.path.iter().find(|&&id| !self.catalog.is_temporary(id))) {
             (Some(schema), _) if schema == crate::temporary::PG_TEMP => {
                 match self.catalog.schemas_for(name, &self.path).first() {
@@ -191,6 +202,7 @@ impl<'a> Definer<'a> {
 
     /// For IF EXISTS, before it passes over a name that this database lacks.
     fn check_absent(&self, name: &Name) -> Result<()> {
+        self.check_reachable(name)?;
         if crate::system::table(name, &self.path).is_some() {
             return Err(crate::catalog::no_relation(&name.name));
         }

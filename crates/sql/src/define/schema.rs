@@ -60,8 +60,11 @@ impl Definer<'_> {
     }
 
     pub(super) fn alter_schema(&mut self, name: &str, to: Option<&str>) -> Result<()> {
-        self.own_schema(name)?;
+        let is_temporary = self.own_schema(name)?.holder.is_some();
         let Some(to) = to else { return Ok(()) };
+        if is_temporary {
+            return refuse("renaming a temporary schema");
+        }
         self.check_schema_name(to)?;
         self.renaming(|definer| definer.own_schema(name).map(|schema| schema.name = to.into()))
     }

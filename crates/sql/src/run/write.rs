@@ -250,6 +250,9 @@ impl Changer<'_> {
                     (&self.schema.catalog, self.statement.expect("a COPY is a statement"));
                 let mut copy = |fields: &Arguments| {
                     let mut values = Row::new();
+                    if runner.types.is_empty() {
+                        return fields.iter().try_for_each(|_| insert(self, runner.values(row, none)?));
+                    }
                     for (field, &ty) in fields.iter().zip(runner.types.iter().cycle()) {
                         let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
                         catalog.finish_reading(ty, value)?;

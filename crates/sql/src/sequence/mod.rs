@@ -93,6 +93,9 @@ struct Counter {
     ceiling: Option<Ceiling>,
 }
 
+/// Replaces a ceiling's era once a transaction has used a value that was granted under it and then lost.
+const OUTRUN: u64 = u64::MAX;
+
 /// Values up to this one may have been granted in this era. It is the row under its sequence's negated id.
 #[derive(Clone, Copy, PartialEq)]
 struct Ceiling {
@@ -170,6 +173,9 @@ pub struct Counters {
     /// Those that the statement has written back.
     moved: Vec<Counter>,
     pub era: u64,
+    pub is_past: bool,
+    /// The sequences from which the statement has used a value whose reservation was lost.
+    outrun: BTreeSet<Id>,
     /// The statement's own random number.
     stamp: i64,
     grants: Option<Grants>,
@@ -186,6 +192,7 @@ impl Counters {
         self.grants = statement.grants.as_deref().cloned();
         self.drew = None;
         self.asked.clear();
+        self.outrun.clear();
     }
 
     /// Ends the statement at this index, whether or not it failed, and notes what it drew. If the run has to
@@ -281,7 +288,19 @@ impl Counters {
     pub fn store(connection: &Connection) -> Result<()> {
         let loaded = std::mem::take(&mut connection.context().counters.loaded);
         let mut changed = loaded.iter().filter(|(counter, stored)| counter != stored);
-        changed.try_for_each(|(counter, stored)| counter.store(connection, Some(stored)))
+        changed.try_for_each(|(counter, stored)| counter.store(connection, Some(stored)))?;
+        let outrun = std::mem::take(&mut connection.context().counters.outrun);
+        outrun.into_iter().try_for_each(|id| {
+            let mark = format!("UPDATE {SEQUENCES} SET made_in = ?1 WHERE id = -?2 AND made_in <> ?3");
+            let era = connection.context().counters.era;
+            connection.execute(&mark, (OUTRUN as i64, id, era as i64))
+        })
+    }
+
+    /// Whether values up to a ceiling of this era may have been granted, though the counter does not show them.
+    /// The past must not depend on the present era, so it goes by what its own version records.
+    pub fn may_have_lost(&self, era: u64) -> bool {
+        if self.is_past { era == OUTRUN } else { era != self.era }
     }
 
     fn get(&mut self, id: Id) -> &mut Counter {
@@ -308,6 +327,7 @@ impl Counters {
 
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let id = arguments[0].int() as Id;
+    context.check_sequence(id)?;
     let value = draw(context, id)?;
     current::note(context, id, value, true)?;
     Ok(value.into())
@@ -321,6 +341,9 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
     if let Some(grants) = counters.grants_for(&counter) {
         if let Some(value) = grants.draw(&counter).filter(|_| !has_run_out) {
             counters.lack.note_granted(&counter, (value, true));
+            if counter.ceiling.is_some_and(|ceiling| ceiling.era != era) && value > counter.last {
+                counters.outrun.insert(id);
+            }
             return Ok(value);
         }
         // The values that are made up from here on must not collide with those that were granted.
@@ -332,6 +355,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
 }
 
 pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    context.check_sequence(arguments[0].int() as Id)?;
     let Sequence { id, name, min, max, .. } = context.catalog.sequence(arguments[0].int() as Id)?;
     let last = arguments[1].int();
     if !(min..=max).contains(&&last) {

@@ -104,6 +104,11 @@ impl Context {
         self.catalog.is_temporary(schema) && self.temporary_schema() != Some(schema)
     }
 
+    /// For a function that is given a sequence's oid.
+    pub fn check_sequence(&self, id: Id) -> Result<()> {
+        self.catalog.check_reachable(self.catalog.sequence(id)?.schema, self.temporary_schema())
+    }
+
     /// The entries of the search path that exist.
     pub fn search_path(&self) -> Vec<&str> {
         match &self.naming.session {

@@ -304,9 +304,10 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
         Ok(format!("[{}]", names.join(",")).into())
     })
     .of_relation(),
-    // Takes a counter, its ceiling and the ceiling's era.
-    define("pg_last_value", &[Int8, Int8, Int8], Int8, |context, it| {
-        let may_have_been_granted = !it[1].is_null() && it[2].int() as u64 != context.counters.era;
+    // Takes a counter, its ceiling, the ceiling's era and the sequence.
+    define("pg_last_value", &[Int8, Int8, Int8, Oid], Int8, |context, it| {
+        context.check_sequence(id(&it[3..]))?;
+        let may_have_been_granted = !it[1].is_null() && context.counters.may_have_lost(it[2].int() as u64);
         Ok(if may_have_been_granted { it[0].int().max(it[1].int()) } else { it[0].int() }.into())
     })
     .takes_nulls(),

@@ -49,7 +49,13 @@ pub const TABLES: &[Table] = &[
                      min_value: own.min, max_value: own.max, increment_by: own.increment, cycle: own.cycle, cache_size: own.cache,
                      last_value: own.id]
             };
-            context.catalog.sequences.iter().map(of).collect()
+            context
+                .catalog
+                .sequences
+                .iter()
+                .filter(|own| !context.is_others_temporary(own.schema))
+                .map(of)
+                .collect()
         },
     },
     // Nothing is counted for each table or index, so the counts are NULL. Tools use these as lists all the same.

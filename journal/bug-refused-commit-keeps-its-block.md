@@ -1,0 +1,12 @@
+# A refused COMMIT left its block open without its writes
+
+**How it showed.** A session held an advisory lock or a temporary table, and its role lost the right to write. COMMIT failed. ROLLBACK TO then stopped
+the node, or succeeded, and so did a second COMMIT, without the earlier writes.
+
+**The cause.** The session took its transaction out of the block, and only then made the statement that checks its holds. That could fail, and the
+error counted as a statement's, which keeps savepoints.
+
+**The fix.** The check is made first. If it cannot be, the transaction is rolled back and the error is the commit's own, which ends the block. It
+costs nothing.
+
+**The test.** `a_commit_whose_check_is_refused_ends_its_block`, in the front's tests.
