@@ -48,6 +48,9 @@ impl Handler for Incarnation {
                 shards.iter().for_each(|shard| self.router.set_holder(shard, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
+            Request::Ended(tokens) => {
+                Box::pin(async move { plain(Ok(Reply::Ended(self.shared.claims.ended_among(tokens)))) })
+            }
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }
@@ -146,7 +149,7 @@ impl Incarnation {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await
             }
             Task::Frontier => self.overlays.frontier(&shard),
-            Task::Pin { pin, cut, gateway, reads } => self.overlays.pin(&shard, pin, cut, gateway, reads),
+            Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::Coordinate(..) => Ok(Reply::Done),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await

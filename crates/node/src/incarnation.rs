@@ -211,6 +211,7 @@ impl Incarnation {
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));
         host.duty(self.clone().balance_memory());
+        host.duty(self.pins.clone().end_unclaimed(self.peers.clone()));
         host.duty(self.placement.clone().balance());
         host.duty(self.admission.clone().serve_queues(host.clone()));
     }

@@ -98,6 +98,7 @@ impl Node {
             pages,
             engine,
             front,
+            claims: Default::default(),
             metrics,
             started_at,
             budget,
@@ -128,6 +129,11 @@ impl Node {
 
     pub fn status(&self) -> NodeStatus {
         self.incarnations.current().status(usize::MAX)
+    }
+
+    /// How many versions it has pinned, and how many bytes of its pool are taken.
+    pub fn kept_for_statements(&self) -> (usize, usize) {
+        (self.incarnations.current().pins.count(), self.shared.engine.pool().bytes_held())
     }
 
     /// Adds the present values of the node's metrics to `registry`.

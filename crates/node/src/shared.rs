@@ -9,7 +9,7 @@ use pages::PageStore;
 use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
 
-use crate::{budget::Budget, config::Config, metrics::Metrics};
+use crate::{budget::Budget, config::Config, metrics::Metrics, rpc::claims::Claims};
 
 /// The caches, connections and counters that outlive a fence.
 pub struct Shared {
@@ -21,6 +21,7 @@ pub struct Shared {
     pub pages: Arc<PageStore>,
     pub engine: Engine,
     pub front: Arc<Front>,
+    pub claims: Claims,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,

@@ -109,6 +109,10 @@ impl Cluster {
         Some(self.started(node)?.node.get()?.status())
     }
 
+    pub fn kept_for_statements(&self, node: usize) -> Option<(usize, usize)> {
+        Some(self.started(node)?.node.get()?.kept_for_statements())
+    }
+
     /// The node that holds a database's highest epoch among those that are open.
     pub fn owner(&self, database: u32) -> Option<usize> {
         self.owner_of(&database_name(database))

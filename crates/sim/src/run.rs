@@ -153,7 +153,7 @@ pub fn heal(cluster: &Cluster) {
 }
 
 /// Ends every fault, except that one machine may be lost for good without a word. Every database
-/// must then serve through every node, and nothing may stay in doubt.
+/// must then serve through every node, nothing may stay in doubt, and no pin or pooled memory may be left.
 async fn calm(cluster: &Cluster) -> Result<(), String> {
     tracing::info!("the calm begins");
     heal(cluster);
@@ -179,6 +179,14 @@ async fn calm(cluster: &Cluster) -> Result<(), String> {
     };
     cluster.until(RECOVERY_LIMIT, async || troubled().is_none()).await;
     troubled().map_or(Ok(()), |status| Err(format!("a node has not come to rest: {status:?}")))?;
+    let keeper = || {
+        let mut kept = cluster.machines().filter_map(|node| Some((node, cluster.kept_for_statements(node)?)));
+        kept.find(|(_, kept)| *kept != (0, 0))
+    };
+    cluster.until(RECOVERY_LIMIT, async || keeper().is_none()).await;
+    if let Some((node, (pins, bytes))) = keeper() {
+        return Err(format!("node {node} keeps {pins} pins, and {bytes} bytes of its pool, for no client"));
+    }
     // The collectors get a chance to delete what they should not.
     cluster.sleep(cluster.dice.any_scale(millis(10), secs(5))).await;
     if cluster.dice.chance(0.2) {

@@ -22,6 +22,7 @@ use super::{
     past::moment_of,
 };
 use crate::rpc::{
+    claims::OpenClaim,
     message::{Footing, Notice, Reply, Reveal, Task},
     plan::{Goal, Part, Results, Step, Token, digests},
     refusal::{Cause, Refusal},
@@ -92,6 +93,7 @@ impl Touched {
 pub struct Interactive {
     client: Client,
     token: Token,
+    claim: OpenClaim,
     touched: Vec<Touched>,
     /// How many have been made.
     savepoints: usize,
@@ -107,8 +109,10 @@ pub struct Interactive {
 impl Interactive {
     pub fn new(client: Client) -> Self {
         let expected = std::mem::take(&mut *client.failed_on.lock());
+        let token = client.token();
         Self {
-            token: client.token(),
+            token,
+            claim: client.node.shared.claims.open(token),
             client,
             touched: Vec::new(),
             savepoints: 0,
@@ -233,6 +237,7 @@ impl Interactive {
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
         if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue) = refusal
         {
+            self.unpin(&self.touched[index], None);
             self.touched[index].pin = self.client.token();
         }
         refusal
@@ -303,7 +308,7 @@ impl Interactive {
             statements: statements.to_vec(),
             creates: part.creates || touched.creates,
             interactive: Some(self.token),
-            gateway: Some(self.client.node.current().me),
+            claim: Some(self.claim.of(self.client.node.current().me)),
             terms: touched.terms.clone(),
             ..part
         }
@@ -318,7 +323,7 @@ impl Interactive {
             touched.add_steps_to(part);
             part.creates |= touched.creates;
             (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
-            part.gateway = Some(self.client.node.current().me);
+            part.claim = Some(self.claim.of(self.client.node.current().me));
         }
         draft
     }

@@ -15,7 +15,7 @@ use values::SqlError;
 
 use super::{
     place::{Place, Wait},
-    plan::{Goal, Heat, Part, Plan, Results, Token},
+    plan::{Claim, Goal, Heat, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
 };
@@ -81,7 +81,7 @@ pub enum Task {
     Pin {
         pin: Token,
         cut: Cut,
-        gateway: IncarnationId,
+        claim: Claim,
         reads: Reads,
     },
     Step {
@@ -220,6 +220,8 @@ pub enum Request {
     Confirm,
     /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(IncarnationId, Vec<ShardId>),
+    /// Which of these claims of yours have ended?
+    Ended(Vec<Token>),
 }
 
 impl Request {
@@ -347,6 +349,7 @@ pub enum Reply {
     /// How long the part took if it is slow, and otherwise zero.
     Rehearsed(Duration),
     Done,
+    Ended(Vec<Token>),
 }
 
 impl Reply {

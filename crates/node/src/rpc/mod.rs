@@ -4,6 +4,7 @@
 //! the node itself takes the same path without the network, so no other code asks whether a shard is local.
 
 pub mod channel;
+pub mod claims;
 pub mod incoming;
 pub mod large;
 pub mod link;

@@ -19,6 +19,13 @@ impl Token {
     }
 }
 
+/// The work that a pin is kept for, and the node that knows whether that is still going on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub node: IncarnationId,
+    pub token: Token,
+}
+
 /// How busy a shard's lock is, in powers of two, as its owner sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Heat(pub u8);
@@ -49,15 +56,15 @@ pub struct Part {
     pub terms: Terms,
     /// The interactive transaction that it belongs to.
     pub interactive: Option<Token>,
-    /// The node that its client is connected to, if it leaves a pin that should go when that node does.
-    pub gateway: Option<IncarnationId>,
+    /// For a pin that it leaves.
+    pub claim: Option<Claim>,
 }
 
 impl Part {
     /// With nothing to do yet.
     pub fn new(shard: ShardId) -> Self {
-        let (earlier, ran_on, statements, terms, interactive, gateway) = Default::default();
-        Self { shard, earlier, depth: 0, ran_on, statements, creates: false, terms, interactive, gateway }
+        let (earlier, ran_on, statements, terms, interactive, claim) = Default::default();
+        Self { shard, earlier, depth: 0, ran_on, statements, creates: false, terms, interactive, claim }
     }
 
     pub fn tenant(&self) -> &Arc<str> {

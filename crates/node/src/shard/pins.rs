@@ -1,8 +1,12 @@
 //! The versions that open transactions have pinned, each with its private overlay.
+//!
+//! A transaction that ends sends word, but that can be lost, or overtake the request that makes the pin. So each pin
+//! names its [`Claim`], and we ask about those that lie idle. Only a plain "no" ends one, never a slow link.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use host::{Host, Instant, Map, TICK};
+use futures::future::join_all;
+use host::{Host, Instant, Map, Set, TICK};
 use pages::Image;
 use parking_lot::Mutex;
 use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
@@ -16,7 +20,9 @@ use super::{
 use crate::{
     proof::Proof,
     rpc::{
-        plan::{Part, Token},
+        message::{Reply, Request},
+        peers::Peers,
+        plan::{Claim, Part, Token},
         refusal::Cause,
     },
     shared::Context,
@@ -24,12 +30,16 @@ use crate::{
 
 /// A pin keeps old pages in memory and in the bucket, so a forgotten one must end.
 pub const PIN_TERM: Duration = Duration::from_secs(600);
+/// Most transactions are over by then, and so cost no question.
+const ASK_AFTER: Duration = Duration::from_secs(2);
 /// A transaction that has been idle for so many ticks may lose its memory to a tenant that has far less.
 const IDLE_TICKS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Pin {
     pub epoch: Epoch,
+    /// The shard's when the pin was made.
+    era: u64,
     pub base: Tip<Image>,
     pub overlay: Image,
     /// How many statements have run on the overlay.
@@ -38,7 +48,7 @@ pub struct Pin {
     pub basis: Basis,
     pub used_at: Instant,
     pub reader: Arc<Reader>,
-    pub gateway: Option<IncarnationId>,
+    claim: Option<Claim>,
 }
 
 /// What shows that a pinned version is settled and confirmed.
@@ -51,6 +61,11 @@ pub enum Basis {
 }
 
 impl Pin {
+    /// A step that is running has a clone of its pin.
+    fn is_idle_for(&self, time: Duration, now: Instant) -> bool {
+        now - self.used_at > time && Arc::strong_count(&self.written.reservation) == 1
+    }
+
     /// For the pages that it has written, and for the old ones that it keeps.
     fn reservations(&self) -> [&Mutex<Option<Reservation>>; 2] {
         [&self.written.reservation, &self.reader.reservation]
@@ -74,14 +89,24 @@ impl Pins {
     }
 
     /// A pin that is not in the table yet.
-    pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, gateway: Option<IncarnationId>) -> Pin {
+    pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, claim: Option<Claim>) -> Pin {
         let (overlay, reader) = (base.state.clone(), self.readers.join(&shard.id, &base.state));
         let (written, used_at) = (Written::default(), self.host.now());
-        Pin { epoch: shard.epoch, base, overlay, depth: 0, written, basis, used_at, reader, gateway }
+        let (epoch, era) = (shard.epoch, shard.era());
+        Pin { epoch, era, base, overlay, depth: 0, written, basis, used_at, reader, claim }
     }
 
     pub fn insert(&self, token: Token, pin: Pin) {
         let _replaced = self.table.lock().insert(token, pin);
+    }
+
+    /// For a step that has run on a clone. If the pin has been removed meanwhile, nobody would remove it again.
+    pub fn update(&self, token: Token, pin: Pin) {
+        let _replaced = self.table.lock().get_mut(&token).map(|old| std::mem::replace(old, pin));
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.lock().len()
     }
 
     pub fn remove(&self, token: Token) {
@@ -93,9 +118,13 @@ impl Pins {
         self.table.lock().get(&token).filter(|pin| pin.epoch == shard.epoch).cloned().ok_or(Cause::PinLost)
     }
 
-    /// What the part's earlier steps made of `image`, if they have run on that very content before.
+    /// What the part's earlier steps made of `image`, if they have run on that very content before. A rewind may have
+    /// put that content back, but steps from before it know nothing of the sequence values that it lost.
     pub fn overlay_of(&self, part: &Part, shard: &Shard, image: &Image) -> Option<Image> {
-        let pin = self.get(part.ran_on?, shard).ok().filter(|pin| pin.depth == part.depth)?;
+        let pin = self
+            .get(part.ran_on?, shard)
+            .ok()
+            .filter(|pin| pin.depth == part.depth && pin.era == shard.era())?;
         pin.overlay.moved(&pin.base.state, image)
     }
 
@@ -103,11 +132,33 @@ impl Pins {
     pub fn lapse_pins(&self) {
         let (now, roster) = (self.host.now(), self.members.roster());
         let has_lapsed = |pin: &Pin| {
-            now - pin.used_at >= PIN_TERM
+            pin.is_idle_for(PIN_TERM, now)
                 || pin.reader.evicted.initialized()
-                || pin.gateway.is_some_and(|node| roster.gone.contains(&node))
+                || pin.claim.is_some_and(|claim| roster.gone.contains(&claim.node))
         };
         let _lapsed: Vec<_> = self.table.lock().extract_if(|_, pin| has_lapsed(pin)).collect();
+    }
+
+    /// Ends the idle pins whose transactions are over.
+    pub async fn end_unclaimed(self: Arc<Self>, peers: Arc<Peers>) {
+        loop {
+            self.host.sleep(ASK_AFTER).await;
+            let (now, mut idle) = (self.host.now(), BTreeMap::<_, Vec<_>>::new());
+            for pin in self.table.lock().values().filter(|pin| pin.is_idle_for(ASK_AFTER, now)) {
+                pin.claim.inspect(|claim| idle.entry(claim.node).or_default().push(claim.token));
+            }
+            join_all(idle.into_iter().map(|(node, tokens)| self.ask_about(&peers, node, tokens))).await;
+        }
+    }
+
+    async fn ask_about(&self, peers: &Arc<Peers>, node: IncarnationId, tokens: Vec<Token>) {
+        let ended = Set::from_iter(match peers.ask_promptly(node, Request::Ended(tokens.clone())).await {
+            Some(Reply::Ended(ended)) => ended,
+            _ if self.members.is_gone(node).await => tokens,
+            _ => return,
+        });
+        let has_ended = |pin: &Pin| pin.claim.is_some_and(|claim| ended.contains(&claim.token));
+        let _ended: Vec<_> = self.table.lock().extract_if(|_, pin| has_ended(pin)).collect();
     }
 }
 
@@ -115,10 +166,8 @@ impl Reclaim for Pins {
     /// Ends the largest idle pin. Its transaction gets 40001.
     fn reclaim(&self, is_greedy: &dyn Fn(&str) -> bool) -> bool {
         let (now, mut table) = (self.host.now(), self.table.lock());
-        // A step that is running has a clone of its pin, and our caller may have locked one of the reservations.
-        let idle = table.iter().filter(|(_, pin)| {
-            now - pin.used_at > IDLE_TICKS * TICK && Arc::strong_count(&pin.written.reservation) == 1
-        });
+        let idle = table.iter().filter(|(_, pin)| pin.is_idle_for(IDLE_TICKS * TICK, now));
+        // Our caller may have locked one of the reservations.
         let spare = |it: &Mutex<Option<Reservation>>| {
             Some(it.try_lock()?.as_ref().filter(|it| is_greedy(it.payer()))?.bytes())
         };

@@ -32,9 +32,10 @@ use crate::{
     cluster::routes::Router,
     proof::Proven,
     rpc::{
+        claims::Claims,
         message::{Footing, Notice, Reply, Request, Reveal, Task},
         peers::Peers,
-        plan::{Goal, Part, Plan, Results, Token},
+        plan::{Claim, Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
@@ -49,6 +50,7 @@ const PARTS_AT_ONCE: usize = 64;
 pub struct JointSnapshots {
     host: Host,
     me: IncarnationId,
+    claims: Claims,
     peers: Arc<Peers>,
     router: Arc<Router>,
     coordinator: Arc<Coordinator>,
@@ -62,7 +64,14 @@ impl JointSnapshots {
         coordinator: &Arc<Coordinator>,
     ) -> Arc<Self> {
         let (peers, router, coordinator) = (peers.clone(), router.clone(), coordinator.clone());
-        Arc::new(Self { host: cx.host.clone(), me: cx.me, peers, router, coordinator })
+        Arc::new(Self {
+            host: cx.host.clone(),
+            me: cx.me,
+            claims: cx.shared.claims.clone(),
+            peers,
+            router,
+            coordinator,
+        })
     }
 
     /// Pins one moment, and runs each part on its pin. The pins stay only if they are the plan's goal.
@@ -71,10 +80,13 @@ impl JointSnapshots {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let mut pins: Vec<_> = plan.parts.iter().map(|_| Token::new(&self.host)).collect();
+        // Pins that are to stay have the claim of their transaction.
+        let ours = self.claims.open(Token::new(&self.host));
+        let claim = plan.parts.first().and_then(|part| part.claim).unwrap_or(ours.of(self.me));
         let results = async {
-            if !self.pin_without_locks(plan, &pins, cancel).await? {
+            if !self.pin_without_locks(plan, &pins, claim, cancel).await? {
                 self.unpin(plan, &pins);
-                pins = self.pin_under_locks(plan, cancel).await?;
+                pins = self.pin_under_locks(plan, claim, cancel).await?;
             }
             let parts = self.run_parts(plan, &pins, cancel).await?;
             Ok(Proven::jointly(parts, |parts| merge(plan, parts)))
@@ -100,18 +112,19 @@ impl JointSnapshots {
     }
 
     /// Returns whether it succeeded.
-    async fn pin_without_locks(&self, plan: &Plan, pins: &[Token], cancel: &Cancel) -> Result<bool, Refusal> {
+    async fn pin_without_locks(
+        &self,
+        plan: &Plan,
+        pins: &[Token],
+        claim: Claim,
+        cancel: &Cancel,
+    ) -> Result<bool, Refusal> {
         for _ in 0..ATTEMPTS {
             let frontiers = try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
             let Some(unlisted) = self.unlisted(&frontiers).await else { break };
             let pin = async |index: usize| {
                 let (part, cut) = (&plan.parts[index], cut_of(&frontiers[index], &unlisted));
-                let task = Task::Pin {
-                    pin: pins[index],
-                    cut,
-                    gateway: part.gateway.unwrap_or(self.me),
-                    reads: part.terms.reads,
-                };
+                let task = Task::Pin { pin: pins[index], cut, claim, reads: part.terms.reads };
                 match self.ask(part, task, cancel).await? {
                     Reply::Cut(is_pinned) => Ok(is_pinned),
                     reply => Err(Refusal::unexpected(reply)),
@@ -147,11 +160,15 @@ impl JointSnapshots {
     }
 
     /// Commits an empty transaction, which pins each tip. No statement runs under the locks.
-    async fn pin_under_locks(&self, plan: &Plan, cancel: &Cancel) -> Result<Vec<Token>, Refusal> {
+    async fn pin_under_locks(
+        &self,
+        plan: &Plan,
+        claim: Claim,
+        cancel: &Cancel,
+    ) -> Result<Vec<Token>, Refusal> {
         let bare = |part: &Arc<Part>| {
-            let (creates, terms, gateway) =
-                (part.creates, part.terms.clone(), part.gateway.or(Some(self.me)));
-            Arc::new(Part { creates, terms, gateway, ..Part::new(part.shard.clone()) })
+            let (creates, terms, claim) = (part.creates, part.terms.clone(), Some(claim));
+            Arc::new(Part { creates, terms, claim, ..Part::new(part.shard.clone()) })
         };
         let empty = Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
         match Box::pin(self.coordinator.coordinate(&empty, Duration::ZERO, cancel)).await? {

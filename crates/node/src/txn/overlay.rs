@@ -8,7 +8,7 @@ use std::sync::Arc;
 use front::{Cancel, Reads, Terms};
 use futures::FutureExt;
 use host::Host;
-use protocol::{Cut, IncarnationId};
+use protocol::Cut;
 use sql::{Statement, schema_fingerprint};
 
 use super::joint_snapshot::JointSnapshots;
@@ -17,7 +17,7 @@ use crate::{
     proof::{Counts, Proof, Prover},
     rpc::{
         message::{Footing, Reply, Reveal},
-        plan::{Goal, Part, Token},
+        plan::{Claim, Goal, Part, Token},
         refusal::Refusal,
     },
     shard::{
@@ -73,14 +73,14 @@ impl Overlays {
         shard: &Shard,
         token: Token,
         cut: Cut,
-        gateway: IncarnationId,
+        claim: Claim,
         reads: Reads,
     ) -> Result<Reply, Refusal> {
         let Some(base) = shard.serve(self.host.now(), |state| state.history.cut(cut))? else {
             return Ok(Reply::Cut(false));
         };
         let basis = Basis::Ticket(self.prover.ticket(&base, reads));
-        self.pins.insert(token, self.pins.make(shard, base, basis, Some(gateway)));
+        self.pins.insert(token, self.pins.make(shard, base, basis, Some(claim)));
         Ok(Reply::Cut(true))
     }
 
@@ -108,7 +108,7 @@ impl Overlays {
                 } else {
                     self.joint_snapshots.version_in_effect(shard).await?
                 };
-                self.pins.make(shard, base, Basis::Nothing, part.gateway)
+                self.pins.make(shard, base, Basis::Nothing, part.claim)
             }
             Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
         };
@@ -146,7 +146,10 @@ impl Overlays {
             let before = if footing == Footing::Overlay { pin.depth } else { part.depth };
             (pin.overlay, pin.depth) = (after, before + part.statements.len());
         }
-        self.pins.insert(token, pin);
+        match footing {
+            Footing::Tip => self.pins.insert(token, pin),
+            Footing::Pinned | Footing::Overlay => self.pins.update(token, pin),
+        }
         Ok(reply)
     }
 

@@ -209,7 +209,7 @@ impl Participant {
         if let Some(pin) = pin {
             let basis =
                 Basis::Ticket(Ticket { gate: ticket.gate.clone(), depends_on: Some(outcome.clone()) });
-            self.pins.insert(pin, self.pins.make(&shard, tip, basis, bid.part.gateway));
+            self.pins.insert(pin, self.pins.make(&shard, tip, basis, bid.part.claim));
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 

@@ -24,6 +24,7 @@ mod locks;
 mod moments;
 mod panics;
 mod payments;
+mod pins;
 mod reads;
 mod rewinds;
 mod sealing;
@@ -237,6 +238,11 @@ pub const STORIES: &[Story] = &stories![
     sequences::a_lost_reservation_is_backed_up in copies::keeping_everything,
     sequences::a_reservation_is_undone_by_a_restore in copies::keeping_everything,
     sequences::a_rewound_reservation_finds_a_later_ceiling in stalling_trio,
+    sequences::a_redefinition_outlasts_a_rewound_reservation in trio,
+    sequences::a_replay_draws_less_than_currval_has_told in trio,
+    sequences::a_sequences_past_outlives_its_owner in copies::keeping_everything,
+    pins::a_transaction_ends_while_its_owner_cannot_be_told in trio,
+    pins::an_idle_transaction_keeps_its_pin_through_a_cut in trio,
     locks::an_endless_write_takes_no_lock in watched_trio,
     locks::a_slow_write_adopts_its_rehearsal in watched_trio,
     locks::a_leader_holds_no_other_lock in watched_trio,

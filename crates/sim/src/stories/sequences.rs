@@ -179,3 +179,72 @@ async fn on_a_doomed_payment<'a>(
     };
     join!(payment.send(cluster), meanwhile).1
 }
+
+/// The rewind puts back the very version that an open migration ran on, and its overlay knows of no lost value.
+pub async fn a_redefinition_outlasts_a_rewound_reservation(cluster: &Cluster) -> Step {
+    let payment @ Payment { far, participant, .. } = Payment::cast(cluster)?;
+    let tickets = Tickets::create(cluster, participant, far).await?;
+    tickets.draw_interactively().await?;
+    let mut migration = cluster.log_in(participant).await.map_err(|_| Halt::Astray)?;
+    let alter = format!("BEGIN; ALTER SEQUENCE {}_n_seq MAXVALUE 1000000000", tickets.table);
+    migration.query(&alter).await.map_err(|_| Halt::Astray)?;
+    let mut clerk = cluster.log_in(participant).await.map_err(|_| Halt::Astray)?;
+    clerk.query(&format!("BEGIN; TABLE {}", tickets.table)).await.map_err(|_| Halt::Astray)?;
+
+    let (decision, draw) = (cluster.hold_decisions()?, format!("SELECT nextval('{}_n_seq')", tickets.table));
+    let meanwhile = async {
+        cluster.reach(&decision).await?;
+        let drawn = clerk.query(&draw).await.map_err(|_| Halt::Astray)?;
+        clerk.query("ROLLBACK").await.map_err(|_| Halt::Astray)?;
+        cluster.sleep(secs(2)).await;
+        drop(decision);
+        Ok(drawn)
+    };
+    let first = join!(payment.send(cluster), meanwhile).1?;
+    // It may be told to retry.
+    let _ = migration.query("COMMIT").await;
+    match clerk.query(&draw).await.map_err(|_| Halt::Astray)?[0].rows[0].text(0) == first[0].rows[0].text(0) {
+        true => Err(Halt::Wrong("a sequence gave a value twice".into())),
+        false => Ok(()),
+    }
+}
+
+/// COMMIT runs the first statement again, finds the ticket numbered by another, and draws nothing.
+pub async fn a_replay_draws_less_than_currval_has_told(cluster: &Cluster) -> Step {
+    let create = "CREATE DATABASE shop; CREATE SEQUENCE shop.numbers; \
+                  CREATE TABLE shop.tickets AS SELECT NULL::int8 AS n; CREATE TABLE shop.letters (n int8)";
+    cluster.insist(create).await?;
+    let number = "UPDATE tickets SET n = coalesce(n, nextval('numbers'))";
+    let mut clerk = cluster.log_in_to(0, "shop").await.map_err(|_| Halt::Astray)?;
+    clerk.query(&format!("BEGIN; {number}")).await.map_err(|_| Halt::Astray)?;
+    cluster.insist(&format!("SET search_path = shop; {number}")).await?;
+    // It should be told to retry.
+    let _ = clerk.query("INSERT INTO letters VALUES (currval('numbers')); COMMIT").await;
+    match &*cluster.insist("SELECT count(*) FROM shop.letters WHERE n NOT IN (TABLE shop.tickets)").await? {
+        "0" => Ok(()),
+        _ => Err(Halt::Wrong("a letter has a number that no ticket has".into())),
+    }
+}
+
+/// A dump of either moment must be the same after a takeover, and must not give a stored value again.
+pub async fn a_sequences_past_outlives_its_owner(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let tickets = Tickets::create(cluster, other, 0).await?;
+    tickets.draw_interactively().await?;
+    let ahead = format!("SELECT last_value - (SELECT max(n) FROM {0}) FROM {0}_n_seq", tickets.table);
+    let ahead_at =
+        async |moment| cluster.insist(&format!("SET bucketbound.as_of = '{moment}'; {ahead}")).await;
+    let early = cluster.insist("SELECT now()").await?;
+    let before = ahead_at(&early).await?;
+    tickets.outlive(owner).await?;
+    let late = cluster.insist("SELECT now()").await?;
+    match (ahead_at(&early).await?, ahead_at(&late).await?) {
+        (after, _) if after != before => {
+            Err(Halt::Wrong(format!("the past changed from {before} to {after}")))
+        }
+        (_, ahead) if ahead.starts_with('-') => {
+            Err(Halt::Wrong("a past counter is below a stored value".into()))
+        }
+        _ => Ok(()),
+    }
+}
