@@ -252,11 +252,20 @@ async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
     let dice = &cluster.dice;
     let blow = dice.pick(&[Blow::Kill, Blow::Kill, Blow::PowerCut, Blow::Pause, Blow::Depose, Blow::Depose]);
     tracing::info!(?blow, node);
-    let _harm = cluster.harm(Harm::Node(node));
+    let harm = cluster.harm(Harm::Node(node));
     if matches!(blow, Blow::Kill | Blow::PowerCut) {
         cluster.set_isolated(node, blow == Blow::PowerCut);
         cluster.kill(node);
-        cluster.sleep(lasts).await;
+        // Another fault may start the machine meanwhile. It then runs cut off from its peers, which is a split.
+        let split = async {
+            if blow == Blow::PowerCut && cluster.until(lasts, async || cluster.alive().contains(&node)).await
+            {
+                drop(harm);
+                return cluster.harm(Harm::Links(node));
+            }
+            harm
+        };
+        let _harm = futures::join!(split, cluster.sleep(lasts));
         cluster.set_isolated(node, false);
         return cluster.start(node);
     }
