@@ -21,7 +21,10 @@ impl Handler for Incarnation {
             Request::Owner { shard, task, creates, resolve } => {
                 Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
             }
-            Request::Prepare { hold, txn, stamp, goal, reached } => {
+            Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter } => {
+                if has_slow_voter {
+                    self.decisions.allow_for_slow_voter();
+                }
                 Box::pin(
                     async move { plain(self.participant.prepare(hold, txn, stamp, goal, reached).await) },
                 )

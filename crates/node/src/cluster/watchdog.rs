@@ -36,7 +36,7 @@ const SLOW: Duration = Duration::from_millis(400);
 const STALL: Duration = Duration::from_secs(8);
 /// The trials in such a time. They are one [`SLOW`] apart.
 const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
-/// A peer must be this many times faster, this many times running, to replace a node.
+/// A peer must be this many times faster, in this many trials, to replace a node.
 const MARGIN: u32 = 4;
 /// More than one peer is asked, because it may be stalled itself.
 const JUDGES: usize = 3;
@@ -49,8 +49,8 @@ pub struct Watchdog {
     peers: Arc<Peers>,
     /// The stall that we last reported or were getting over, and when.
     last_stall: Mutex<Option<(Stall, Instant)>>,
-    /// When we first did better than each peer that is reporting a stall.
-    outdone_at: Mutex<Map<IncarnationId, Instant>>,
+    /// When we first and last did better than each peer that is reporting a stall.
+    outdone_at: Mutex<Map<IncarnationId, (Instant, Instant)>>,
 }
 
 impl Watchdog {
@@ -144,21 +144,31 @@ impl Watchdog {
         for &judge in judges.iter().cycle().skip(first).take(JUDGES.min(judges.len())) {
             self.peers.tell(judge, Notice::Stalled(Box::new(stall.clone())));
         }
-        *self.last_stall.lock() = Some((stall, self.host.now()));
+        // Peers that have replaced us hang up, and our links must not then pass for what we have to get over.
+        let (now, mut last) = (self.host.now(), self.last_stall.lock());
+        let is_of_links = |stall: &Stall| matches!(stall.trial, Trial::Links);
+        if !is_of_links(&stall)
+            || last.as_ref().is_none_or(|(last, at)| is_of_links(last) || now - *at > STALL)
+        {
+            *last = Some((stall, now));
+        }
     }
 
     /// Replaces a stalled peer if we are well ourselves, and do much better at its trial.
     pub async fn judge(self: Arc<Self>, Stall { node, trial, delay }: Stall) {
         let (limit, now) = (delay / MARGIN, self.host.now());
-        self.outdone_at.lock().retain(|_, at| now - *at < STALL);
-        for _ in 0..MARGIN {
-            if !self.is_well(&trial, limit) || self.time(&trial, limit).await.is_none() {
-                return;
-            }
+        self.outdone_at.lock().retain(|_, (_, last)| now - *last < STALL);
+        if !self.does_better(&trial, limit).await {
+            return;
         }
         // When the bucket recovers for everyone, a slow trial from before would lose to ours from after.
         // So we act only on a report whose trial began after we had first done better.
-        let outdone_at = *self.outdone_at.lock().entry(node).or_insert(self.host.now());
+        let (outdone_at, _) = *self
+            .outdone_at
+            .lock()
+            .entry(node)
+            .and_modify(|(_, last)| *last = now)
+            .or_insert((self.host.now(), now));
         if now - outdone_at < STALL / 2 {
             return;
         }
@@ -169,6 +179,19 @@ impl Watchdog {
             self.members.declare_gone(node, "its work has stalled, and ours has not");
             self.members.announce_gone(node).await;
         }
+    }
+
+    /// Whether [`MARGIN`] trials end within `limit` before as many do not. A bucket that fails or loses some of
+    /// everyone's requests would seldom let that many pass in a row.
+    async fn does_better(&self, trial: &Trial, limit: Duration) -> bool {
+        let (mut prompt, mut missed) = (0, 0);
+        while prompt < MARGIN && missed < MARGIN && self.is_well(trial, limit) {
+            match self.time(trial, limit).await {
+                Some(_) => prompt += 1,
+                None => missed += 1,
+            }
+        }
+        prompt == MARGIN
     }
 
     /// A trial can miss what ails every node, but then our own requests show it, now or not long ago.

@@ -28,6 +28,9 @@ use crate::{
 
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
+/// A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client need not
+/// hear of a stall that is over by now, and one more try still ends within 5 s.
+const RETRY_LATE_VOTES_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Client {
@@ -142,6 +145,7 @@ impl Client {
                 Err(Refusal::Canceled) => break,
                 result => return result.map(|(_, reply)| reply),
             };
+            tracing::trace!(database = %shard, ?cause, waited = ?host.now() - began, "a try was refused");
             losses += u32::from(cause == Cause::Lost);
             let limit = match cause {
                 Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
@@ -149,6 +153,9 @@ impl Client {
                 }
                 Cause::LockBusy => LOCK_PATIENCE,
                 Cause::Rewound | Cause::Moving | Cause::Outrun | Cause::Superseded => RETRY_FOR,
+                Cause::BucketSlow if matches!(task, Task::Coordinate(..)) && !task.sets_sequence() => {
+                    RETRY_LATE_VOTES_FOR
+                }
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,

@@ -196,6 +196,8 @@ pub enum Request {
         goal: Goal,
         /// How many of the part's statements come no later than the transaction's first error.
         reached: usize,
+        /// Whether the coordinator waits longer than usual for the votes.
+        has_slow_voter: bool,
     },
     /// Be my sequencer. The term must have this number, or a higher one.
     Term {
@@ -338,6 +340,8 @@ pub enum Reply {
     Sessions(front::Report),
     /// With the sequencer's lag.
     Term(Term, Duration),
+    /// The term that the request names, or would be given, can commit nothing more.
+    Sealed(Term),
     Report(DecisionReport),
     Snapshot(Epoch),
     /// With the retention.

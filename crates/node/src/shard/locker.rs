@@ -256,7 +256,7 @@ impl Locker {
     }
 
     /// Does the uploads that would make a prepare's vote late.
-    async fn upload(
+    pub async fn upload(
         &self,
         shard: &Shard,
         job: &mut Job,

@@ -8,11 +8,12 @@
 //!
 //! That is two waits for the bucket, and no lock is held during either.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::try_join_all;
-use host::Host;
+use host::{Host, Instant, Map};
+use parking_lot::Mutex;
 use protocol::{Clock, Decisions, IncarnationId, Outcome, TxnId};
 
 use super::{
@@ -32,6 +33,11 @@ use crate::{
     shared::Context,
 };
 
+/// Three quarters of the shortest deadline. Ours may be longer, but any participant lets a transaction expire by its own.
+const SLOW_VOTE: Duration = Duration::from_millis(450);
+/// How long a voter is given a longer deadline after one slow vote.
+const SLOW_FOR: Duration = Duration::from_secs(10);
+
 /// Takes a transaction across shards from its first lock to its decision.
 pub struct Coordinator {
     host: Host,
@@ -42,6 +48,8 @@ pub struct Coordinator {
     peers: Arc<Peers>,
     sequencing: Arc<Sequencing>,
     pub locking: Locking,
+    /// When each node's vote was last slow.
+    slow_at: Mutex<Map<IncarnationId, Instant>>,
 }
 
 impl Coordinator {
@@ -61,6 +69,7 @@ impl Coordinator {
             peers: peers.clone(),
             sequencing: sequencing.clone(),
             locking: Locking::new(cx, peers, router, sequencing),
+            slow_at: Mutex::default(),
         })
     }
 
@@ -128,9 +137,19 @@ impl Coordinator {
         let (txn, voters) = (outcome.txn(), Vec::from_iter(held.iter().map(|locked| locked.node)));
         // Every lock's reply has brought its owner's clock, so this one stamp is above all that the parts ran on.
         let stamp = self.clock.stamp();
+        let (usual, has_slow_voter) = (self.decisions.vote_deadline(), self.is_any_slow(&voters));
+        let deadline = if has_slow_voter { self.decisions.allow_for_slow_voter() } else { usual };
         let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
-            let response = self.peers.call(node, Request::Prepare { hold, txn, stamp, goal, reached }).await;
+            let request = Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter };
+            let mut call = pin!(self.peers.call(node, request));
+            let response = match self.host.timeout(SLOW_VOTE, &mut call).await {
+                Some(response) => response,
+                None => {
+                    self.slow_at.lock().insert(node, self.host.now());
+                    call.await
+                }
+            };
             match response.map_err(|_| Cause::Unreachable)?.result {
                 // The part ran again and failed at another statement, but the other parts have already been told
                 // how far the transaction got.
@@ -147,6 +166,10 @@ impl Coordinator {
                     }
                     Ok(depends_on)
                 }
+                Ok(Reply::Sealed(term)) => {
+                    self.sequencing.hear_of_seal(term);
+                    Err(Cause::Rewound)
+                }
                 Err(Refusal::Retry(cause)) => Err(cause),
                 _ => Err(Cause::Unreachable),
             }
@@ -155,9 +178,9 @@ impl Coordinator {
         let votes = try_join_all(held.iter_mut().rev().map(vote));
         // The prepares that have been appended hold up their shards, so we do not wait for a voter that is lost.
         let given_up = async {
-            let step = self.decisions.vote_deadline() / 12;
+            let step = usual / 12;
             self.host.sleep(4 * step).await;
-            for _ in 4..12 {
+            for _ in 4..deadline.div_duration_f64(step).round() as u32 {
                 if voters.iter().any(|&node| self.peers.is_unresponsive(node)) {
                     return Cause::Unreachable;
                 }
@@ -172,6 +195,12 @@ impl Coordinator {
             _ = outcome.wait() => return Err(Cause::Rewound),
         };
         Ok(named.into_iter().flatten().collect())
+    }
+
+    fn is_any_slow(&self, voters: &[IncarnationId]) -> bool {
+        let mut slow_at = self.slow_at.lock();
+        slow_at.retain(|_, at| self.host.now() - *at < SLOW_FOR);
+        voters.iter().any(|voter| slow_at.contains_key(voter))
     }
 }
 

@@ -164,7 +164,11 @@ impl Participant {
         let Some(Ok(ran)) = self.host.timeout(self.decisions.vote_deadline() / 3, attempt).await else {
             return Err(Cause::Rewound);
         };
-        let mut again = Job::to_prepare(&bid.part, bid.goal).executed(tip, ran);
+        // A large change is uploaded first, as at its first run, or each late vote would cause the next.
+        let mut job = Job::to_prepare(&bid.part, bid.goal);
+        let upload = self.locker.upload(shard, &mut job, tip, ran);
+        let mut again =
+            self.host.timeout(self.decisions.vote_deadline() / 2, upload).await.ok_or(Cause::Rewound)??;
         // The other shards have been told whether to keep their changes, which rests on whether this part failed.
         if hold.executed.ran.image.is_some() != again.ran.image.is_some() {
             return Err(Cause::Rewound);
@@ -187,6 +191,10 @@ impl Participant {
         reached: usize,
     ) -> Result<Reply, Refusal> {
         let mut held = self.holds.take(hold).ok_or(Cause::LockBusy)?;
+        // A sequencer finds the seals only by writing, and a transaction that is aborted here is never proposed.
+        if self.decisions.is_sealed(txn.term) {
+            return Ok(Reply::Sealed(txn.term));
+        }
         let (newest, mut rerun) = (held.shard.state.lock().history.tip(), None);
         if newest.version < held.executed.tip.version {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);

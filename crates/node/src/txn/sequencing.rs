@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use futures::{StreamExt, stream::FuturesUnordered};
-use host::{Host, Instant, Set, TICK};
+use host::{Host, Instant, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
     DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
@@ -36,6 +36,8 @@ use crate::{
 const CANDIDATES: usize = 4;
 /// How many other peers we call to find out whether a silent sequencer is to blame, or our own network.
 const WITNESSES: usize = 2;
+/// How long we pass over a sequencer whose term was sealed, so that two slow nodes do not take turns.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
@@ -50,6 +52,8 @@ pub struct Sequencing {
     pub sequencer: Sequencer,
     /// The highest term that we have heard of, and when we last had reason to think it open.
     highest: Mutex<Option<(Term, Instant)>>,
+    /// The terms that we have lately found sealed, and when.
+    sealed: Mutex<Map<Term, Instant>>,
     renewing: Arc<tokio::sync::Mutex<()>>,
     /// The last sequencer that we gave up waiting for, and until when we will not ask it again.
     unanswered: Mutex<Option<(IncarnationId, Instant)>>,
@@ -69,6 +73,7 @@ impl Sequencing {
             peers: peers.clone(),
             sequencer,
             highest: Mutex::default(),
+            sealed: Mutex::default(),
             renewing: Arc::default(),
             unanswered: Mutex::default(),
             gave_up: Notify::new(),
@@ -85,6 +90,31 @@ impl Sequencing {
         if highest.is_none_or(|(highest, _)| term > highest) {
             *highest = Some((term, now));
         }
+    }
+
+    /// Only those who seal a term, and a sequencer that goes on writing to it, find that out for themselves.
+    pub fn hear_of_seal(&self, term: Term) {
+        let now = self.host.now();
+        self.hear_of(term, now);
+        self.sealed.lock().entry(term).or_insert(now);
+    }
+
+    fn is_sealed(&self, term: Term) -> bool {
+        self.decisions.is_sealed(term) || self.sealed.lock().contains_key(&term)
+    }
+
+    /// The sequencers whose terms have lately been sealed. If that leaves nobody, only the last of them.
+    fn deposed(&self) -> Set<IncarnationId> {
+        let (now, roster) = (self.host.now(), self.members.roster());
+        let current = self.term().filter(|&term| self.is_sealed(term));
+        current.inspect(|&term| self.hear_of_seal(term));
+        let mut sealed = self.sealed.lock();
+        sealed.retain(|&term, at| Some(term) == current || now - *at < PASSED_OVER_FOR);
+        let mut deposed = Set::from_iter(sealed.keys().map(|term| term.sequencer));
+        if roster.live.keys().all(|&node| deposed.contains(&node) || roster.is_cordoned(node)) {
+            deposed.retain(|&node| current.is_some_and(|term| term.sequencer == node));
+        }
+        deposed
     }
 
     /// Returns once a sequencer has lately offered our term. A transaction waits for that before it takes locks.
@@ -119,28 +149,34 @@ impl Sequencing {
     /// A proposal that we could not send would hold its shards up until it expired.
     pub fn is_usable(&self, term: Term) -> bool {
         let is_reachable = term.sequencer == self.me || self.peers.is_connected(term.sequencer);
-        is_reachable && !self.decisions.is_sealed(term)
+        is_reachable && !self.is_sealed(term)
     }
 
     async fn renew_term(self: &Arc<Self>) -> Result<(), Cause> {
-        // A slow node is content with itself as sequencer. If it went on after its peers had sealed its term,
-        // they would seal the next one too, and no payment through it would ever commit.
-        let sealed = self.term().filter(|&term| self.decisions.is_sealed(term));
-        let mut passed_over = Set::from_iter(sealed.map(|term| term.sequencer));
+        let mut passed_over = Set::default();
         for candidate in 1..=CANDIDATES {
+            // A slow node is content with itself as sequencer. If it went on after its peers had sealed its term,
+            // they would seal the next one too, and no payment through it would ever commit.
+            let deposed = self.deposed();
             let (now, patience, roster) =
                 (self.host.now(), self.patience_with_sequencer(), self.members.roster());
-            let is_eligible =
-                |node| !passed_over.contains(&node) && self.peers.silent_for(node, now) < patience;
+            let is_eligible = |node| {
+                !passed_over.contains(&node)
+                    && !deposed.contains(&node)
+                    && self.peers.silent_for(node, now) < patience
+            };
             let current = self.term();
-            let incumbent = current.map(|term| term.sequencer).filter(|&node| {
-                !passed_over.contains(&node) && roster.live.contains_key(&node) && !roster.is_cordoned(node)
-            });
+            let incumbent =
+                current.filter(|&term| !self.is_sealed(term)).map(|term| term.sequencer).filter(|&node| {
+                    !passed_over.contains(&node)
+                        && roster.live.contains_key(&node)
+                        && !roster.is_cordoned(node)
+                });
             // The first in line is where a shard without a name would be.
             let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible));
             let node = node.filter(|_| candidate < CANDIDATES).unwrap_or(self.me);
             let least = current.map_or(0, |term| {
-                let goes_on = term.sequencer == node && !self.decisions.is_sealed(term);
+                let goes_on = term.sequencer == node && !self.is_sealed(term);
                 term.number.saturating_add(u64::from(!goes_on))
             });
             match self.ask_sequencer(node, || Request::Term { least }).await {
@@ -148,6 +184,7 @@ impl Sequencing {
                     let mut highest = self.highest.lock();
                     *highest = highest.max(Some((term, self.host.now())));
                 }
+                Ok(Reply::Sealed(term)) => self.hear_of_seal(term),
                 Err(NoAnswer::OurFault) => return Err(Cause::Unreachable),
                 _ => drop(passed_over.insert(node)),
             }
@@ -158,9 +195,13 @@ impl Sequencing {
         Err(Cause::BucketSlow)
     }
 
-    /// Offers to be a peer's sequencer, if we reach the bucket.
+    /// Offers to be a peer's sequencer, if we reach the bucket. Only one who knows that our last term was sealed can
+    /// have us begin another.
     pub fn offer_term(&self, least: u64) -> Result<Reply, Refusal> {
         self.health.check()?;
+        if let Some(term) = self.sequencer.sealed_term().filter(|term| term.number >= least) {
+            return Ok(Reply::Sealed(term));
+        }
         Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?, self.sequencer.lag()))
     }
 
@@ -251,7 +292,18 @@ impl Sequencing {
             });
         };
         for node in participants.into_iter().filter(|&node| node != self.me) {
-            self.peers.tell(node, Notice::Decided(outcome.txn(), decision));
+            let notice = Notice::Decided(outcome.txn(), decision);
+            if self.peers.is_connected(node) {
+                self.peers.tell(node, notice);
+                continue;
+            }
+            // A lost connection is what aborts many transactions, and the prepare there would wait until it expired.
+            let peers = self.peers.clone();
+            self.host.duty(async move {
+                if peers.ask_promptly(node, Request::Echo).await.is_some() {
+                    peers.tell(node, notice);
+                }
+            });
         }
     }
 }

@@ -16,6 +16,10 @@ use crate::names::{Decision, IncarnationId, Term, TxnId};
 /// A node gives its votes up at two thirds of the deadline, so this lets a log that takes 4 s still pay.
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
+/// A node keeps its lease while its requests take up to 400 ms, and a vote can need three of them in a row: an upload,
+/// the log's last write and its own.
+const DEADLINE_OF_SLOW_VOTERS: Duration = Duration::from_millis(1500);
+
 /// The vote deadline while peers are prompt: time for the gap before a batch, and for a few retried PUTs.
 pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
     // A vote may take several requests in a row. While they are failing, it needs the time to repeat each.
@@ -96,6 +100,8 @@ struct State {
     known: [Known; 2],
     aged_at: Instant,
     next_serial: u64,
+    /// Until when the transactions in doubt may be waiting for a slow voter.
+    patient_until: Instant,
 }
 
 impl State {
@@ -130,7 +136,7 @@ impl Decisions {
         })
     }
 
-    /// How long a coordinator waits for votes. Every other wait for a decision is a fraction or a multiple of this.
+    /// How long a coordinator waits for prompt voters. Other waits for a decision are fractions or multiples of this.
     pub fn vote_deadline(&self) -> Duration {
         vote_deadline(&self.bucket).max(3 * *self.peer_patience.lock())
     }
@@ -149,6 +155,13 @@ impl Decisions {
     /// Lengthens the vote deadline while some peer needs this long to answer.
     pub fn allow_for_peers(&self, patience: Duration) {
         *self.peer_patience.lock() = patience;
+    }
+
+    /// How long a coordinator waits if a voter has lately been slow. For a while we then let no transaction expire
+    /// sooner, since others will be built on that one.
+    pub fn allow_for_slow_voter(&self) -> Duration {
+        self.state.lock().patient_until = self.host.now() + 2 * DEADLINE_OF_SLOW_VOTERS;
+        self.vote_deadline().max(DEADLINE_OF_SLOW_VOTERS)
     }
 
     /// How long one write may take, going by our own requests to the bucket: 200 ms at 20-80 ms.
@@ -249,6 +262,8 @@ impl Decisions {
     ) -> Vec<DecisionQuery> {
         let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
         let (now, mut state) = (self.host.now(), self.state.lock());
+        let deadline =
+            if now < state.patient_until { deadline.max(DEADLINE_OF_SLOW_VOTERS) } else { deadline };
         // An answer waits for two writes at most. Whoever asks later than that must go to the bucket.
         if now - state.aged_at > 2 * LONGEST_WAIT {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);

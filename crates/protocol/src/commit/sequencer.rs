@@ -71,6 +71,12 @@ impl Sequencer {
         Some(term)
     }
 
+    /// Our last term, if we have met its seals.
+    pub fn sealed_term(&self) -> Option<Term> {
+        // Nothing else ends a term before the next has begun.
+        self.terms.lock().back().filter(|writer| writer.state.lock().has_ended).map(|writer| writer.term)
+    }
+
     pub fn propose(&self, proposal: Proposal) {
         self.writer(proposal.txn.term).inspect(|writer| writer.propose(proposal));
     }

@@ -11,7 +11,8 @@ use lab::{
 
 use super::{Step, chains::within, staging::insert};
 use crate::{
-    Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, partial::Partial, secs,
+    Cluster, Effect, Halt, Harm, Point, Requests, Setup, Verb, Weather, liveness::ANSWERED_WITHIN, millis,
+    partial::Partial, secs,
 };
 
 /// Long enough to show that service comes back in time, and that it stays.
@@ -31,6 +32,11 @@ pub fn with_room_for_megabytes(setup: &mut Setup) {
 pub fn alone_with_room_for_megabytes(setup: &mut Setup) {
     with_room_for_megabytes(setup);
     (setup.running, setup.shape.nodes) = (1, 1);
+}
+
+pub fn pair(setup: &mut Setup) {
+    prepare(setup);
+    (setup.running, setup.shape.nodes) = (2, 2);
 }
 
 pub fn four(setup: &mut Setup) {
@@ -104,6 +110,18 @@ pub async fn an_owner_is_slow_while_two_nodes_vanish(cluster: &Cluster) -> Step 
     let was_replaced = cluster.until(secs(16), is_replaced).await;
     vanished.into_iter().for_each(|node| cluster.set_isolated(node, false));
     was_replaced.then_some(()).ok_or(Halt::Wrong("the slow node keeps its lease".into()))
+}
+
+/// The bucket fails a fifth of everyone's requests, so the judge seldom has several good trials in a row.
+pub async fn the_only_judge_meets_many_errors(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let first = cluster.incarnation(owner)?;
+    cluster.bucket.set_weather(Weather { error: 0.2, ..Weather::default() });
+    let _stuck = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(owner));
+    let is_replaced = async || cluster.status(owner).is_some_and(|it| it.incarnation != first);
+    let was_replaced = cluster.until(secs(16), is_replaced).await;
+    was_replaced.then_some(()).ok_or(Halt::Wrong("the stuck node keeps its lease".into()))
 }
 
 /// Its heartbeats are stored, and it can neither report its trouble nor see that its peers are alive.

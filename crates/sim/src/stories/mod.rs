@@ -18,6 +18,7 @@ mod expiry;
 mod failover;
 mod gray;
 mod handovers;
+mod laggards;
 mod lineages;
 mod listings;
 mod locks;
@@ -94,6 +95,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_links_have_any_latency in gray::prepare,
     gray::one_nodes_links_carry_only_greetings in gray::prepare,
     gray::an_owner_is_slow_while_two_nodes_vanish in gray::four,
+    gray::the_only_judge_meets_many_errors in gray::pair,
     gray::an_isolated_owner_cannot_list_its_peers in gray::prepare,
     gray::nobody_can_dial_an_owner in gray::prepare,
     gray::one_nodes_bucket_is_a_little_slow in gray::prepare,
@@ -189,6 +191,12 @@ pub const STORIES: &[Story] = &stories![
     sequencers::peers_are_220_ms_apart in sequencers::prepare_payers,
     sequencers::peers_are_700_ms_apart in sequencers::prepare_payers,
     sequencers::the_cluster_splits_in_two in errands::eight,
+    laggards::a_term_is_sealed_behind_its_sequencers_back in laggards::prepare,
+    laggards::a_slow_sequencer_does_not_succeed_itself in laggards::prepare,
+    laggards::large_payments_get_over_an_abort_beside_a_slow_node in laggards::prepare,
+    laggards::a_slow_nodes_first_large_payment_is_not_aborted in laggards::prepare,
+    laggards::a_slow_voter_is_waited_for in laggards::with_one_position_in_flight,
+    laggards::a_payment_outlasts_a_pause_of_the_bucket in trio_of_owners,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,

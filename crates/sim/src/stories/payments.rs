@@ -21,7 +21,7 @@ impl Payment {
         Self::cast_at(cluster, cluster.owner(cluster.databases().end - 1).ok_or(Halt::Astray)?)
     }
 
-    fn cast_at(cluster: &Cluster, coordinator: usize) -> Step<Self> {
+    pub fn cast_at(cluster: &Cluster, coordinator: usize) -> Step<Self> {
         let near =
             cluster.databases().rfind(|&it| cluster.owner(it) == Some(coordinator)).ok_or(Halt::Astray)?;
         let elsewhere = |far| Some((far, cluster.owner(far).filter(|&owner| owner != coordinator)?));

@@ -169,7 +169,7 @@ async fn await_collection(cluster: &Cluster) -> Step {
 }
 
 /// Gives every database a table, and then the link this many bytes a second. Zero is no limit.
-async fn narrow(cluster: &Cluster, bandwidth: u64) -> Step {
+pub(super) async fn narrow(cluster: &Cluster, bandwidth: u64) -> Step {
     for database in cluster.databases() {
         let create = format!("CREATE TABLE d{database}.blobs (body TEXT NOT NULL)");
         send(cluster, &create).await.map_err(|_| Halt::Astray)?;
