@@ -14,7 +14,7 @@ use std::{
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
-    Image, Miss, PageError, ReadFailure,
+    Image, Miss, PageError, PageStore, ReadFailure,
     cache::{Cached, Hold, Key},
     manifest::{Place, Root},
     page::{PAGE_SIZE, Page, PageNumber},
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// What a transaction may hold, unless its last fetch alone is more.
-const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
+pub(crate) const MAX_HELD_PAGES: usize = (20 << 20) / PAGE_SIZE;
 /// How long a thread waits for one page. Its run is then lost, so this is for a bucket that is stuck.
 const THREAD_PATIENCE: Duration = Duration::from_secs(20);
 const LOOK_FOR_A_STOP_EVERY: Duration = Duration::from_millis(10);
@@ -41,13 +41,24 @@ pub struct Held {
     pages: usize,
     misses: usize,
     overflowed: bool,
+    /// Its part of what all transactions that are more than a few lookups may hold.
+    room: Vec<OwnedSemaphorePermit>,
 }
 
 impl Held {
-    /// Whether it has had to let go of earlier pages. If so, running again from the start may never
-    /// get further, and the run should [wait](crate::OnMiss::Wait) for its pages instead.
+    /// Whether it has had to let go of earlier pages, or the node has no room for them. If so, running again from the
+    /// start may never get further, and the run should [wait](crate::OnMiss::Wait) for its pages instead.
     pub fn is_full(&self) -> bool {
         self.overflowed
+    }
+
+    /// Hundreds of transactions may be cold at once, so a bound on each is no bound on the node.
+    fn find_room(&mut self, store: &PageStore) {
+        let covered = self.room.iter().map(OwnedSemaphorePermit::num_permits).sum();
+        match store.held.clone().try_acquire_many_owned(self.pages.saturating_sub(covered) as u32) {
+            Ok(room) => self.room.push(room),
+            Err(_) => self.overflowed = true,
+        }
     }
 
     fn add(&mut self, hold: Hold, permit: Option<OwnedSemaphorePermit>) {
@@ -65,6 +76,9 @@ impl Image {
     pub async fn fetch(&self, miss: Miss, held: &mut Held) -> Result<(), PageError> {
         if miss.page <= self.page_count() && self.0.own(miss.page).is_none() {
             self.fetch_page(miss, held).await?;
+            if held.misses > PATIENT_MISSES && !held.overflowed {
+                held.find_room(&self.0.base().shelf.store);
+            }
         }
         Ok(())
     }

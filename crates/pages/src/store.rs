@@ -119,6 +119,8 @@ pub struct PageStore {
     full_capacity: u64,
     /// Pages held beside the cache for scans, as permits.
     pub(crate) read_ahead: Arc<Semaphore>,
+    /// Pages held for the next attempts of transactions that have missed often, as permits.
+    pub(crate) held: Arc<Semaphore>,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) folder: Option<PathBuf>,
     disk: Option<Arc<Disk>>,
@@ -159,6 +161,7 @@ impl PageStore {
             memory,
             // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
+            held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(crate::fetch::MAX_HELD_PAGES))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
             folder,
             disk,

@@ -291,6 +291,45 @@ async fn a_run_that_outgrows_what_it_may_hold_is_told_so() {
     }
 }
 
+/// What so many transactions hold at once on a node with a cache of 1 MiB, when each has looked up some rows of its own.
+async fn cold_runs(count: usize, lookups: usize) -> (World, Vec<Held>) {
+    let world = loaded(200_000, Tuning::default()).await;
+    let (owner, mut runs) = (world.open(&world.node(MIB), 2).await.unwrap(), Vec::new());
+    for run in 0..count {
+        let id = |at: usize| ((at * count + run) * 200_000 / (count * lookups)).to_string();
+        let query = format!(
+            "SELECT count(v) FROM t WHERE id IN ({})",
+            Vec::from_iter((0..lookups).map(id)).join(", ")
+        );
+        let held = runs.push_mut(Held::default());
+        loop {
+            owner.connection.attach(&owner, OnMiss::Stop);
+            let _ = rows(owner.connection.sqlite(), &query);
+            let Err(ReadFailure::Miss(miss)) = owner.connection.detach() else { break };
+            owner.fetch(miss, held).await.unwrap();
+        }
+    }
+    (world, runs)
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_cold_runs_together_are_told_so_long_before_each_is_full() {
+    let (_world, runs) = cold_runs(200, 20).await;
+    assert!(!runs[0].is_full() && runs.iter().any(Held::is_full));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "cold lookups hold more than four times the cache")]
+async fn known_bug_cold_lookups_hold_pages_that_nothing_bounds() {
+    let (_world, runs) = cold_runs(600, 6).await;
+    // A measurement is never negative, so it starts from a sum that dropping them cannot use up.
+    let ((), left) = account::measure(|| {
+        account::allocated(1 << 30);
+        drop(runs);
+    });
+    assert!((1 << 30) - left < 4 * MIB, "cold lookups hold more than four times the cache");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_load_in_large_transactions_is_sent_once() {
     let world = World::new(1, Tuning::default());
