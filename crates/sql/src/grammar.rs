@@ -113,6 +113,16 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             // Or ON would be taken for the last output's name.
             edits.push((at..at, "WHERE true".into()));
         }
+        // A dump writes `citext`'s operators so, which the parser does not take before ANY or ALL.
+        if ["OPERATOR ( _ _ _ ) ANY (", "OPERATOR ( _ _ _ ) ALL ("]
+            .iter()
+            .any(|it| starts_with(&tokens[at..], it))
+            && tokens[at + 3].token == Token::Period
+            && let operator = tokens[at + 4].token.to_string()
+            && operator.chars().all(|sign| "<>=!~*".contains(sign))
+        {
+            edits.push((at..at + 6, operator));
+        }
         let is_label =
             at > 0 && (tokens[at - 1].token == Token::Period || starts_with(&tokens[at - 1..], "AS"));
         let synonym = SYNONYMS.iter().find(|(phrase, _)| !is_label && starts_with(&tokens[at..], phrase));
@@ -123,6 +133,10 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     }
     let (mut respelt, mut copied) = (Vec::new(), 0);
     for (replaced, other) in edits {
+        // An earlier edit has replaced these tokens already.
+        if replaced.start < copied {
+            continue;
+        }
         respelt.extend_from_slice(&tokens[copied..replaced.start]);
         for piece in other.split(' ') {
             let read = Tokenizer::new(&PostgreSqlDialect {}, piece).tokenize_with_location();

@@ -22,6 +22,7 @@ mod answer;
 mod bind;
 mod cache;
 mod catalog;
+mod column_names;
 mod composite;
 mod database;
 mod define;

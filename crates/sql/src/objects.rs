@@ -111,6 +111,14 @@ impl Column {
     }
 }
 
+impl Function {
+    /// Whether a namesake that comes later in the search path can never be chosen.
+    pub fn hides(&self, other: &Self) -> bool {
+        let oid = |parameter: &Parameter| parameter.declared.oid();
+        self.parameters.iter().map(oid).eq(other.parameters.iter().map(oid))
+    }
+}
+
 impl Defined {
     pub fn kind(&self) -> Object {
         match self.body {

@@ -241,14 +241,18 @@ pub struct Assignment {
     pub columns: Vec<usize>,
     /// Its parameters are the new values of `stored`, then the old row's locator.
     pub sql: String,
-    /// `columns`, and the generated columns.
+    /// `columns`, and `stale`.
     pub stored: Vec<usize>,
+    /// The generated columns that read one of `columns`. The others stay as they are, even if they are set to DEFAULT.
+    pub stale: Vec<usize>,
 }
 
 /// All that is needed to change one table's rows and keep its constraints. A row is a value for each
 /// column, dropped ones too, and then the rowid if the table has no primary key.
 pub struct Writer {
     pub id: Id,
+    /// The search path that it was made for.
+    pub path: Vec<Id>,
     pub types: Vec<Type>,
     /// The positions that identify a row.
     pub locator: Vec<usize>,
@@ -256,6 +260,10 @@ pub struct Writer {
     pub generated: Vec<(usize, Scalar)>,
     /// By name, which is the order in which PostgreSQL checks them.
     pub checks: Vec<(String, Scalar)>,
+    /// Those that call a STABLE function which reads this table, and so must see it as it was before the statement.
+    pub early_checks: Vec<(String, Scalar)>,
+    /// Whether a check or a generated column reads this table.
+    pub reads_itself: bool,
     pub uniques: Vec<Unique>,
     /// Its own foreign keys.
     pub parents: Vec<Link>,

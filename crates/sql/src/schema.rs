@@ -36,6 +36,7 @@ pub struct Schema {
     pub has_deferrable_keys: bool,
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
+    has_functions: bool,
     writers: Mutex<Map<Id, Arc<Writer>>>,
     /// What all the writers of one worker take.
     writer_bytes: Arc<AtomicUsize>,
@@ -59,6 +60,7 @@ impl Schema {
         let has_partial_indexes =
             catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());
         Self {
+            has_functions: catalog.defined.iter().any(|object| object.as_function().is_some()),
             catalog: Arc::new(catalog),
             digest,
             bytes,
@@ -70,19 +72,24 @@ impl Schema {
         }
     }
 
-    pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {
+    /// A function that the table's definitions call finds its names by the session's `path`.
+    pub fn writer(&self, table: Id, path: &[Id]) -> Result<Arc<Writer>> {
+        let path = if self.has_functions { path } else { &[] };
         let mut writers = self.writers.lock();
-        if let Some(writer) = writers.get(&table) {
+        if let Some(writer) = writers.get(&table).filter(|writer| writer.path == path) {
             return Ok(writer.clone());
         }
-        let bind = || Binder::for_definition(&self.catalog, true).writer(self.catalog.table(table));
-        let (writer, bytes) = account::measure(bind);
+        let mut binder = Binder::for_definition(&self.catalog, true);
+        binder.path = path;
+        let (writer, bytes) = account::measure(move || binder.writer(self.catalog.table(table)));
         let mut writer = writer?;
         self.writer_bytes.fetch_add(bytes, Relaxed);
         writer.weight = Weight(Some((bytes, self.writer_bytes.clone())));
+        let writer = Arc::new(writer);
         // What was made after a refusal may be incomplete, and must not be kept.
         account::spend(0)?;
-        Ok(writers.entry(table).or_insert(Arc::new(writer)).clone())
+        writers.insert(table, writer.clone());
+        Ok(writer)
     }
 }
 

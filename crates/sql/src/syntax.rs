@@ -394,6 +394,16 @@ pub fn each_type_and_function(
 
         fn pre_visit_expr(&mut self, expr: &mut Expr) -> std::ops::ControlFlow<()> {
             match expr {
+                Expr::Cast { expr, data_type, .. } if type_name(data_type).0 == "regtype" => {
+                    if let Expr::Value(literal) = &mut **expr
+                        && let ast::Value::SingleQuotedString(text) = &mut literal.value
+                        && let Ok(mut named) = parse(text, |parser| parser.parse_data_type())
+                        && own_type(&named).is_some()
+                    {
+                        self.0(&mut named);
+                        *text = named.to_string();
+                    }
+                }
                 Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
                     self.0(data_type)
                 }
@@ -408,6 +418,11 @@ pub fn each_type_and_function(
             | ast::TableFactor::Function { name, .. } = factor
             {
                 self.1(name);
+            }
+            if let ast::TableFactor::Table { alias: Some(alias), .. }
+            | ast::TableFactor::Function { alias: Some(alias), .. } = factor
+            {
+                alias.columns.iter_mut().flat_map(|column| &mut column.data_type).for_each(self.0);
             }
             std::ops::ControlFlow::Continue(())
         }

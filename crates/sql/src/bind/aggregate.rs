@@ -12,7 +12,7 @@ use super::{
     collation::is_collatable,
     order::{SortKey, comparable_key, order_clause},
     scope::Clause,
-    volatile::{most_volatile, unrepeatable},
+    volatile::{mentioning, most_volatile, unrepeatable},
 };
 use crate::{
     plan::Direct,
@@ -113,7 +113,7 @@ impl Binder<'_> {
     }
 
     fn aggregate(&mut self, call: &Call, window: Option<&Window>) -> Result<Typed> {
-        let references = self.scope().references;
+        let (references, all_references) = (self.scope().references, self.references());
         let (mut written, is_of_rows) = self.arguments_or_rows(call, arguments)?;
         let ordered = format!("ordered_{}", call.name);
         if call.within_group {
@@ -167,7 +167,16 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?,
             );
         }
-        let filter = call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        let mut filter =
+            call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?.map(Typed::tested);
+        // SQLite gives an aggregate to an outer query unless its SQL reads a column of this one. What was written may
+        // have read one only where we leave it out, as in the ORDER BY of a `count`.
+        if window.is_none() && self.references() - all_references > self.scope().references - references {
+            let own =
+                self.scope().names.visible.iter().map(|field| &field.value).find(|it| it.direct.is_none());
+            let filter = filter.get_or_insert_with(|| Typed::constant(true.into(), Type::Bool));
+            filter.sql = mentioning(own, &filter.sql);
+        }
         let volatility = most_volatile(arguments.iter().chain(&filter));
         if let Some(window) = window {
             window.check_arguments(volatility)?;

@@ -368,6 +368,18 @@ impl Binder<'_> {
             let oid = Typed::constant(i64::from(id).into(), Type::Oid);
             return Ok(Typed { alias: Some(alias), volatility: Volatility::Stable, ..oid });
         }
+        // A definition has had this name qualified, and must not look for it by the session's path.
+        if let (Alias::Type, Type::Unknown, Some(Direct::Constant(Value::Text(name))), Some(_)) =
+            (alias, value.ty, &value.direct, self.stored.filter(|_| !self.is_in_function))
+            && let Ok(written) = syntax::parse(name, |parser| parser.parse_data_type())
+            && syntax::own_type(&written).is_some()
+            && let Ok(declared) = self.data_type(&written)
+        {
+            return Ok(Typed {
+                alias: Some(alias),
+                ..Typed::constant(i64::from(declared.oid()).into(), Type::Oid)
+            });
+        }
         // PostgreSQL looks a literal up at once, so a wrong name fails even if no row needs it.
         if let (Type::Unknown, Some(Direct::Constant(Value::Text(name))), None) =
             (value.ty, &value.direct, self.stored)
@@ -427,6 +439,7 @@ impl Binder<'_> {
         };
         let volatility = function.volatility.max(most_volatile(&arguments));
         let direct = directs(arguments).map(|arguments| Direct::Call(Arc::new(function), arguments));
+        self.row_calls += usize::from(direct.is_none() && ty != Type::Bool);
         Typed { typmod, direct, volatility, alias, collation, ..Typed::new(sql, ty) }
     }
 }

@@ -10,6 +10,7 @@ use super::{
     Binder, Typed,
     clauses::Call,
     coerce::{call_arguments, types},
+    constants::folded,
     expression::{boolean, connect, negate},
     join, string,
     volatile::{most_volatile, unrepeatable},
@@ -293,6 +294,12 @@ impl Binder<'_> {
         self.note(function.volatility);
 
         if let (Some(is_category), Some(Native::Comparison)) = (lookup, function.native) {
+            // A dump spells a list as an array. SQLite takes only the list in an index.
+            if let Some(Value::Array(elements)) = array.direct.as_ref().and_then(folded) {
+                let elements = elements.into_iter().map(|value| Typed::constant(value, function.args[1]));
+                let test = format!("({} IN {})", operand.collated(), collated_row(&Vec::from_iter(elements)));
+                return Ok(negate(connect(&[boolean(test)], "OR"), !any));
+            }
             // A NULL array must make the answer NULL, as one NULL element does.
             let null = Typed::constant(vec![Value::Null].into(), array_type);
             let array = array.moved_to(format!("coalesce({}, {})", array.sql, null.sql));
@@ -315,7 +322,8 @@ impl Binder<'_> {
     }
 
     fn is_category(&self, part: Part) -> bool {
-        matches!((self.catalog.find_id(part.relation), part.column),
+        !self.is_outline
+            && matches!((self.catalog.find_id(part.relation), part.column),
             (Some(Relation::Table(table)), Some(column)) if estimates::is_category(table, column))
     }
 

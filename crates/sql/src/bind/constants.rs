@@ -7,7 +7,7 @@
 //! error that no row meets, so we list only what is sure to be alive.
 
 use sqlparser::ast::{self, BinaryOperator, Expr};
-use values::{Result, Volatility};
+use values::{Env, Result, Value, Volatility};
 
 use super::{Binder, Typed, clauses::Call};
 use crate::{
@@ -77,6 +77,17 @@ impl Constants {
             Nested(_) | Cast { .. } | UnaryOp { .. } | Array(_) => true,
             _ => false,
         }
+    }
+}
+
+/// Its value, if that is the same in every run and is no error.
+pub fn folded(direct: &Direct) -> Option<Value> {
+    match direct {
+        Direct::Constant(value) => Some(value.clone()),
+        Direct::Call(function, arguments) if function.volatility == Volatility::Immutable => {
+            function.call(&arguments.iter().map(folded).collect::<Option<Vec<_>>>()?, &Env::default()).ok()
+        }
+        Direct::Call(..) | Direct::Slot(_) | Direct::Builtin(..) => None,
     }
 }
 

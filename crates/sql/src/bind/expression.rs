@@ -8,7 +8,6 @@ use super::{
     clauses::Call,
     coerce::number,
     join,
-    scope::Clause,
     volatile::{most_volatile, short_circuit},
 };
 use crate::{
@@ -23,10 +22,41 @@ pub fn boolean(sql: String) -> Typed {
 }
 
 pub fn negate(value: Typed, negated: bool) -> Typed {
-    if negated {
+    if negated && value.is_guarded() {
+        guarded(negate(value.tested(), true))
+    } else if negated {
         Typed { volatility: value.volatility, ..boolean(format!("(NOT {})", value.sql)) }
     } else {
         value
+    }
+}
+
+/// What stands before, between and after the two copies of a [guarded] condition.
+const GUARD: [&str; 3] = ["(CASE WHEN ", " THEN 1 WHEN NOT ", " THEN 0 END)"];
+
+/// SQLite stops at the operand that decides a condition, but works out all of them for a value. So `n <> 0 AND x / n > 1`
+/// is written as a value that tests it, which is safe anywhere.
+fn guarded(condition: Typed) -> Typed {
+    Typed { sql: GUARD.join(&condition.sql), direct: None, ..condition }
+}
+
+impl Typed {
+    fn behind_guard(&self) -> Option<&str> {
+        let both = self.sql.strip_prefix(GUARD[0])?.strip_suffix(GUARD[2])?;
+        let (first, rest) = both.split_at_checked(both.len().checked_sub(GUARD[1].len())? / 2)?;
+        (rest.strip_prefix(GUARD[1]) == Some(first)).then_some(first)
+    }
+
+    pub(super) fn is_guarded(&self) -> bool {
+        self.behind_guard().is_some()
+    }
+
+    /// For a place where SQLite tests it as a condition. It needs no guard there, and can use an index without one.
+    pub(super) fn tested(self) -> Self {
+        match self.behind_guard() {
+            Some(condition) => Self { sql: condition.into(), ..self },
+            None => self,
+        }
     }
 }
 
@@ -172,22 +202,17 @@ impl Binder<'_> {
         let name = operator.to_string();
         let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
         let conditions = conditions.collect::<Result<Vec<_>>>()?;
-        let whole = connect(&conditions, &name);
-        // SQLite stops at the operand that decides a condition, but works out all of them for a value.
-        // So where `n <> 0 AND x / n > 1` is a value, it is written as a condition.
-        let is_value = match self.scope().clause {
-            Clause::Outputs | Clause::Grouped(_) => true,
-            Clause::GROUP_BY | Clause::AGGREGATE | Clause::UPDATE | Clause::RETURNING => true,
-            Clause::Plain(_) => false,
-        };
-        let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::CALL));
-        if may_fail && whole.volatility.is_volatile() {
+        let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::PREFIX));
+        if most_volatile(&conditions).is_volatile() {
             let both = |left, right| short_circuit(&left, &name, &right);
-            return Ok(conditions.into_iter().reduce(both).expect("there are two operands"));
-        } else if is_value && may_fail {
-            return Ok(boolean(format!("(CASE WHEN {0} THEN 1 WHEN NOT {0} THEN 0 END)", whole.sql)));
+            return Ok(match may_fail {
+                true => conditions.into_iter().reduce(both).expect("there are two operands"),
+                false => connect(&conditions, &name),
+            });
         }
-        Ok(whole)
+        let may_fail = may_fail || conditions[0].is_guarded();
+        let whole = connect(&Vec::from_iter(conditions.into_iter().map(Typed::tested)), &name);
+        Ok(if may_fail { guarded(whole) } else { whole })
     }
 
     fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {
@@ -236,9 +261,12 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let tests = arms.iter().map(|arm| &arm.condition);
         let (subject, tests) = match operand {
-            None => {
-                (String::new(), tests.map(|test| self.condition(test, "CASE/WHEN")).collect::<Result<_>>()?)
-            }
+            None => (
+                String::new(),
+                tests
+                    .map(|test| self.condition(test, "CASE/WHEN").map(Typed::tested))
+                    .collect::<Result<_>>()?,
+            ),
             Some(operand) => self.case_tests(operand, tests)?,
         };
         // ELSE comes first, as it does when PostgreSQL looks for the common type.

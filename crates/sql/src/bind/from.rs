@@ -291,7 +291,8 @@ impl Binder<'_> {
 
     fn note_source(&mut self, source: &Source, name: &str, alias: Option<&TableAlias>) {
         if !source.sql.ends_with(')') && source.kind != Kind::Recursion {
-            let table = source.fields.first().and_then(|field| self.catalog.find_id(field.origin?.relation));
+            let first = source.fields.first().filter(|_| source.kind == Kind::Stored);
+            let table = first.and_then(|field| self.catalog.find_id(field.origin?.relation));
             let table = table.filter(|relation| matches!(relation, Relation::Table(_))).map(Relation::id);
             self.note_entry(
                 &source.sql,
@@ -304,10 +305,11 @@ impl Binder<'_> {
     /// What a name in FROM stands for, and the name of its schema if it has one.
     fn named(&mut self, written: &Name, joining: &mut Joining) -> Result<(Source, Option<String>)> {
         let Name { schema, name } = written;
+        let is_row_by_row = self.is_row_by_row;
         if schema.is_none()
             && let Some(member) = self.member_named(name)?
         {
-            member.references += 1;
+            member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
             let (fields, rows) = (member.fields.clone(), member.rows.clone());
             let source = self.new_source();
             let named = |name, kind| Source {
@@ -321,7 +323,8 @@ impl Binder<'_> {
                     Ok(named(name, Kind::Computed))
                 }
                 Rows::Recursing(name) => Ok(named(name, Kind::Recursion)),
-                Rows::Member(index) => {
+                Rows::Inlined(_, sql) if !is_row_by_row => Ok(named(format!("({sql})"), Kind::Computed)),
+                Rows::Member(index) | Rows::Inlined(index, _) => {
                     Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
                 }
                 Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
@@ -386,10 +389,16 @@ impl Binder<'_> {
     fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
         let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
         let (used, outer) = (self.used.len(), std::mem::replace(&mut self.view_sources, &view.sources));
-        let query = syntax::query(&view.query)?;
-        let scope = Scope::empty(Clause::Plain("a view"));
-        let mut source =
-            self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?;
+        let mut source = if self.is_outline {
+            Source {
+                sql: "()".into(),
+                kind: Kind::Stored,
+                fields: view.columns.iter().map(Field::blank).collect(),
+            }
+        } else {
+            let (query, scope) = (syntax::query(&view.query)?, Scope::empty(Clause::Plain("a view")));
+            self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?
+        };
         self.used.truncate(used);
         self.view_sources = outer;
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
@@ -412,7 +421,18 @@ impl Binder<'_> {
 
     fn query_source(&mut self, mut query: Query, is_lateral: bool, joining: &mut Joining) -> Source {
         let kind = query.kind;
-        if is_lateral {
+        if is_lateral && query.only_names_values() {
+            joining.is_lateral = true;
+            // Each is worked out where it is read, unless an outer join has made the row up.
+            let source = self.new_source();
+            let field = |field: Field| {
+                let value =
+                    field.value.moved_to(format!("(CASE WHEN {source}.c0 THEN {} END)", field.value.sql));
+                Field { copied_bytes: field.copied_bytes + value.sql.len(), ..Field::new(field.name, value) }
+            };
+            let fields = query.outputs.into_iter().map(field).collect();
+            return Source { sql: format!("(SELECT 1 AS c0) {source}"), kind, fields };
+        } else if is_lateral {
             // SQLite has no LATERAL, but the argument of a table function may look to its left.
             joining.keeps_order |= query.volatility.is_volatile();
             joining.is_lateral = true;
@@ -478,9 +498,17 @@ impl Binder<'_> {
             syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a function in SQL")])?;
             let column = alias.map_or_else(|| name.name.clone(), |alias| syntax::name(&alias.name));
             let query = self.inline_rows(object, function, arguments, &column)?;
-            let mut source = Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) };
-            if let ([field], false) = (&mut source.fields[..], matches!(function.returns, Returns::RowsOf(_)))
-            {
+            let mut source = match self.is_outline {
+                true => Source { sql: query.rest, kind: Kind::Computed, fields: query.outputs },
+                false => Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) },
+            };
+            if let Returns::RowsOf(relation) = function.returns {
+                let columns = self.catalog.find_id(relation).into_iter().flat_map(Relation::columns);
+                let live = columns.enumerate().filter(|(_, column)| !column.dropped);
+                for (field, (position, _)) in source.fields.iter_mut().zip(live) {
+                    field.origin = Some(Part { relation, column: Some(position) });
+                }
+            } else if let [field] = &mut source.fields[..] {
                 field.whole = true;
             }
             return Ok(source);

@@ -15,7 +15,7 @@ use super::{
     inline::Callee,
     join,
     scope::Clause,
-    volatile::most_volatile,
+    volatile::{mentioning, most_volatile},
 };
 use crate::{
     catalog::Name,
@@ -180,7 +180,18 @@ impl Binder<'_> {
                 Ok(if value.ty == Type::Unknown { oid } else { oid.moved_to(sql) })
             }
             ("enum_first" | "enum_last" | "enum_range", [Typed { ty: ty @ Type::Enum(_), .. }]) => {
-                self.about_enum(name, *ty)
+                let labels = self.about_enum(name, *ty)?;
+                // The argument may be an aggregate, which makes the rows one group.
+                Ok(if arguments[0].direct.is_some() {
+                    labels
+                } else {
+                    labels.moved_to(mentioning(&arguments, &labels.sql))
+                })
+            }
+            // It takes text, so even in a definition the name is looked up at each call, by the session's path.
+            ("pg_get_serial_sequence", [table, column]) if self.stored.is_some() => {
+                let table = self.resolved(table.clone())?;
+                self.builtin(name, vec![table, column.clone()])
             }
             ("pg_stat_statements_reset", []) => self.builtin(name, arguments),
             ("currval" | "lastval", _) if self.stored.is_some() => Err(values::SqlError::unsupported(

@@ -11,7 +11,7 @@ use super::{
     join,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope},
-    volatile::{most_volatile, unrepeatable},
+    volatile::{mentioning, most_volatile, unrepeatable},
 };
 use crate::{
     catalog::{Column, Id, Name, Part},
@@ -70,7 +70,7 @@ impl<'a> Binder<'a> {
             (None, Some(schema)) => drop(self.catalog.schema(schema)?),
             _ => {}
         }
-        let mut fitting = Vec::new();
+        let mut fitting = Vec::<(bool, &Defined, &Function)>::new();
         for (object, function) in found.into_iter().filter_map(|object| Some((object, object.as_function()?)))
         {
             let pairs =
@@ -80,6 +80,7 @@ impl<'a> Binder<'a> {
                 .get(arguments.len()..)
                 .is_some_and(|rest| rest.iter().all(|it| it.default.is_some()))
                 && pairs().all(|(value, to)| values::can_cast(value.ty, to.ty, Coercion::Implicit))
+                && !fitting.iter().any(|(_, _, earlier)| earlier.hides(function))
             {
                 fitting.push((
                     pairs().all(|(value, to)| value.declared().oid() == to.oid()),
@@ -120,11 +121,26 @@ impl<'a> Binder<'a> {
         Ok(arguments)
     }
 
-    /// Binds a function's query, which sees its parameters and none of the statement's names.
+    /// SQL that fails with this error if it is ever evaluated.
+    pub fn failure(&mut self, error: &SqlError) -> Result<String> {
+        let parts = [error.state.as_str(), &error.message].map(|it| Typed::constant(it.into(), Type::Text));
+        Ok(self.function("fail_with", parts.into())?.sql)
+    }
+
+    /// PostgreSQL reads a function's query only when it is called. So a definition that names the function stands
+    /// even if the query's tables are missing, as they are while a dump is restored.
+    fn may_put_off(&mut self, error: &SqlError) -> bool {
+        let is_of_names = error.state.0.starts_with(b"42") || error.state == SqlState::UNKNOWN_SCHEMA;
+        is_of_names && self.stored.is_some() && !self.is_stored_value()
+    }
+
+    /// Binds a function's query, which sees its parameters and none of the statement's names. If its error is put
+    /// off, `stand_in` is given the SQL that raises it.
     fn inside<T>(
         &mut self,
         (object, function): (&Defined, &'a Function),
         arguments: &[Typed],
+        stand_in: impl FnOnce(String) -> T,
         bind: impl FnOnce(&mut Self, &ast::Query) -> Result<T>,
     ) -> Result<(T, Volatility)> {
         if self.calling.contains(&object.id) {
@@ -144,12 +160,16 @@ impl<'a> Binder<'a> {
         let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
         self.path = function.path.as_deref().unwrap_or(path);
         self.calling.push(object.id);
+        let joins = std::mem::take(&mut self.joins);
         let bound = self.apart(scope, |binder| {
+            if binder.is_outline {
+                fail!(UNDEFINED_FUNCTION, "");
+            }
             binder.is_in_function = true;
             binder.tracking(|binder| binder.nested(QUERY_DEPTH, |binder| bind(binder, &query)))
         });
         self.calling.pop();
-        (self.path, self.view_sources) = (path, view_sources);
+        (self.path, self.view_sources, self.joins) = (path, view_sources, joins);
         self.named.truncate(named);
         self.used.truncate(used);
         self.used.push(Part { relation: object.id, column: None });
@@ -162,7 +182,13 @@ impl<'a> Binder<'a> {
         } else {
             Volatility::Immutable
         });
-        bound
+        match bound {
+            Err(error) if self.may_put_off(&error) => {
+                self.note(Volatility::Stable);
+                Ok((stand_in(mentioning(arguments, &self.failure(&error)?)), Volatility::Stable))
+            }
+            bound => bound,
+        }
     }
 
     /// `$n` in a function's query.
@@ -190,45 +216,57 @@ impl<'a> Binder<'a> {
         };
         let arguments = self.pass(function, given)?;
         let keeps_rows = |value: &Typed| value.sql.contains(names::KEPT);
-        let (value, volatility) = self.inside((object, function), &arguments, |binder, query| {
-            // An aggregate or a set needs a query around it, and so fails here.
-            let alone = |expr| {
-                binder
-                    .row_for(expr, result.ty, Coercion::Assignment)?
-                    .map_or_else(|| binder.expression(expr), Ok)
-            };
-            let value = match only_expression(query).map(alone) {
-                Some(Ok(value)) => value,
-                Some(Err(error))
-                    if ![SqlState::GROUPING_ERROR, SqlState::WINDOWING_ERROR, SqlState::NOT_SUPPORTED]
+        let stand_in = |sql| Typed::declared_as(sql, result);
+        let (value, volatility) =
+            self.inside((object, function), &arguments, stand_in, |binder, query| {
+                // An aggregate or a set needs a query around it, and so fails here.
+                let alone = |expr| {
+                    binder
+                        .row_for(expr, result.ty, Coercion::Assignment)?
+                        .map_or_else(|| binder.expression(expr), Ok)
+                };
+                let value = match only_expression(query).map(alone) {
+                    Some(Ok(value)) => value,
+                    Some(Err(error))
+                        if ![
+                            SqlState::GROUPING_ERROR,
+                            SqlState::WINDOWING_ERROR,
+                            SqlState::NOT_SUPPORTED,
+                        ]
                         .contains(&error.state) =>
-                {
-                    return Err(error);
-                }
-                _ => {
-                    let mut query = binder.subquery(query)?;
-                    if let (Type::Composite(_), [_, _, ..]) = (result.ty, &query.outputs[..]) {
-                        query = binder.wrap(query);
-                        let row = binder.composite(query.values(), result.ty, Coercion::Assignment);
-                        query.outputs = vec![Field::new(
-                            "",
-                            row.map_err(|error| {
-                                if error.state == SqlState::CANNOT_COERCE { mismatch(object) } else { error }
-                            })?,
-                        )];
+                    {
+                        return Err(error);
                     }
-                    let [output] = &query.values()[..] else { return Err(mismatch(object)) };
-                    if query.volatility.is_volatile() {
-                        return Err(unrepeatable("in a function whose query is more than one expression"));
+                    _ => {
+                        let mut query = binder.subquery(query)?;
+                        if let (Type::Composite(_), [_, _, ..]) = (result.ty, &query.outputs[..]) {
+                            query = binder.wrap(query);
+                            let row = binder.composite(query.values(), result.ty, Coercion::Assignment);
+                            query.outputs = vec![Field::new(
+                                "",
+                                row.map_err(|error| {
+                                    if error.state == SqlState::CANNOT_COERCE {
+                                        mismatch(object)
+                                    } else {
+                                        error
+                                    }
+                                })?,
+                            )];
+                        }
+                        let [output] = &query.values()[..] else { return Err(mismatch(object)) };
+                        if query.volatility.is_volatile() {
+                            return Err(unrepeatable(
+                                "in a function whose query is more than one expression",
+                            ));
+                        }
+                        Typed { nullable: true, ..output.moved_to(format!("({})", query.sql())) }
                     }
-                    Typed { nullable: true, ..output.moved_to(format!("({})", query.sql())) }
+                };
+                if keeps_rows(&value) && value.sql.contains("(SELECT ") {
+                    return Err(unrepeatable("in a subquery of a function"));
                 }
-            };
-            if keeps_rows(&value) && value.sql.contains("(SELECT ") {
-                return Err(unrepeatable("in a subquery of a function"));
-            }
-            binder.returned(object, value, result)
-        })?;
+                binder.returned(object, value, result)
+            })?;
         // Inside a subquery, SQLite would take it for an aggregate of the subquery's own rows.
         let is_aggregate = |argument: &Typed| {
             ["count(", "min(", "max(", names::FOLD, " OVER ("].iter().any(|it| argument.sql.contains(it))
@@ -241,8 +279,13 @@ impl<'a> Binder<'a> {
                 "a function that is declared IMMUTABLE and is not, in an index or a generated column,",
             );
         }
+        // Without its aggregate, SQLite would not make the rows one group.
+        let unused =
+            Vec::from_iter(arguments.iter().filter(|it| is_aggregate(it) && !value.sql.contains(&it.sql)));
         let sql = match function.is_strict && !arguments.is_empty() {
             true => format!("(CASE WHEN {} THEN NULL ELSE {} END)", any_null(&arguments), value.sql),
+            false if !unused.is_empty() => mentioning(unused, &value.sql),
+            false if value.is_guarded() => value.sql.clone(),
             false if value.direct.is_some() => return Ok(Typed { volatility, ..value }),
             // In brackets, so that nothing takes it for a plain column.
             false => format!("({})", value.sql),
@@ -288,24 +331,30 @@ impl<'a> Binder<'a> {
             Returns::RowsOf(id) => self.columns_of(*id),
         };
         let arguments = self.pass(function, given)?;
-        let (mut query, volatility) = self.inside((object, function), &arguments, |binder, query| {
-            let query = binder.subquery(query)?;
-            let mut query = binder.wrap(query);
-            if let ([only], Returns::SetOf(result)) = (&query.values()[..], &function.returns)
-                && only.ty == result.ty
-                && columns.len() > 1
-            {
-                query.outputs = binder.spread(only)?;
-            }
-            if query.outputs.len() != columns.len() {
-                return Err(mismatch(object));
-            }
-            for (field, column) in query.outputs.iter_mut().zip(&columns) {
-                (field.value, field.name) =
-                    (binder.returned(object, field.value.clone(), column.declared())?, column.name.clone());
-            }
-            Ok(query)
-        })?;
+        let stand_in = |sql: String| {
+            Query::new(columns.iter().map(Field::blank).collect(), format!(" FROM (SELECT 1 WHERE {sql})"))
+        };
+        let (mut query, volatility) =
+            self.inside((object, function), &arguments, stand_in, |binder, query| {
+                let query = binder.subquery(query)?;
+                let mut query = binder.wrap(query);
+                if let ([only], Returns::SetOf(result)) = (&query.values()[..], &function.returns)
+                    && only.ty == result.ty
+                    && columns.len() > 1
+                {
+                    query.outputs = binder.spread(only)?;
+                }
+                if query.outputs.len() != columns.len() {
+                    return Err(mismatch(object));
+                }
+                for (field, column) in query.outputs.iter_mut().zip(&columns) {
+                    (field.value, field.name) = (
+                        binder.returned(object, field.value.clone(), column.declared())?,
+                        column.name.clone(),
+                    );
+                }
+                Ok(query)
+            })?;
         if function.is_strict && !arguments.is_empty() {
             query.rest += &format!(" WHERE NOT ({})", any_null(&arguments));
         }
@@ -324,6 +373,8 @@ impl<'a> Binder<'a> {
 
     /// Binds a call with NULL for each argument, for the errors in the function's query.
     pub fn check_function(&mut self, object: &Defined, function: &'a Function) -> Result<()> {
+        // As if a statement made the call, so that no error is put off.
+        self.stored = None;
         let nulls = function.parameters.iter().map(|_| Typed::constant(Value::Null, Type::Unknown));
         self.inline_rows(object, function, nulls.collect(), "").map(drop)
     }

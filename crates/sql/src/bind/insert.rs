@@ -63,7 +63,7 @@ impl<'a> Binder<'a> {
         exprs: &[Expr],
         overriding: Option<&InsertOverriding>,
     ) -> Result<Vec<Scalar>> {
-        let (positions, fills) = (inserted(target, columns, exprs.len())?, self.fills(target.table)?);
+        let (positions, fills) = (inserted(target, columns, exprs.len())?, self.fills(target)?);
         let values = self.given_values(target.table, &positions, exprs)?;
         self.new_row(target.table, &fills, positions.into_iter().zip(values), overriding)
     }
@@ -83,7 +83,7 @@ impl<'a> Binder<'a> {
         if !insert.columns.is_empty() {
             inserted(target, insert.columns, insert.columns.len())?;
         }
-        let (fills, mut positions) = (self.fills(table)?, Vec::new());
+        let (fills, mut positions) = (self.fills(target)?, Vec::new());
         let row = |binder: &mut Self, positions: &[usize], values: Vec<Option<Typed>>| {
             binder.new_row(table, &fills, positions.iter().copied().zip(values), insert.overriding)
         };
@@ -114,6 +114,7 @@ impl<'a> Binder<'a> {
                     Type::Unknown => Some(value),
                     ty => Some(Typed {
                         typmod: value.typmod,
+                        domain: value.domain,
                         alias: value.alias,
                         ..Typed::slot(Slot::Input(at, ty), ty)
                     }),
@@ -127,7 +128,8 @@ impl<'a> Binder<'a> {
         Ok(source)
     }
 
-    pub(super) fn copy(&mut self, table: &Table, columns: &[ast::Ident]) -> Result<NewRows> {
+    pub(super) fn copy(&mut self, target: &Target, columns: &[ast::Ident]) -> Result<NewRows> {
+        let table = target.table;
         let targets = copied_columns(table, columns)?;
         self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
         let described = |column: &catalog::Column| Column {
@@ -140,7 +142,7 @@ impl<'a> Binder<'a> {
             let ty = table.columns[target].ty;
             (target, Some(Typed::slot(Slot::Input(at, ty), ty)))
         });
-        let fills = self.fills(table)?;
+        let fills = self.fills(target)?;
         Ok(NewRows::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
     }
 
@@ -158,10 +160,6 @@ impl<'a> Binder<'a> {
         } else {
             self.expression(expr).map(Some)
         }
-    }
-
-    fn fills(&mut self, table: &Table) -> Result<Vec<Typed>> {
-        table.columns.iter().map(|column| self.fill(column)).collect()
     }
 
     /// A whole row: the values given for some positions, and `fills` for the rest.
@@ -230,7 +228,7 @@ impl<'a> Binder<'a> {
                     };
                     let keys = columns.iter().map(key).collect::<Result<Vec<_>>>()?;
                     let condition = predicate.as_ref().map(|it| binder.condition(it, "WHERE")).transpose()?;
-                    Ok((keys, condition.map_or(String::new(), |it| format!(" WHERE {}", it.sql))))
+                    Ok((keys, condition.map_or(String::new(), |it| format!(" WHERE {}", it.tested().sql))))
                 };
                 let sources = self.sources;
                 let ((keys, given), _) = self.within(scope, |binder| binder.inlining(true, given))?;

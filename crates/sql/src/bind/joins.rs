@@ -9,10 +9,13 @@ use std::collections::BTreeSet;
 use sqlparser::ast::{BinaryOperator, Expr};
 use values::Result;
 
-use super::{Binder, Place, SQL_BYTES_PER_STEP, Typed, join, volatile::FENCE};
+use super::{
+    Binder, Place, SQL_BYTES_PER_STEP, Typed, join,
+    volatile::{FENCE, mentioning},
+};
 use crate::{
-    catalog::{Id, Table},
-    sqlite::layout,
+    catalog::{Id, Index, IndexKind, Part, Table},
+    sqlite::{layout, names},
     syntax::unparenthesized,
 };
 
@@ -116,11 +119,43 @@ impl Binder<'_> {
         self.joins.conditions.push(Condition { sql: condition.sql.clone(), sides, stands: Stands::Where });
     }
 
+    /// SQLite first tests the conditions whose columns an index holds. So one that could go before its guards is made
+    /// to mention their columns, unless an index could look rows up by it.
+    pub(super) fn keep_behind(&self, condition: &mut Typed, own: &[Part], guards: &[Part]) {
+        let may_look_up = condition.sql.contains(" OR ") || condition.sql.contains(names::BUILTIN);
+        let read = Vec::from_iter(aliases(&condition.sql));
+        let entry = self.joins.entries.iter().find(|entry| read == [alias(&entry.sql)]);
+        let Some(Entry { sql, table: Some(id), is_nullable: _ }) =
+            entry.filter(|_| !may_look_up && !self.is_outline)
+        else {
+            return;
+        };
+        let table = self.catalog.table(*id);
+        account::charge(guards.len() + own.len() * table.indexes.len());
+        let columns = |parts: &[Part]| {
+            BTreeSet::from_iter(parts.iter().filter(|it| it.relation == *id).filter_map(|it| it.column))
+        };
+        let own = columns(own);
+        let is_held = table
+            .indexes
+            .iter()
+            .any(|index| index.kind != IndexKind::PrimaryKey && own.iter().any(|&at| index.mentions(at)));
+        let mut expressions = table.indexes.iter().flat_map(Index::expressions);
+        if is_held && !expressions.any(|it| it.columns.iter().any(|at| own.contains(at))) {
+            let value = |&at: &usize| Place::Source(alias(sql)).value(table, at);
+            condition.sql =
+                mentioning(&Vec::from_iter(columns(guards).difference(&own).map(value)), &condition.sql);
+        }
+    }
+
     /// Whether an index of the entry's table begins with this value.
     fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
-        let Some(table) = entry.table.map(|id| self.catalog.table(id)) else { return false };
+        let Some(table) = entry.table.filter(|_| !self.is_outline).map(|id| self.catalog.table(id)) else {
+            return false;
+        };
         let (mut binder, place) =
             (Binder::for_definition(self.catalog, true), Place::Source(alias(&entry.sql)));
+        binder.path = self.path;
         let mut keys = table
             .indexes
             .iter()

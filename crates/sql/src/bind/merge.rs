@@ -80,7 +80,7 @@ impl<'a> Binder<'a> {
             );
         }
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
-        let sql = format!("SELECT {list} FROM {} LEFT JOIN {joined} ON {}", from.join(", "), on.sql);
+        let sql = format!("SELECT {list} FROM {} LEFT JOIN {joined} ON {}", from.join(", "), on.tested().sql);
         Ok((target, WriteKind::Merge(finish(&sql), inputs.iter().map(|input| input.ty).collect(), bound)))
     }
 

@@ -19,6 +19,7 @@ mod function;
 mod inline;
 mod insert;
 mod joins;
+mod meaning;
 mod merge;
 mod order;
 mod pin;
@@ -46,6 +47,7 @@ pub use collation::check_collation;
 use constants::Constants;
 pub use expression::column_name;
 pub use function::special_name;
+pub use meaning::{Meanings, Reach};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use writer::is_one_family;
@@ -79,7 +81,7 @@ pub struct Typed {
     pub sql: String,
     pub ty: Type,
     pub typmod: Typmod,
-    /// Set if it is a column of a domain, or has been cast to one. It is only shown, and nothing relies on it.
+    /// Set if it is a column of a domain, or has been cast to one. It is then not checked against that domain again.
     pub domain: Option<Id>,
     /// False only if it can never be NULL, which lets an index serve ORDER BY.
     pub nullable: bool,
@@ -207,6 +209,8 @@ pub struct Binder<'a> {
     indexed: Arc<[Box<[u8]>]>,
     /// Set while binding text that the catalog keeps, or will keep: whether the session's zone is UTC.
     stored: Option<bool>,
+    /// Set to learn only what stored text [means](meaning), apart from the functions, views and domains that it names.
+    pub is_outline: bool,
     /// The innermost is last.
     scopes: Vec<Scope>,
     common_tables: Vec<with::CommonTable>,
@@ -234,6 +238,10 @@ pub struct Binder<'a> {
     is_in_function: bool,
     /// That of the most volatile call so far, in the innermost expression or query that is being bound.
     volatility: Volatility,
+    /// How many calls compute a value from a row, and so may fail on some rows only.
+    row_calls: usize,
+    /// Whether the runner will evaluate what is being bound anew for each row.
+    is_row_by_row: bool,
     /// How many volatile WITH members and functions in FROM rely on SQLite to keep their rows.
     kept_rows: usize,
     /// How many volatile subqueries in FROM are joined, and so are made only once.
@@ -285,6 +293,7 @@ impl<'a> Binder<'a> {
             inline_literals: false,
             indexed: Arc::default(),
             stored: Some(zone_is_utc),
+            is_outline: false,
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),
             undefined: Vec::new(),
@@ -301,6 +310,8 @@ impl<'a> Binder<'a> {
             calling: Vec::new(),
             is_in_function: false,
             volatility: Volatility::Immutable,
+            row_calls: 0,
+            is_row_by_row: false,
             kept_rows: 0,
             joined_draws: 0,
             kept_values: 0,

@@ -72,6 +72,18 @@ impl Query {
         self.sql() + if self.is_limited { "" } else { FENCE }
     }
 
+    /// Whether it is a bare select list whose outputs are cheap enough to be copied to each use.
+    pub fn only_names_values(&self) -> bool {
+        const MAX_BYTES: usize = 1000;
+        let is_cheap =
+            |Field { value, .. }: &Field| value.sql.len() <= MAX_BYTES && !value.sql.contains("SELECT ");
+        self.rest.is_empty()
+            && self.kind == Kind::Stored
+            && !self.closed
+            && !self.volatility.is_volatile()
+            && self.outputs.iter().all(is_cheap)
+    }
+
     pub fn values(&self) -> Vec<Typed> {
         self.outputs.iter().map(|field| field.value.clone()).collect()
     }

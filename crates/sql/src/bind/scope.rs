@@ -48,6 +48,11 @@ impl Field {
         }
     }
 
+    /// For a column whose values are never read.
+    pub(super) fn blank(column: &crate::catalog::Column) -> Self {
+        Self::new(&column.name, Typed::declared_as("NULL".into(), column.declared()))
+    }
+
     /// This column as USING shows it, in the type that it has in common with the other side's.
     pub(super) fn cast_to(self, value: Typed) -> Self {
         Self { value, parts: [self.clone()].into(), ..self }

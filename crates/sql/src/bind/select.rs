@@ -134,9 +134,18 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let &Select { distinct, distinct_on, outputs, from: _, filter, group_by, having, windows } = select;
         // Expressions are matched by their SQL, in which two lifted literals would differ.
-        let is_column = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let is_name = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let computed = Vec::from_iter(outputs.iter().filter_map(|item| match item {
+            SelectItem::UnnamedExpr(expr) if !is_name(expr) => Some(column_name(expr)),
+            SelectItem::ExprWithAlias { expr, alias } if !is_name(expr) => Some(syntax::name(alias)),
+            _ => None,
+        }));
+        let is_column = |key: &Expr| match key {
+            Expr::Identifier(name) => !computed.contains(&syntax::name(name)),
+            other => is_name(other),
+        };
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
-            || (distinct && !order.iter().all(|key| is_column(&key.expr)))
+            || (distinct && !order.iter().all(|key| is_name(&key.expr)))
             || (!(order.is_empty() && distinct_on.is_empty()) && repeats_a_label(outputs));
 
         let (group, windows_aggregate, mut outputs) = self.inlining(matched, |binder| {
@@ -159,7 +168,7 @@ impl Binder<'_> {
             if let Some(having) = having {
                 let having = binder
                     .in_clause(Clause::Grouped("HAVING"), |binder| binder.condition(having, "HAVING"))?;
-                grouping += &format!(" HAVING {}", having.sql);
+                grouping += &format!(" HAVING {}", having.tested().sql);
             }
             let order = binder.output_order(order, &mut outputs)?;
             let on = distinct_on.iter().map(|key| binder.output_key(key, &mut outputs, "DISTINCT ON"));

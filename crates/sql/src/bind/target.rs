@@ -12,7 +12,7 @@ use super::{
     scope::{Clause, Kind, Namespace, Scope, table_fields},
 };
 use crate::{
-    catalog::{Relation, Table, View, no_relation},
+    catalog::{Column, Fill, Relation, Table, View, no_relation},
     plan::Scalar,
     syntax::{self, refuse},
     system::{self, spans_rows},
@@ -29,6 +29,8 @@ pub struct Target<'a> {
     views: Vec<(&'a View, Box<ast::Query>)>,
     /// The outermost view's, each with its position in the table unless it is computed.
     columns: Vec<(&'a str, Option<usize>)>,
+    /// The positions that the innermost view shows.
+    shown: Vec<usize>,
 }
 
 impl Target<'_> {
@@ -113,7 +115,13 @@ impl<'a> Binder<'a> {
             }
             Some(_) => {
                 let table = self.catalog.table_named(&name, self.path)?;
-                Ok(Target { table, name: name.name, views: Vec::new(), columns: Vec::new() })
+                Ok(Target {
+                    table,
+                    name: name.name,
+                    views: Vec::new(),
+                    columns: Vec::new(),
+                    shown: Vec::new(),
+                })
             }
         }
     }
@@ -135,8 +143,6 @@ impl<'a> Binder<'a> {
                 _ => return Err(not_updatable(&view.name)),
             }
         };
-        let mut target = Target { table, name: outermost.name.clone(), views, columns: Vec::new() };
-        let (fields, _) = self.through_views(&target, STORED)?;
         let position = |Field { value, .. }: &Field| {
             let is_just = |own: Typed| {
                 (&own.sql, own.ty, own.typmod, own.domain)
@@ -145,9 +151,34 @@ impl<'a> Binder<'a> {
             };
             table.live_columns().map(|(at, _)| at).find(|&at| is_just(STORED.value(table, at)))
         };
+        let outer = views.split_off(1);
+        let mut target =
+            Target { table, name: outermost.name.clone(), views, columns: Vec::new(), shown: Vec::new() };
+        let (mut fields, _) = self.through_views(&target, STORED)?;
+        target.shown = fields.iter().filter_map(position).collect();
+        if !outer.is_empty() {
+            target.views.extend(outer);
+            (fields, _) = self.through_views(&target, STORED)?;
+        }
         target.columns =
             outermost.columns.iter().map(|column| &*column.name).zip(fields.iter().map(position)).collect();
         Ok(target)
+    }
+
+    /// What an INSERT puts in each column that it gives no value. A view's column has no default of its own, but its
+    /// domain's comes before the table's.
+    pub(super) fn fills(&mut self, target: &Target) -> Result<Vec<Typed>> {
+        let fill = |(at, column): (usize, &Column)| match self.catalog.domains(column.domain).pop() {
+            Some((_, domain))
+                if domain.default.is_some()
+                    && target.shown.contains(&at)
+                    && !matches!(column.fill, Fill::Generated(_)) =>
+            {
+                self.fill(&Column { fill: Fill::Null, ..column.clone() })
+            }
+            _ => self.fill(column),
+        };
+        target.table.columns.iter().enumerate().map(fill).collect()
     }
 
     /// For a view that is given a CHECK OPTION.
@@ -181,13 +212,13 @@ impl<'a> Binder<'a> {
             let (outputs, condition) = self.apart(Scope::new(names, Clause::Outputs), |binder| {
                 let condition =
                     |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
-                let condition = select.filter.map(condition).transpose()?;
+                let condition = select.filter.map(condition).transpose()?.map(Typed::tested);
                 let outputs = binder.outputs(select.outputs)?.into_iter().zip(&view.columns);
                 // Its words said otherwise, but a mistake there would change rows that the view does not show.
                 if binder.scope().aggregated || binder.scope().windowed {
                     return Err(not_updatable(&view.name));
                 }
-                let field = |(field, column): (Field, &crate::catalog::Column)| {
+                let field = |(field, column): (Field, &Column)| {
                     Ok(Field::new(&column.name, binder.resolved(field.value)?))
                 };
                 Ok((outputs.map(field).collect::<Result<Vec<_>>>()?, condition))

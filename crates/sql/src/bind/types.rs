@@ -23,6 +23,10 @@ impl Typed {
         Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
     }
 
+    pub(super) fn declared_as(sql: String, Declared { ty, typmod, domain }: Declared) -> Self {
+        Self { typmod, domain, ..Self::new(sql, ty) }
+    }
+
     /// The same kind of value, computed from this one.
     fn within(&self, sql: String) -> Self {
         Self { volatility: self.volatility, ..self.moved_to(sql) }
@@ -153,7 +157,7 @@ impl Binder<'_> {
         let names = Namespace::of(String::new(), Kind::Computed, vec![Field::new("value", value.clone())]);
         self.apart(Scope::new(names, Clause::Plain("check constraints")), |binder| {
             let holds = binder.expression(condition)?;
-            binder.require(holds, Type::Bool, "CHECK")
+            binder.require(holds, Type::Bool, "CHECK").map(Typed::tested)
         })
     }
 
@@ -161,6 +165,9 @@ impl Binder<'_> {
     pub(super) fn constrained(&mut self, value: Typed, domain: Option<Id>) -> Result<Typed> {
         let chain = self.catalog.domains(domain);
         let Some((outermost, _)) = chain.last() else { return Ok(Typed { domain: None, ..value }) };
+        if self.is_outline {
+            return Ok(Typed { domain, ..value });
+        }
         let (mut arms, mut steady, used) = (String::new(), value.clone(), self.used.len());
         if value.volatility.is_volatile() {
             // It is worked out once, and kept for the tests.
@@ -198,6 +205,10 @@ impl Binder<'_> {
 
     /// Casts a value to a type, its modifier and its domain.
     pub(super) fn conform(&mut self, value: Typed, to: Declared, context: Coercion) -> Result<Typed> {
+        // A value of the domain is not checked again, and so may break a check that is NOT VALID.
+        if to.domain.is_some() && value.declared() == to {
+            return Ok(value);
+        }
         let value = self.coerce_to_fit(value, to.ty, to.typmod, context)?;
         self.constrained(value, to.domain)
     }

@@ -53,6 +53,12 @@ pub fn short_circuit(left: &Typed, operator: &str, right: &Typed) -> Typed {
     Typed { volatility: most_volatile([left, right]), ..boolean(sql) }
 }
 
+/// The same value, from SQL in which SQLite also sees these others, though it never evaluates them.
+pub fn mentioning<'t>(others: impl IntoIterator<Item = &'t Typed>, sql: &str) -> String {
+    let arms = join(others.into_iter().map(|other| format!("WHEN 0 THEN {} ", other.sql)), "");
+    if arms.is_empty() { sql.into() } else { format!("(CASE {arms}ELSE {sql} END)") }
+}
+
 impl Binder<'_> {
     pub(super) fn note(&mut self, volatility: Volatility) {
         self.volatility = self.volatility.max(volatility);
@@ -95,8 +101,9 @@ impl Binder<'_> {
 
     /// Binds expressions that the runner evaluates row by row.
     pub(super) fn row_by_row<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let kept_rows = self.kept_rows;
+        let (kept_rows, before) = (self.kept_rows, std::mem::replace(&mut self.is_row_by_row, true));
         let bound = bind(self)?;
+        self.is_row_by_row = before;
         if self.kept_rows > kept_rows {
             return Err(SqlError::unsupported(
                 "a volatile WITH member or function in FROM, in a correlated subquery of RETURNING or ON CONFLICT,",
@@ -150,19 +157,26 @@ impl Binder<'_> {
         conjuncts
     }
 
-    /// The condition of a WHERE or an ON. Its volatile conjuncts go last, as they are costly for PostgreSQL.
+    /// The condition of a WHERE or an ON. PostgreSQL tests the cheaper conjuncts first, and queries rely on that to
+    /// guard a cast or a division. So those that compute from a row come second here, and volatile ones last.
     pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
-        let (mut steady, mut volatile) = (Vec::new(), Vec::new());
+        let (mut steady, mut computing, mut volatile) = (Vec::new(), Vec::new(), Vec::new());
+        let mut read = Vec::new();
         let mut conjuncts = self.conjuncts(expr);
         let place = if conjuncts.len() > 1 { "AND" } else { place };
         let implied = Vec::from_iter(conjuncts.iter().flat_map(|(conjunct, _)| keys_in_every_arm(conjunct)));
         conjuncts.extend(implied.into_iter().map(|key| (key, false)));
         for (conjunct, is_alive) in conjuncts {
-            let references = self.scope().references;
-            let mut condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?;
+            let (references, row_calls, used) = (self.scope().references, self.row_calls, self.used.len());
+            let mut condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?.tested();
             if !condition.volatility.is_volatile() {
                 self.note_condition(&mut condition);
-                steady.push(condition);
+                if self.row_calls > row_calls {
+                    computing.push((condition, self.used[used..].to_vec()));
+                } else {
+                    read.extend_from_slice(&self.used[used..]);
+                    steady.push(condition);
+                }
                 continue;
             }
             // SQLite would test a condition that reads no column in its outermost loop, and PostgreSQL tests it
@@ -173,6 +187,11 @@ impl Binder<'_> {
             let columns = relations.iter().filter_map(|entry| entry.fields.first());
             let mentions = join(columns.map(|field| format!("WHEN 0 THEN {} ", field.value.sql)), "");
             volatile.push(boolean(format!("(CASE {mentions}WHEN {} THEN 1 ELSE 0 END)", condition.sql)));
+        }
+        for (mut condition, own) in computing {
+            self.keep_behind(&mut condition, &own, &read);
+            read.extend(own);
+            steady.push(condition);
         }
         steady.append(&mut volatile);
         Ok(if steady.len() == 1 { steady.remove(0) } else { connect(&steady, "AND") })

@@ -1,9 +1,9 @@
 //! The members of a WITH. They become SQLite's own, unless something in the statement writes: then
-//! `write` has each of them run beforehand.
+//! `write` has each of them run beforehand, or puts it in the one place that reads it.
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator};
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement, Visit};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
@@ -19,6 +19,7 @@ pub struct Written<'e> {
     columns: Vec<String>,
     pub query: Clauses<'e>,
     is_materialized: bool,
+    whole: &'e ast::Query,
 }
 
 impl<'e> Written<'e> {
@@ -28,7 +29,12 @@ impl<'e> Written<'e> {
         };
         let (name, columns) = clauses::alias(alias)?;
         let is_materialized = *materialized == Some(CteAsMaterialized::Materialized);
-        Ok(Self { name, columns, query: Clauses::of(query)?, is_materialized })
+        Ok(Self { name, columns, query: Clauses::of(query)?, is_materialized, whole: query })
+    }
+
+    /// Whether PostgreSQL would make only those of its rows that its one reader in `statement` asks for.
+    pub fn is_lazy_in(&self, statement: &Statement) -> bool {
+        !self.is_materialized && mentions(statement, &self.name) <= mentions(self.whole, &self.name) + 1
     }
 }
 
@@ -50,6 +56,9 @@ pub enum Rows {
     Recursing(String),
     /// It is run beforehand, as the plan's member at this index.
     Member(usize),
+    /// The same if it is read row by row. Anywhere else this query takes its place, so that only the rows and
+    /// columns that are needed get worked out.
+    Inlined(usize, String),
     /// It writes, and has no RETURNING.
     None,
 }
@@ -116,7 +125,9 @@ impl Binder<'_> {
         let name = self.new_member();
         let (references, copied_bytes) = (self.references(), self.copied_bytes);
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
-        let (sql, is_fenced) = match union.filter(|(_, _, step)| mentions(step, &member.name)) {
+        let (sql, is_fenced) = match union
+            .filter(|(_, _, step)| matches!(step, SetExpr::Table(_)) || mentions(*step, &member.name) > 0)
+        {
             Some((anchor, quantifier, step)) => {
                 let anchor = self.body(anchor).and_then(|anchor| self.resolve_outputs(anchor))?;
                 let mut anchor = self.open(anchor);
@@ -197,11 +208,13 @@ fn as_union(body: &SetExpr) -> Option<(&SetExpr, &ast::SetQuantifier, &SetExpr)>
     }
 }
 
-/// Whether a FROM anywhere in it has this name.
-fn mentions(body: &SetExpr, name: &str) -> bool {
-    let visit = |relation: &ast::ObjectName| match syntax::qualified(relation) {
-        Ok((None, own)) if own == name => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    matches!(body, SetExpr::Table(_)) || ast::visit_relations(body, visit).is_break()
+/// How often a FROM anywhere in it has this name.
+fn mentions(tree: &impl Visit, name: &str) -> usize {
+    let mut count = 0;
+    let _: ControlFlow<()> = ast::visit_relations(tree, |relation| {
+        account::charge(1);
+        count += usize::from(matches!(syntax::qualified(relation), Ok((None, own)) if own == name));
+        ControlFlow::Continue(())
+    });
+    count
 }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Command,
     catalog::{Fill, Relation, Table},
-    plan::{Member, Scan, Slot, Sql, Step, Work, Write, WriteKind},
+    plan::{Member, NewRows, OnConflict, Scan, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
@@ -80,7 +80,7 @@ impl<'a> Binder<'a> {
                 }
                 if writes {
                     members = self.each_member(query, |binder, member| {
-                        binder.member(schema, member, query.recursive)
+                        binder.member(schema, member, query.recursive, statement)
                     })?;
                 }
                 match writing(query.body) {
@@ -100,12 +100,18 @@ impl<'a> Binder<'a> {
         };
         refuse_any(&[(!members.is_empty() && !self.reads_afresh.is_empty(), AFRESH)])?;
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
-            member.needed = table.references > 0 && matches!(table.rows, Rows::Member(_));
+            member.needed = table.references > 0 && !matches!(table.rows, Rows::Named(..));
         }
         Ok((command, Work::Steps(members, step), fields))
     }
 
-    fn member(&mut self, schema: &Schema, member: &Written, recursive: bool) -> Result<Member> {
+    fn member(
+        &mut self,
+        schema: &Schema,
+        member: &Written,
+        recursive: bool,
+        whole: &Statement,
+    ) -> Result<Member> {
         let index = self.common_tables.len();
         let step = match writing(member.query.body) {
             Some(statement) => {
@@ -129,9 +135,13 @@ impl<'a> Binder<'a> {
                 let query = format!("WITH RECURSIVE {definition} SELECT * FROM {name}");
                 // A recursion may be endless but for its reader's LIMIT. If no write can change it, it can run late.
                 let runs_late = recursive && self.reads.len() == earlier_reads && !volatility.is_volatile();
-                *rows =
-                    if runs_late { Rows::Named(format!("({query})"), bytes) } else { Rows::Member(index) };
-                Step::Query(finish(&query))
+                let step = Step::Query(finish(&query));
+                *rows = match !volatility.is_volatile() && member.is_lazy_in(whole) {
+                    _ if runs_late => Rows::Named(format!("({query})"), bytes),
+                    true => Rows::Inlined(index, query),
+                    false => Rows::Member(index),
+                };
+                step
             }
         };
         let types = self.common_tables[index].fields.iter().map(|field| field.value.ty).collect();
@@ -160,8 +170,8 @@ impl<'a> Binder<'a> {
             }
             Statement::Delete(delete) => {
                 let rows = self.matching(Change::of_delete(delete)?)?;
-                let is_unseen =
-                    rows.returning.is_none() && schema.writer(rows.target.table.id)?.children.is_empty();
+                let is_unseen = rows.returning.is_none()
+                    && schema.writer(rows.target.table.id, self.path)?.children.is_empty();
                 at_once = rows.alone.filter(|_| is_unseen).map(|rows| finish(&format!("DELETE FROM {rows}")));
                 (Command::Delete, rows.target, WriteKind::Delete(rows.sql, rows.types), rows.returning)
             }
@@ -172,7 +182,7 @@ impl<'a> Binder<'a> {
                     fail!(WRONG_OBJECT_TYPE, "cannot copy to view \"{}\"", view.name);
                 }
                 let target = self.target(table_name)?;
-                let rows = self.copy(target.table, columns)?;
+                let rows = self.copy(&target, columns)?;
                 (Command::Copy, target, WriteKind::Insert(rows, None), None)
             }
             other => return refuse_statement(other),
@@ -183,23 +193,26 @@ impl<'a> Binder<'a> {
         let returning = fields
             .as_ref()
             .map(|fields| fields.iter().map(|field| field.value.clone().into_scalar()).collect());
-        let is_one_row = matches!(&kind, WriteKind::Insert(crate::plan::NewRows::Values(rows, _), None) if rows.len() == 1);
+        let is_one_row =
+            matches!(&kind, WriteKind::Insert(NewRows::Values(rows, _), None) if rows.len() == 1);
         let is_read_afterwards = fields.iter().flatten().any(|field| field.value.sql.contains("SELECT "));
         refuse_any(&[(
             self.reads_afresh.contains(&table.id) && (!is_one_row || is_read_afterwards),
             AFRESH,
         )])?;
-        let streams = matches!(kind, WriteKind::Insert(_, _)) && !self.reads.contains(&table.id);
+        let writer = schema.writer(table.id, self.path)?;
+        let upserts_many = matches!(&kind, WriteKind::Insert(rows, Some(OnConflict { update: Some(_), arbiters: _ }))
+            if !matches!(rows, NewRows::Values(rows, _) if rows.len() == 1));
+        refuse_any(&[(
+            upserts_many && !writer.early_checks.is_empty(),
+            "upserting several rows into a table that its own check reads",
+        )])?;
+        let streams = matches!(kind, WriteKind::Insert(_, _))
+            && !self.reads.contains(&table.id)
+            && !writer.reads_itself;
         Ok((
             command,
-            Step::Write(Box::new(Write {
-                table: schema.writer(table.id)?,
-                kind,
-                returning,
-                shown_by,
-                streams,
-                at_once,
-            })),
+            Step::Write(Box::new(Write { table: writer, kind, returning, shown_by, streams, at_once })),
             fields,
         ))
     }
@@ -308,6 +321,11 @@ impl<'a> Binder<'a> {
                     Err(selected) => Some(selected),
                 };
                 let value = match (value, &column.fill) {
+                    // Here DEFAULT is that of the view's column, which has none but its domain's.
+                    (
+                        None,
+                        Fill::Default(_) | Fill::Serial(_) | Fill::Identity { always: false, sequence: _ },
+                    ) if target.is_view() => self.fill(&column.declared().column(&column.name))?,
                     (None, _) => self.fill(column)?,
                     (Some(_), Fill::Generated(_) | Fill::Identity { always: true, sequence: _ }) => {
                         fail!(GENERATED_ALWAYS, "column \"{name}\" can only be updated to DEFAULT")

@@ -39,7 +39,7 @@ impl Binder<'_> {
 
     pub fn stored_condition(&mut self, condition: &Expression, table: &Table, place: Place) -> Result<Typed> {
         let value = self.over_row(&syntax::expression(&condition.text)?, table, place, "a definition")?;
-        self.require(value, Type::Bool, "CHECK")
+        self.require(value, Type::Bool, "CHECK").map(Typed::tested)
     }
 
     /// What a column gets when no value is given. A generated one gets its value later.
@@ -84,14 +84,19 @@ impl Binder<'_> {
 
     pub fn writer(&mut self, table: &Table) -> Result<Writer> {
         let name = layout::table(table);
-        let mut checks = Vec::new();
-        for check in &table.checks {
+        let (mut checks, mut early_checks, mut sorted) =
+            (Vec::new(), Vec::new(), Vec::from_iter(&table.checks));
+        sorted.sort_by_key(|check| &check.name);
+        for check in sorted {
+            let (reads, reads_afresh) = (self.reads.len(), self.reads_afresh.len());
             let mut holds = self.stored_condition(&check.condition, table, AT_HAND)?;
             // As a condition, so that SQLite stops at the operand of AND or OR that decides it.
             holds.sql = format!("(CASE WHEN NOT {} THEN 0 ELSE 1 END)", holds.sql);
-            checks.push((check.name.clone(), holds.into_scalar()));
+            let is_early = self.reads[reads..].contains(&table.id)
+                && !self.reads_afresh[reads_afresh..].contains(&table.id);
+            (if is_early { &mut early_checks } else { &mut checks })
+                .push((check.name.clone(), holds.into_scalar()));
         }
-        checks.sort_by(|(left, _), (right, _)| left.cmp(right));
         let mut generated = Vec::new();
         for (position, column) in table.live_columns() {
             generated
@@ -106,11 +111,14 @@ impl Binder<'_> {
         children.sort_by_key(|(_, key)| key.id);
         Ok(Writer {
             id: table.id,
+            path: self.path.into(),
             types: layout::row_types(table),
             locator: layout::locator(table),
             not_null: table.live_columns().filter(|(_, column)| column.not_null).map(|(at, _)| at).collect(),
             generated,
             checks,
+            early_checks,
+            reads_itself: self.reads.contains(&table.id),
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
             parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,
             children: children
@@ -243,14 +251,15 @@ fn located(table: &Table) -> String {
 }
 
 pub fn assignment(table: &Table, columns: Vec<usize>) -> Assignment {
-    let generated = table
-        .live_columns()
-        .filter(|(at, column)| matches!(column.fill, Fill::Generated(_)) && !columns.contains(at));
-    let stored: Vec<_> = columns.iter().copied().chain(generated.map(|(position, _)| position)).collect();
+    let is_stale = |(_, column): &(usize, &Column)| matches!(&column.fill, Fill::Generated(from) if from.columns.iter().any(|at| columns.contains(at)));
+    let stale = Vec::from_iter(table.live_columns().filter(is_stale).map(|(position, _)| position));
+    let stored: Vec<_> =
+        columns.iter().chain(stale.iter().filter(|at| !columns.contains(at))).copied().collect();
     let set = join(stored.iter().map(|&position| format!("{} = ?", layout::column(table, position))), ", ");
     Assignment {
         sql: format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table)),
         columns,
         stored,
+        stale,
     }
 }

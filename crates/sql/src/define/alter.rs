@@ -8,13 +8,12 @@ use super::{
     constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
-    table::{check_column_type, collation},
     tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule},
 };
 use crate::{
     Object,
+    bind::Reach,
     catalog::{Column, Fill, Id, IndexKind, Key, Name, Part, Relation, Table},
-    objects::Declared,
     run::Inputs,
     sqlite::layout,
     syntax::{self, refuse},
@@ -25,6 +24,7 @@ use crate::{
 enum Pass {
     Drop,
     Retype,
+    DropLate,
     AddColumn,
     SetNotNull,
     AddConstraint,
@@ -51,41 +51,30 @@ fn pass(operation: &Operation) -> Pass {
     }
 }
 
-/// By [`Pass`]. But PostgreSQL works out every new type's values from the rows as they were, and we take
-/// operations in turn. So a change of type that reads a column goes before the operation that changes that one.
+/// By [`Pass`]. But PostgreSQL works out the new types' values from the rows as they were. So if one of them reads a
+/// column that is dropped, the columns are dropped afterwards.
 fn in_order(operations: &[Operation]) -> Result<Vec<&Operation>> {
-    let mut sorted: Vec<_> = operations.iter().collect();
-    sorted.sort_by_key(|operation| pass(operation));
-    let (mut first, mut early, mut rest) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut changed, mut read) = (Vec::new(), Vec::new());
-    for operation in sorted {
-        let mut reads_a_change = false;
-        if let Operation::DropColumn { name, if_exists: _, cascade: _ } = operation {
-            changed.push(name.clone());
-        } else if let Operation::AlterColumn(
-            name,
-            ColumnChange::Retype { using, data_type: _, collation: _ },
-        ) = operation
-        {
-            let reads: Vec<_> = using.iter().flat_map(syntax::words).filter(|word| word != name).collect();
-            reads_a_change = reads.iter().any(|word| changed.contains(word));
-            // Going early, it would change what an operation before it reads.
-            if changed.contains(name) || (reads_a_change && read.contains(name)) {
-                let hint = "Use one ALTER TABLE for each.";
-                return Err(SqlError::unsupported("changes of type that depend on each other", hint));
+    let (mut changed, mut dropped, mut read) = (Vec::new(), Vec::new(), Vec::new());
+    for operation in operations {
+        match operation {
+            Operation::DropColumn { name, if_exists: _, cascade: _ } => dropped.push(name),
+            Operation::AlterColumn(name, ColumnChange::Retype { using, data_type: _, collation: _ }) => {
+                changed.push(name);
+                read.extend(using.iter().flat_map(syntax::words));
             }
-            changed.push(name.clone());
-            read.extend(reads);
-        }
-        if reads_a_change {
-            early.insert(0, operation);
-        } else if changed.is_empty() && pass(operation) == Pass::Drop {
-            first.push(operation);
-        } else {
-            rest.push(operation);
+            _ => {}
         }
     }
-    Ok([first, early, rest].concat())
+    if changed.iter().enumerate().any(|(at, name)| changed[..at].contains(name) || dropped.contains(name)) {
+        return Err(SqlError::unsupported("changing one column twice", "Use one ALTER TABLE for each."));
+    }
+    let drops_late = dropped.iter().any(|name| read.contains(name));
+    let mut sorted: Vec<_> = operations.iter().collect();
+    sorted.sort_by_key(|operation| match operation {
+        Operation::DropColumn { .. } if drops_late => Pass::DropLate,
+        other => pass(other),
+    });
+    Ok(sorted)
 }
 
 impl Definer<'_> {
@@ -126,7 +115,22 @@ impl Definer<'_> {
         let (rest, first): (Vec<_>, Vec<_>) =
             in_order(operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
         let mut groups = Vec::new();
-        first.into_iter().try_for_each(|operation| self.operate(id, operation, &mut groups))?;
+        for batch in first.chunk_by(|one, next| pass(one) == pass(next)) {
+            match pass(batch[0]) {
+                Pass::Retype => {
+                    // The constraints of a column that is yet to be dropped must not judge the new values.
+                    for operation in operations {
+                        if let Operation::DropColumn { name, if_exists: _, cascade } = operation
+                            && let Ok(position) = self.catalog.table(id).position(name)
+                        {
+                            self.release_column(id, position, *cascade)?;
+                        }
+                    }
+                    self.retype(id, batch)?
+                }
+                _ => batch.iter().try_for_each(|operation| self.operate(id, operation, &mut groups))?,
+            }
+        }
         // Keys come first, for a foreign key may need one.
         for group in &groups {
             without_repeats(group)?.iter().try_for_each(|key| self.add_constraint(id, key))?;
@@ -150,7 +154,7 @@ impl Definer<'_> {
         match operation {
             Operation::AddColumn { column, constraints, if_not_exists } => {
                 if !(*if_not_exists && table.position(&column.name).is_ok()) {
-                    self.add_column(id, column)?;
+                    self.keeping_meanings(Reach::NewColumn(id), |definer| definer.add_column(id, column))?;
                     groups.push(constraints);
                 }
             }
@@ -163,9 +167,9 @@ impl Definer<'_> {
             },
             Operation::DropColumn { name, if_exists, cascade } => match table.position(name) {
                 Err(error) if *if_exists && error.state == SqlState::UNDEFINED_COLUMN => {}
-                position => {
-                    self.drop_column(id, position?, *cascade).and_then(|()| self.check_views_over(id))?
-                }
+                position => self.keeping_meanings(Reach::LostColumn(id), |definer| {
+                    definer.drop_column(id, position?, *cascade)
+                })?,
             },
             Operation::AlterColumn(name, change) => self.alter_column(id, table.position(name)?, change)?,
             Operation::SetParameters(given) => self.alter_parameters(id, given, true)?,
@@ -255,7 +259,7 @@ impl Definer<'_> {
             self.run(&format!("UPDATE {name} AS t SET {} = {}", layout::column(table, position), value.sql))?;
         }
         if column.not_null && default == "NULL" {
-            self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
+            self.validate_not_null(table, position)?;
         }
         Ok(())
     }
@@ -265,10 +269,9 @@ impl Definer<'_> {
         let table = self.catalog.table(id);
         let name = match &constraint.rule {
             Rule::Key(key) if key.kind == IndexKind::PrimaryKey => {
-                let not_null =
-                    |position| self.validate_not_null(table, position, &STORED.value(table, position).sql);
+                let not_null = |position| self.validate_not_null(table, position);
                 layout::locator(table).into_iter().try_for_each(not_null)?;
-                return self.rebuild(id, None);
+                return self.rebuild(id, &[]);
             }
             Rule::Key(_) | Rule::Exclusion(_) => {
                 return self.store_index(table, table.indexes.last().expect("it was just declared"));
@@ -314,7 +317,7 @@ impl Definer<'_> {
         }
         check_constraint_name(table, name.unwrap_or(&index.name))?;
         for &at in columns.iter().filter(|_| primary) {
-            self.validate_not_null(table, at, &STORED.value(table, at).sql)?;
+            self.validate_not_null(table, at)?;
         }
         let (index, name) = (index.id, name.filter(|name| *name != index.name));
         name.map_or(Ok(()), |name| self.rename(index, name))?;
@@ -324,7 +327,7 @@ impl Definer<'_> {
         );
         table.indexes.iter_mut().filter(|own| own.id == index).for_each(|own| own.kind = kind);
         columns.into_iter().for_each(|at| table.columns[at].not_null |= primary);
-        if primary { self.rebuild(id, None) } else { Ok(()) }
+        if primary { self.rebuild(id, &[]) } else { Ok(()) }
     }
 
     fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
@@ -340,8 +343,8 @@ impl Definer<'_> {
         self.drop_foreign_keys(|table, key| table == id && key.name == name, true)
     }
 
-    /// Its cells stay where they are, as in PostgreSQL.
-    pub(super) fn drop_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
+    /// Drops all that needs a column.
+    fn release_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
         let table = self.catalog.table_mut(id);
         table.columns[position].fill = Fill::Null;
         table.checks.retain(|check| !check.condition.columns.contains(&position));
@@ -356,6 +359,12 @@ impl Definer<'_> {
         while let Some(index) = self.catalog.table(id).indexes.iter().find(|index| index.mentions(position)) {
             self.drop_index(id, index.id, cascade)?;
         }
+        Ok(())
+    }
+
+    /// Its cells stay where they are, as in PostgreSQL.
+    pub(super) fn drop_column(&mut self, id: Id, position: usize, cascade: bool) -> Result<()> {
+        self.release_column(id, position, cascade)?;
         self.set_column_name(id, position, format!("........pg.dropped.{}........", position + 1))?;
         let column = &mut self.catalog.table_mut(id).columns[position];
         (column.dropped, column.not_null, column.domain) = (true, false, None);
@@ -383,7 +392,7 @@ impl Definer<'_> {
             }
             (SetDefault(None), _) => column.fill = Fill::Null,
             (SetNotNull(true), _) => {
-                self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
+                self.validate_not_null(table, position)?;
                 column.not_null = true;
             }
             (SetNotNull(false), _)
@@ -430,36 +439,24 @@ impl Definer<'_> {
                     table.name
                 )
             }
-            (Retype { using: Some(_), data_type: _, collation: _ }, Fill::Generated(_)) => {
-                fail!(
-                    INVALID_COLUMN_DEFINITION,
-                    "cannot specify USING when altering type of generated column"
-                )
-            }
-            (Retype { data_type, collation: written, using }, _) => {
-                Declared { ty: column.ty, typmod: column.typmod, domain: column.domain } =
-                    self.data_type(data_type)?;
-                (column.collation, column.storage) = (collation(written.as_ref(), column.ty)?, None);
-                check_column_type(&column)?;
-                let using = using.as_deref().map(|using| self.qualified(using)).transpose()?;
-                return self.retype(id, position, column, using.as_deref());
-            }
+            (Retype { .. }, _) => unreachable!("types are changed together"),
         }
         self.catalog.table_mut(id).columns[position] = column;
         Ok(())
     }
 
-    /// Copies a table into the layout that the catalog now asks for, perhaps with a new value for one column.
-    pub(super) fn rebuild(&self, id: Id, changed: Option<(usize, &str)>) -> Result<()> {
+    /// Copies a table into the layout that the catalog now asks for, perhaps with new values for some columns.
+    pub(super) fn rebuild(&self, id: Id, changed: &[(usize, String)]) -> Result<()> {
         let table = self.catalog.table(id);
         let name = layout::table(table);
         self.sqlite(&format!("ALTER TABLE {name} RENAME TO {OLD_TABLE}"))?;
         self.store_table(id)?;
-        let value = |(position, column): (usize, &Column)| match changed {
-            Some((at, value)) if at == position => value.to_owned(),
-            _ if column.dropped => "NULL".into(),
-            _ => STORED.value(table, position).sql,
-        };
+        let value =
+            |(position, column): (usize, &Column)| match changed.iter().find(|(at, _)| *at == position) {
+                Some((_, value)) => value.clone(),
+                _ if column.dropped => "NULL".into(),
+                _ => STORED.value(table, position).sql,
+            };
         let values = table.columns.iter().enumerate().map(value).collect::<Vec<_>>().join(", ");
         self.run(&format!("INSERT INTO {name} SELECT {values} FROM {OLD_TABLE} t")).map_err(|error| {
             table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))

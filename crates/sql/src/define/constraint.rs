@@ -250,17 +250,18 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// `value` is what a column holds, or is about to.
-    pub(super) fn validate_not_null(&self, table: &Table, position: usize, value: &str) -> Result<()> {
-        if self.any_row(table, &format!("{value} IS NULL"))? {
-            let (column, table) = (&table.columns[position].name, &table.name);
-            let message = format!("column \"{column}\" of relation \"{table}\" contains null values");
-            return Err(SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
-                .with_table(table)
-                .with_column(column));
+    pub(super) fn validate_not_null(&self, table: &Table, position: usize) -> Result<()> {
+        if self.any_row(table, &format!("{} IS NULL", STORED.value(table, position).sql))? {
+            return Err(contains_nulls(table, position));
         }
         Ok(())
     }
+}
+
+pub fn contains_nulls(table: &Table, position: usize) -> SqlError {
+    let (column, table) = (&table.columns[position].name, &table.name);
+    let message = format!("column \"{column}\" of relation \"{table}\" contains null values");
+    SqlError::new(SqlState::NOT_NULL_VIOLATION, message).with_table(table).with_column(column)
 }
 
 /// The unique index and the columns that a foreign key refers to.

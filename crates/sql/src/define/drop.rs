@@ -165,7 +165,7 @@ impl Definer<'_> {
         let indexes = &mut self.catalog.table_mut(table).indexes;
         let dropped = indexes.extract_if(.., |index| index.id == id).next().expect("the table has the index");
         match dropped.kind {
-            IndexKind::PrimaryKey => self.rebuild(table, None),
+            IndexKind::PrimaryKey => self.rebuild(table, &[]),
             _ => self.sqlite(&format!("DROP INDEX IF EXISTS {}", layout::index(id))),
         }
     }

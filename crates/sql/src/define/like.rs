@@ -132,6 +132,7 @@ impl Definer<'_> {
             let text = comments.iter().find(|(own, _)| *own == old).map(|(_, text)| text.clone());
             comments.extend(text.map(|text| (new, text)));
         }
-        Ok(())
+        // The copied texts may have the other table's name in them.
+        super::rename::respell(self.catalog.table_mut(id), None)
     }
 }

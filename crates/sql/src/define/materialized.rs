@@ -19,17 +19,17 @@ impl Definer<'_> {
         query: &Query,
         with_data: bool,
     ) -> Result<Option<Answer>> {
+        // Its own table could capture a name of its query, so the names are looked up first.
+        let (text, _, uses, sources) = self.view_of(query)?;
         let existing = self.catalog.tables.len();
         self.create_table_as(table, names, query, false)?;
         let Some(table) = self.catalog.tables.get(existing) else { return Ok(None) };
-        let query = syntax::stored(&Box::new(self.qualified(query)?.into_owned()), syntax::query)?;
-        let (_, uses, sources) = self.bind_view(&query, &[])?;
         let (id, schema, name) = (table.id, table.schema, table.name.clone());
         let view = View {
             id,
             schema,
             name,
-            query,
+            query: text,
             columns: table.columns.clone(),
             uses,
             sources,

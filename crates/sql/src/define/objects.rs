@@ -25,7 +25,7 @@ const MAX_OBJECTS: usize = 5000;
 /// The oids of what stored text names. `table` has the columns that it may read.
 pub fn objects_in(catalog: &Catalog, text: &str, table: &Table) -> Vec<Id> {
     let mut binder = Binder::for_definition(catalog, true);
-    // It can fail only in a function's query, on which nothing depends.
+    binder.is_outline = true;
     binder.stored(&Expression { text: text.into(), columns: Vec::new() }, table, STORED).ok();
     binder.used.iter().filter(|part| part.column.is_none()).map(|part| part.relation).collect()
 }
@@ -193,6 +193,7 @@ impl Definer<'_> {
 
     /// An index holds the ranks of enums and the queries of functions as they were, so a change to one may call for a new index.
     pub(super) fn keeping_indexes(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let path = self.path.clone();
         let computed = |catalog: &Catalog| {
             let mut found = Vec::new();
             for table in &catalog.tables {
@@ -202,6 +203,7 @@ impl Definer<'_> {
                     .filter(|it| it.method.is_built() && (it.predicate.is_some() || it.columns().is_none()))
                 {
                     let mut binder = Binder::for_definition(catalog, true);
+                    binder.path = &path;
                     let keys =
                         Vec::from_iter(binder.index_keys(table, index, STORED)?.iter().map(Typed::collated));
                     found.push((

@@ -4,16 +4,20 @@
 //! use. To mean the same, the name must exist when it is written, be qualified, be rewritten when its relation is
 //! renamed, and take its default or check along when that is dropped. A view counts it among its uses.
 
-use std::{borrow::Cow, ops::ControlFlow};
+use std::{borrow::Cow, cell::RefCell, ops::ControlFlow};
 
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut};
-use values::Result;
+use values::{Result, SqlError, fail};
 
-use super::{Definer, drop::may_go, rename::expressions};
+use super::{
+    Definer,
+    drop::may_go,
+    rename::{expressions, respell},
+};
 use crate::{
     Object,
     catalog::{Catalog, Column, Fill, Id, Name, Part, Relation, STORED_PATH, Table, no_relation},
-    objects::{Body, Defined},
+    objects::{Body, Defined, Function},
     syntax::{self, refuse},
     system::{self, Alias},
 };
@@ -165,7 +169,49 @@ impl Definer<'_> {
             return Ok(Cow::Borrowed(tree));
         }
         let mut tree = tree.clone();
+        self.check_found(&mut tree)?;
         requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))
+    }
+
+    /// Sees that each type and function can be qualified by its name alone. One that the session's path lacks would
+    /// be found in `public` once it was stored.
+    fn check_found(&self, tree: &mut impl VisitMut) -> Result<()> {
+        let (catalog, outcome) = (&self.catalog, RefCell::new(Ok(())));
+        let on_type = |written: &mut ast::DataType| {
+            if let Some((name, _)) = syntax::own_type(written)
+                && catalog.find_type(&name, STORED_PATH).is_some()
+                && let Err(error) = catalog.data_type(written, &self.path)
+            {
+                *outcome.borrow_mut() = Err(error);
+            }
+        };
+        let on_function = |written: &mut ast::ObjectName| {
+            let Some(name) = syntax::object_name(written).ok().filter(|it| !values::is_builtin(&it.name))
+            else {
+                return;
+            };
+            let mut outcome = outcome.borrow_mut();
+            *outcome = outcome.clone().and_then(|()| self.check_callable(&name));
+        };
+        syntax::each_type_and_function(tree, &on_type, &on_function);
+        outcome.into_inner()
+    }
+
+    fn check_callable(&self, name: &Name) -> Result<()> {
+        let found = self.catalog.callables(name, &self.path);
+        if found.is_empty() && !self.catalog.callables(name, STORED_PATH).is_empty() {
+            fail!(UNDEFINED_FUNCTION, "function {name} does not exist");
+        }
+        let (first, later) = found.split_at(found.partition_point(|it| it.schema == found[0].schema));
+        let is_hidden =
+            |other: &Function| first.iter().flat_map(|it| it.as_function()).any(|it| it.hides(other));
+        if !later.iter().flat_map(|it| it.as_function()).all(is_hidden) {
+            return Err(SqlError::unsupported(
+                format_args!("a definition that calls {name}, which has overloads in several schemas,"),
+                "Qualify the function with its schema.",
+            ));
+        }
+        Ok(())
     }
 
     /// Those of this database, for a definition that is being made.
@@ -198,6 +244,7 @@ impl Definer<'_> {
             syntax::stored(&tree, syntax::expression).map(|new| *text = new)
         };
         for table in &mut catalog.tables {
+            respell(table, None)?;
             defaults(&mut table.columns).try_for_each(follow)?;
             expressions(table).into_iter().try_for_each(|expression| follow(&mut expression.text))?;
         }

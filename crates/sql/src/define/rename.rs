@@ -1,11 +1,10 @@
 //! Renaming relations, columns and constraints.
 //!
 //! The catalog keeps expressions and views as text, which must go on meaning the same. Tables'
-//! expressions are rewritten, and the columns that a view uses cannot be renamed.
+//! expressions are rewritten, and the columns that a view uses cannot be renamed. Whatever that
+//! misses is refused, by comparing what each text means before and after.
 
-use std::ops::ControlFlow;
-
-use sqlparser::ast::{self, Expr, Ident};
+use sqlparser::ast::Ident;
 use values::{Result, fail, quote_identifier};
 
 use super::{
@@ -15,7 +14,9 @@ use super::{
     view,
 };
 use crate::{
+    bind::{Meanings, Reach},
     catalog::{Expression, Fill, Id, Part, Relation, Table, Term},
+    column_names,
     sqlite::layout,
     syntax::{self, refuse},
 };
@@ -26,10 +27,23 @@ impl Definer<'_> {
         found.map_or(Ok(()), |found| Err(view::in_the_way(found)))
     }
 
+    /// Makes a change, unless stored text would then mean something else.
+    pub(super) fn keeping_meanings(
+        &mut self,
+        reach: Reach,
+        change: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let before = Meanings::of(&self.catalog, reach)?;
+        change(self)?;
+        before.check_kept_in(&Meanings::of(&self.catalog, reach)?)
+    }
+
     /// Makes a change of names or schemas, and has SQLite's tables and the stored definitions follow it.
     pub(super) fn renaming(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let before = self.catalog.clone();
-        change(self)?;
+        self.keeping_meanings(Reach::Names, |definer| {
+            change(definer).and_then(|()| definer.follow_renames(&before))
+        })?;
         for (old, new) in before.tables.iter().zip(&self.catalog.tables) {
             let (old, new) = (layout::table(old), layout::table(new));
             if old != new {
@@ -42,16 +56,16 @@ impl Definer<'_> {
                 (view.schema, view.name) = (table.schema, table.name.clone());
             }
         }
-        self.follow_renames(&before)
+        Ok(())
     }
 
     pub(super) fn rename(&mut self, id: Id, to: &str) -> Result<()> {
         let relation = self.catalog.find_id(id).expect("it was just looked up");
         let name = self.free(relation.schema(), to.into())?;
-        match relation {
-            Relation::Index(table, index) if index.is_constraint() => check_constraint_name(table, to)?,
-            Relation::Table(_) => self.respell(id, None)?,
-            _ => {}
+        if let Relation::Index(table, index) = relation
+            && index.is_constraint()
+        {
+            check_constraint_name(table, to)?;
         }
         self.renaming(|definer| {
             definer.set_name(id, &name);
@@ -100,15 +114,16 @@ impl Definer<'_> {
             _ => return refuse("renaming a column of an index or a sequence"),
         };
         self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
-        if let Some(own) = self.catalog.views.iter_mut().find(|view| view.id == id) {
-            own.columns[position].name = new.into();
-        } else {
+        self.keeping_meanings(Reach::Names, |definer| {
+            if let Some(own) = definer.catalog.views.iter_mut().find(|view| view.id == id) {
+                own.columns[position].name = new.into();
+                return Ok(());
+            }
             let ident =
                 if quote_identifier(new) == new { Ident::new(new) } else { Ident::with_quote('"', new) };
-            self.respell(id, Some((old, &ident)))?;
-            self.set_column_name(id, position, new.into())?;
-        }
-        self.check_views_over(id)
+            respell(definer.catalog.table_mut(id), Some((old, &ident)))?;
+            definer.set_column_name(id, position, new.into())
+        })
     }
 
     pub(super) fn set_column_name(&mut self, id: Id, position: usize, name: String) -> Result<()> {
@@ -122,28 +137,16 @@ impl Definer<'_> {
         );
         self.sqlite(&sql)
     }
+}
 
-    /// Rewrites a table's expressions without the table's name, and perhaps with a column renamed.
-    fn respell(&mut self, id: Id, renamed: Option<(&str, &Ident)>) -> Result<()> {
-        for expression in expressions(self.catalog.table_mut(id)) {
-            let mut tree = syntax::expression(&expression.text)?;
-            let _: ControlFlow<()> = ast::visit_expressions_mut(&mut tree, |expr| {
-                if let Expr::CompoundIdentifier(parts) = expr
-                    && let Some(column) = parts.pop()
-                {
-                    *expr = Expr::Identifier(column);
-                }
-                if let (Expr::Identifier(name), Some((old, new))) = (expr, renamed)
-                    && syntax::name(name) == old
-                {
-                    name.clone_from(new);
-                }
-                ControlFlow::Continue(())
-            });
-            expression.text = syntax::stored(&tree, syntax::expression)?;
-        }
-        Ok(())
+/// Rewrites a table's expressions without the table's name, and perhaps with a column renamed.
+pub fn respell(table: &mut Table, renamed: Option<(&str, &Ident)>) -> Result<()> {
+    for expression in expressions(table) {
+        let mut tree = syntax::expression(&expression.text)?;
+        column_names::respell(&mut tree, renamed);
+        expression.text = syntax::stored(&tree, syntax::expression)?;
     }
+    Ok(())
 }
 
 pub fn expressions(table: &mut Table) -> Vec<&mut Expression> {

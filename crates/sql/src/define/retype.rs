@@ -1,35 +1,98 @@
 //! Changing a column's type.
 
 use sqlparser::ast::Expr;
-use values::{Env, Result, SqlError, SqlState, Type};
+use values::{Env, Result, SqlError, SqlState, Type, fail};
 
-use super::{Definer, STORED, alter::generated_from, refuse_subquery, rename::expressions};
+use super::{
+    Definer, STORED,
+    alter::generated_from,
+    constraint::contains_nulls,
+    refuse_subquery,
+    rename::expressions,
+    table::{check_column_type, collation},
+    tree::{ColumnChange, Operation},
+};
 use crate::{
-    catalog::{Column, Expression, Fill, Id, Index, IndexKind, Part},
+    bind::Binder,
+    catalog::{Column, Expression, Fill, Id, Index, IndexKind, Part, Table},
+    objects::Declared,
     sqlite::layout::DEFERRED,
     syntax::refuse,
     system::spell::{self, Style},
 };
 
 impl Definer<'_> {
-    pub(super) fn retype(
-        &mut self,
-        id: Id,
+    /// Makes all of a statement's changes of type at once. Each value is worked out once, from the row as it was, and
+    /// the constraints see only the finished rows.
+    pub(super) fn retype(&mut self, id: Id, operations: &[&Operation]) -> Result<()> {
+        let (old, mut binder) = (self.catalog.table(id), self.binder());
+        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        for operation in operations {
+            let Operation::AlterColumn(name, ColumnChange::Retype { data_type, collation: written, using }) =
+                operation
+            else {
+                unreachable!("they were picked as changes of type")
+            };
+            let position = old.position(name)?;
+            let mut column = old.columns[position].clone();
+            if using.is_some() && matches!(column.fill, Fill::Generated(_)) {
+                fail!(
+                    INVALID_COLUMN_DEFINITION,
+                    "cannot specify USING when altering type of generated column"
+                );
+            }
+            Declared { ty: column.ty, typmod: column.typmod, domain: column.domain } =
+                self.data_type(data_type)?;
+            (column.collation, column.storage) = (collation(written.as_ref(), column.ty)?, None);
+            check_column_type(&column)?;
+            let value = self.converted(&mut binder, old, position, &column, using.as_deref())?;
+            values.extend(value.map(|value| (position, value)));
+            columns.push((position, column));
+        }
+        for (position, column) in &mut columns {
+            if let Fill::Identity { sequence, always: _ } = column.fill {
+                self.retype_sequence(sequence, column.ty)?;
+            }
+            self.pin_types(id, *position, column.ty)?;
+        }
+        for (position, column) in &columns {
+            let own = &mut self.catalog.table_mut(id).columns[*position];
+            *own = Column { fill: own.fill.clone(), ..column.clone() };
+            self.binder().fill(&self.catalog.table(id).columns[*position])?;
+        }
+        let mut due = Vec::new();
+        for (position, _) in &columns {
+            let own = self.remake_constraints(id, *position)?;
+            due.extend(Vec::from_iter(own.into_iter().filter(|constraint| !due.contains(constraint))));
+        }
+        if !values.is_empty() {
+            self.rebuild(id, &values).map_err(|error| {
+                let mut nulls = values.iter().map(|(at, _)| contains_nulls(self.catalog.table(id), *at));
+                nulls.find(|null| null.message == error.message).unwrap_or(error)
+            })?;
+        }
+        due.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
+    }
+
+    /// The SQL of a column's value in its new type. `None` if its cells and its indexes can stay as they are.
+    fn converted(
+        &self,
+        binder: &mut Binder,
+        table: &Table,
         position: usize,
-        mut column: Column,
+        column: &Column,
         using: Option<&Expr>,
-    ) -> Result<()> {
-        self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
-        let table = self.catalog.table(id);
+    ) -> Result<Option<String>> {
+        self.refuse_if_viewed(Part { relation: table.id, column: Some(position) })?;
         if generated_from(table, position).is_some() {
             return refuse("changing the type of a column that a generated column uses");
         }
-        let (mut binder, old) = (self.binder(), STORED.value(table, position));
+        let old = STORED.value(table, position);
         using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
         let value = using.map_or(Ok(old.clone()), |using| {
             binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions")
         })?;
-        let value = binder.assign(value, &column).map_err(|error| match error.state {
+        let value = binder.assign(value, column).map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH => SqlError::new(
                 error.state,
                 format!("column \"{}\" cannot be cast automatically to type {}", column.name, column.ty),
@@ -46,20 +109,15 @@ impl Definer<'_> {
         let same_cells = value.sql == old.sql
             && value.ty.collation() == old.ty.collation()
             && !table.indexes.iter().any(in_expression);
-        if column.not_null && !same_cells {
-            self.validate_not_null(table, position, &value.sql)?;
-        }
-        if let Fill::Identity { sequence, always: _ } = column.fill {
-            self.retype_sequence(sequence, column.ty)?;
-        }
-        column.fill = self.pin_types(id, position, column.ty)?;
-        self.binder().fill(&column)?;
-        self.catalog.table_mut(id).columns[position] = column;
-        let due = self.remake_constraints(id, position)?;
-        if !same_cells {
-            self.rebuild(id, Some((position, &value.sql)))?;
-        }
-        due.into_iter().try_for_each(|(table, name)| self.validate(table, &name))
+        Ok(match (same_cells, column.not_null) {
+            (true, _) => None,
+            (false, false) => Some(value.sql),
+            (false, true) => Some(format!(
+                "coalesce({}, {})",
+                value.sql,
+                binder.failure(&contains_nulls(table, position))?
+            )),
+        })
     }
 
     /// Sees that the constraints on a column still make sense, and returns those that the rows must be
@@ -105,15 +163,15 @@ impl Definer<'_> {
     }
 
     /// What was written for the old type goes on meaning what it did: in `DEFAULT '2027-1-1'` or `price > 0`,
-    /// the constants had taken that type. So the casts are written out. Returns the column's fill.
-    fn pin_types(&mut self, id: Id, position: usize, new: Type) -> Result<Fill> {
+    /// the constants had taken that type. So the casts are written out.
+    fn pin_types(&mut self, id: Id, position: usize, new: Type) -> Result<()> {
         let (old, env) = (self.catalog.table(id), Env::default());
         let (mut table, style) = (old.clone(), Style { pretty: false, env: &env, names: None });
         let meaning = |text: &str| {
             let expression = Expression { text: text.into(), columns: Vec::new() };
             self.binder().stored(&expression, old, STORED).map(|value| value.sql).ok()
         };
-        // IN is spelt as `= ANY`, which SQLite cannot index.
+        // SQLite cannot index every other spelling, such as `= ANY` of a list that reads columns.
         let is_indexed = |text: &str| old.indexed_expressions().any(|indexed| indexed == text);
         let both = [old.columns[position].ty, new];
         let means_the_same = both[0] == both[1]
@@ -138,8 +196,7 @@ impl Definer<'_> {
         {
             *text = pinned;
         }
-        let fill = table.columns[position].fill.clone();
         *self.catalog.table_mut(id) = table;
-        Ok(fill)
+        Ok(())
     }
 }

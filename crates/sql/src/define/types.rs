@@ -233,7 +233,7 @@ impl Definer<'_> {
         match rule {
             DomainRule::NotNull(not_null) => {
                 for (table, position) in self.columns_of_domain(id).filter(|_| *not_null) {
-                    self.validate_not_null(table, position, &STORED.value(table, position).sql)?;
+                    self.validate_not_null(table, position)?;
                 }
                 self.domain_mut(id).not_null = *not_null;
             }

@@ -1,6 +1,7 @@
 //! Views. Only the catalog knows of them: each use binds the query afresh.
 
 use host::{Map, Set};
+use sqlparser::ast::Query;
 use values::{Result, SqlError, fail};
 
 use super::{
@@ -10,7 +11,7 @@ use super::{
     tree::NewView,
 };
 use crate::{
-    bind::Field,
+    bind::{Field, Reach},
     catalog::{Column, Id, Part, Relation, View, ViewSource},
     syntax::{self, refuse},
 };
@@ -47,23 +48,20 @@ impl Definer<'_> {
         Ok((outputs, uses, binder.named))
     }
 
-    /// After a change to a column that no view uses. It may still have captured a name in one, or
-    /// shifted a list of aliases.
-    pub(super) fn check_views_over(&self, relation: Id) -> Result<()> {
-        let reads_it = |view: &&View| view.uses.contains(&Part { relation, column: None });
-        let has_changed = |view: &&View| {
-            !self.bind_view(&view.query, &view.sources).is_ok_and(|(_, uses, _)| uses == view.uses)
-        };
-        self.catalog.queries().filter(reads_it).find(has_changed).map_or(Ok(()), |view| Err(in_the_way(view)))
+    /// The same for a new view, after the text that it will be stored as.
+    #[expect(clippy::type_complexity)]
+    pub(super) fn view_of(&self, query: &Query) -> Result<(String, Vec<Field>, Vec<Part>, Vec<ViewSource>)> {
+        let query = self.qualified(query)?;
+        // This comes first so that a query that cannot be bound gets its own error.
+        self.binder().subquery(&query)?;
+        let text = syntax::stored(&*query, |text| syntax::query(text).map(|query| *query))?;
+        let (outputs, uses, sources) = self.bind_view(&text, &[])?;
+        Ok((text, outputs, uses, sources))
     }
 
     pub(super) fn create_view(&mut self, written: &NewView) -> Result<()> {
         let NewView { name, or_replace, columns: names, parameters, query } = written;
-        let query = &*self.qualified(query)?;
-        // This comes first so that a query that cannot be bound gets its own error.
-        self.binder().subquery(query)?;
-        let query = syntax::stored(query, syntax::query)?;
-        let (outputs, uses, sources) = self.bind_view(&query, &[])?;
+        let (query, outputs, uses, sources) = self.view_of(query)?;
         if names.len() > outputs.len() {
             fail!(SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
         }
@@ -100,8 +98,11 @@ impl Definer<'_> {
             Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
             None => self.free(schema, name.clone()).map(|_| self.catalog.new_id())?,
         };
-        self.catalog.views.retain(|view| view.id != id);
-        self.catalog.views.push(View { id, schema, name, query, columns, uses, sources, parameters });
+        self.keeping_meanings(Reach::NewColumn(id), |definer| {
+            definer.catalog.views.retain(|view| view.id != id);
+            definer.catalog.views.push(View { id, schema, name, query, columns, uses, sources, parameters });
+            Ok(())
+        })?;
         self.check_check_option(self.catalog.views.last().expect("it was just added"))
     }
 

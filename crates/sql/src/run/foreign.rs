@@ -230,7 +230,7 @@ impl Changer<'_> {
     /// Deals with the rows that referred to `old`.
     fn act(&mut self, referrer: &Referrer, old: &Row, new: Option<&Row>) -> Result<()> {
         let Referrer { key, rows, assignment, .. } = referrer;
-        let (runner, child) = (self.runner, self.schema.writer(referrer.table)?);
+        let (runner, child) = (self.runner, self.writer(referrer.table)?);
         let (action, values) = if new.is_some() {
             (key.on_update, &referrer.on_update)
         } else {
@@ -255,6 +255,7 @@ impl Changer<'_> {
             if let (Action::Cascade, Some(new), []) = (action, new, &found[..]) {
                 runner.values(values, Inputs::of(new))?;
             }
+            let mut changes = Vec::new();
             for row in found {
                 let change = match (action, new) {
                     (Action::Cascade, None) => Change::Delete(row),
@@ -265,8 +266,10 @@ impl Changer<'_> {
                         runner.values(values, Inputs::of(new.unwrap_or(old)))?,
                     )?,
                 };
-                self.apply(&child, change)?;
+                self.check_early(&child, &change)?;
+                changes.push(change);
             }
+            changes.into_iter().try_for_each(|change| self.apply(&child, change))?;
         }
         // A default may be the very key that has gone.
         if matches!(action, Action::Cascade | Action::SetNull) {
@@ -327,7 +330,7 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
         if let (Some(Relation::Index(table, _)), Ok(row)) =
             (schema.catalog.find_id(id), postcard::from_bytes(&values))
         {
-            let writer = schema.writer(table.id)?;
+            let writer = changer.writer(table.id)?;
             let unique =
                 writer.uniques.iter().find(|unique| unique.index == id).expect("the table has the index");
             changer.still_duplicate(&writer, unique, &row)?.map_or(Ok(()), Err)?;
@@ -340,7 +343,7 @@ pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>
         let Ok(values) = postcard::from_bytes::<Row>(&values) else {
             fail!(CORRUPT, "a note of a deferred foreign key is damaged");
         };
-        let writer = schema.writer(table.id)?;
+        let writer = changer.writer(table.id)?;
         let mut row = vec![Value::Null; writer.types.len()];
         key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
         if changer.is_broken(writer.link(id), &row)? {

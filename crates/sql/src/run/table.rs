@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Statement,
     catalog::{Id, Relation, Term},
-    plan::{Assignment, Unique, Writer},
+    plan::{Assignment, Scalar, Unique, Writer},
     schema::Schema,
     sqlite::{Bound, context::STEPS_PER_ROW, failure},
 };
@@ -73,6 +73,11 @@ impl<'a> Changer<'a> {
         }
     }
 
+    pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {
+        let path = self.runner.connection.context().path.clone();
+        self.schema.writer(table, &path)
+    }
+
     pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {
         for (position, value) in &table.generated {
             row[*position] = self.runner.value(value, Inputs::of(row))?;
@@ -89,7 +94,12 @@ impl<'a> Changer<'a> {
     ) -> Result<Change<'p>> {
         let mut new = old.clone();
         assignment.columns.iter().zip(values).for_each(|(&position, value)| new[position] = value);
-        self.generate(table, &mut new)?;
+        for &(position, ref value) in &table.generated {
+            new[position] = match assignment.stale.contains(&position) {
+                true => self.runner.value(value, Inputs::of(&new))?,
+                false => old[position].clone(),
+            };
+        }
         Ok(Change::Update { old, new, assignment })
     }
 
@@ -136,6 +146,18 @@ impl<'a> Changer<'a> {
 
     /// The constraints that concern one row alone.
     pub fn check(&self, table: &Writer, row: &[Value]) -> Result<()> {
+        self.check_against(&table.checks, table, row)
+    }
+
+    /// Those that are due before the statement changes any row.
+    pub fn check_early(&self, table: &Writer, change: &Change) -> Result<()> {
+        if table.early_checks.is_empty() || matches!(change, Change::Delete(_)) {
+            return Ok(());
+        }
+        self.check_against(&table.early_checks, table, change.row())
+    }
+
+    fn check_against(&self, checks: &[(String, Scalar)], table: &Writer, row: &[Value]) -> Result<()> {
         let violation = |state, message: String| {
             let definition = self.schema.catalog.table(table.id);
             let values =
@@ -152,7 +174,7 @@ impl<'a> Changer<'a> {
             );
             return Err(violation(SqlState::NOT_NULL_VIOLATION, message).with_column(column));
         }
-        for (name, condition) in &table.checks {
+        for (name, condition) in checks {
             if self.runner.value(condition, Inputs::of(row))? == Value::Bool(false) {
                 let table = &self.schema.catalog.table(table.id).name;
                 let message =

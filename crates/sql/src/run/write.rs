@@ -125,6 +125,7 @@ impl Changer<'_> {
         self.may_lose_parents = !only_adds && !write.table.children.is_empty();
         let mut waiting = Vec::new();
         self.candidates(write, |changer, change, others| {
+            changer.check_early(&write.table, &change)?;
             if write.on_conflict().is_none() {
                 changer.report(&mut progress, &change, others)?;
             }
@@ -363,6 +364,7 @@ impl Changer<'_> {
             return Ok(None);
         }
         let values = runner.values(&update.values, both)?;
-        self.updated(table, old, &update.assignment, values).map(Some)
+        let change = self.updated(table, old, &update.assignment, values)?;
+        self.check_early(table, &change).map(|()| Some(change))
     }
 }

@@ -21,6 +21,8 @@ use super::{
 use crate::system;
 
 pub mod names {
+    /// How each of these begins.
+    pub const PREFIX: &str = "pg_";
     /// `(symbol, arguments...)`. Stored in the definitions of indexes.
     pub const CALL: &str = "pg_call";
     pub const CALL_VOLATILE: &str = "pg_call_volatile";

@@ -45,6 +45,11 @@ pub fn add(table: &mut Scalars) {
             _ => Ok(Value::Null),
         })
         .takes_nulls();
+    // An error that is due only if a row gets this far: its SQLSTATE, and its message.
+    table.add("fail_with(text, text) -> bool", |call| match call[0].text().as_bytes().try_into() {
+        Ok(state) => Err(SqlError::new(crate::SqlState(state), call[1].text())),
+        Err(_) => Ok(Value::Null),
+    });
     table.add("num_nulls(any...) -> int4", |call| Ok(count(call, true))).takes_nulls();
     table.add("num_nonnulls(any...) -> int4", |call| Ok(count(call, false))).takes_nulls();
 }

@@ -56,3 +56,75 @@ CREATE FUNCTION total(prices int[], units int) RETURNS bigint LANGUAGE sql IMMUT
 CREATE TABLE lines (code text, prices int[], value int); INSERT INTO lines VALUES ('EUR', '{10,20}', 5), ('JPY', '{1}', 2)
 ALTER TABLE lines ADD digits int GENERATED ALWAYS AS (digits_of(code)) STORED, ADD total bigint GENERATED ALWAYS AS (total(prices, value)) STORED
 SELECT * FROM lines ORDER BY code
+
+## keys that name outputs
+CREATE TABLE payments (at timestamp); INSERT INTO payments VALUES ('2027-01-02'), ('2027-01-03')
+SELECT date_trunc('month', at) AS month, count(*) FROM payments GROUP BY month ORDER BY date_trunc('month', at)
+SELECT date_trunc('month', at), date_trunc('month', at) + '1 day' FROM payments GROUP BY date_trunc HAVING date_trunc('month', at) > '2020-01-01'
+SELECT DISTINCT ON (month) date_trunc('month', at) AS month, at FROM payments ORDER BY date_trunc('month', at), at
+
+## an aggregate stays with its query
+CREATE TABLE t (id int, a int); INSERT INTO t VALUES (1, 10), (2, 20); CREATE TYPE e AS ENUM ('x', 'y')
+CREATE FUNCTION fee(volume bigint) RETURNS int LANGUAGE sql AS 'SELECT 30'
+SELECT fee(sum(a)) FROM t
+SELECT fee(sum(a)) FROM t WHERE id > 5
+SELECT enum_last(min('x'::e)) FROM t
+SELECT false AND sum(a) > 0 FROM t
+SELECT count(*) = ANY (ARRAY[]::bigint[]) FROM t
+SELECT (SELECT count(t.a + fee(u.id)) FROM t u) FROM t
+SELECT (SELECT max(t.a ORDER BY u.id) FILTER (WHERE t.id > 1) FROM t u) FROM t ORDER BY 1
+UPDATE t SET a = (SELECT count(t.a ORDER BY u.id) FROM t u) RETURNING a
+
+## what a write leaves alone, and what it fills in
+CREATE FUNCTION tax(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 20 / 100'
+CREATE TABLE bills (net int, note text, tax int GENERATED ALWAYS AS (tax(net)) STORED); INSERT INTO bills VALUES (100)
+CREATE OR REPLACE FUNCTION tax(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 25 / 100'
+UPDATE bills SET note = 'paid' RETURNING tax
+UPDATE bills SET tax = DEFAULT RETURNING tax
+UPDATE bills SET net = net RETURNING tax
+CREATE DOMAIN d AS int DEFAULT 9; CREATE TABLE t (id int PRIMARY KEY, days int DEFAULT 30, a d DEFAULT 5, b d DEFAULT 6)
+CREATE VIEW v AS SELECT id, days, a FROM t; CREATE VIEW w AS SELECT id FROM v
+INSERT INTO v (id) VALUES (1); INSERT INTO w VALUES (2); INSERT INTO v VALUES (3, DEFAULT, DEFAULT), (4, 1, 1); SELECT * FROM t ORDER BY id
+UPDATE v SET days = DEFAULT, a = DEFAULT WHERE id = 4 RETURNING *
+INSERT INTO v VALUES (1) ON CONFLICT (id) DO UPDATE SET days = DEFAULT RETURNING *
+ALTER DOMAIN d ADD CHECK (VALUE < 9) NOT VALID; CREATE TABLE archive (LIKE t)
+INSERT INTO archive SELECT * FROM t; UPDATE archive SET b = a
+UPDATE archive SET b = a + 0
+UPDATE archive SET b = a::int
+UPDATE archive SET b = coalesce(a, 1)
+
+## a check that reads its own table
+CREATE TABLE shares (id int PRIMARY KEY, percent int); INSERT INTO shares VALUES (1, 50), (2, 50)
+CREATE FUNCTION shared() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(percent) FROM shares'; ALTER TABLE shares ADD CHECK (shared() <= 100)
+BEGIN; INSERT INTO shares VALUES (3, 10), (4, 10); ROLLBACK
+UPDATE shares SET percent = percent + 30 RETURNING percent
+UPDATE shares SET percent = 0
+INSERT INTO shares VALUES (1, 0) ON CONFLICT DO NOTHING
+ALTER FUNCTION shared RENAME TO before; CREATE OR REPLACE FUNCTION before() RETURNS bigint LANGUAGE sql AS 'SELECT sum(percent) FROM shares'
+DELETE FROM shares; INSERT INTO shares VALUES (1, 80), (2, 80), (3, 80)
+
+## a value that no row needs is not worked out
+CREATE TABLE lines (id int PRIMARY KEY, total int, units int, is_dear bool GENERATED ALWAYS AS (units <> 0 AND total / units > 5) STORED)
+CREATE INDEX ON lines ((units = 0 OR total / units > 5)); CREATE INDEX ON lines (id) WHERE units <> 0 AND total / units > 5
+INSERT INTO lines VALUES (1, 10, 0), (2, 10, 1), (3, 10, NULL) RETURNING is_dear
+CREATE FUNCTION is_dear(total int, units int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT units <> 0 AND total / units > 5'
+SELECT id, is_dear(total, units), NOT is_dear(total, units) OR id > 2 FROM lines ORDER BY id
+SELECT id FROM lines WHERE (units <> 0 AND total / units > 5) IS NOT TRUE ORDER BY id
+SELECT id FROM lines WHERE NOT is_dear(total, units)
+SELECT (SELECT v FROM (VALUES (units <> 0 AND total / units > 5)) v (v)) FROM lines ORDER BY id
+SELECT id, units = 0 OR (SELECT id FROM lines o WHERE o.id > l.id) > 0 FROM lines l ORDER BY id
+MERGE INTO lines l USING (VALUES (1), (2)) s (id) ON l.id = s.id WHEN MATCHED AND units <> 0 AND total / units > 5 THEN DELETE
+CREATE TABLE fields (id int PRIMARY KEY, bill int, kind text, value text); INSERT INTO fields VALUES (1, 1, 'number', '7'), (2, 1, 'text', 'abc')
+CREATE TABLE numbers (n int)
+WITH f AS (SELECT kind, value::int AS n FROM fields) INSERT INTO numbers SELECT n FROM f WHERE kind = 'number' RETURNING n
+WITH f AS (SELECT kind, value::int AS n FROM fields), gone AS (DELETE FROM numbers WHERE n IN (SELECT n FROM f WHERE kind = 'number') RETURNING n) TABLE gone
+WITH RECURSIVE p (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM p WHERE 1 / (9 - n) >= 0) INSERT INTO numbers SELECT n FROM p LIMIT 2 RETURNING n
+WITH earlier AS (SELECT count(*) FROM numbers) INSERT INTO numbers VALUES (5), (6) RETURNING (SELECT count FROM earlier)
+WITH earlier AS (SELECT n FROM numbers) INSERT INTO numbers SELECT n + 10 FROM earlier
+SELECT id FROM fields WHERE value::int > 0 AND kind = 'number'
+CREATE INDEX ON fields (bill, value)
+SELECT id FROM fields WHERE bill = 1 AND kind = 'number' AND value::int > 0
+SELECT id FROM fields, LATERAL (SELECT value::int AS n) l ORDER BY id
+SELECT id, CASE WHEN kind = 'number' THEN m END FROM fields, LATERAL (SELECT value::int AS n) l, LATERAL (SELECT n + 1 AS m) k ORDER BY id
+SELECT id, l.* FROM fields LEFT JOIN LATERAL (SELECT upper(value) AS word, 1 AS one) l ON id = 2 ORDER BY id
+SELECT word, count(*) FROM fields CROSS JOIN LATERAL (SELECT bill + 1 AS word) l GROUP BY word

@@ -145,10 +145,13 @@ impl Reader<'_, '_> {
 
     /// A column, a call, or any expression in brackets.
     fn index_key(&mut self, method: Method) -> Result<IndexKey> {
-        let is_call = matches!(&*self.0.peek_nth_token_ref(1).token.to_string(), "(" | ".");
+        let second = self.0.peek_nth_token_ref(1).token.to_string();
         let expr = if self.sees("(") {
             *self.bracketed(Self::expression)?
-        } else if is_call {
+        } else if second == "." {
+            let name = self.dotted_name()?;
+            self.0.parse_function(name).map_err(syntax_error)?
+        } else if second == "(" {
             self.0.parse_prefix().map_err(syntax_error)?
         } else {
             Expr::Identifier(Ident::with_quote('"', self.name()?))

@@ -90,16 +90,27 @@ impl Renamer<'_> {
     }
 }
 
+/// `TABLE t` has no FROM whose name could be changed, so it becomes a SELECT.
+fn spell_out(body: &mut SetExpr) -> Result<()> {
+    match body {
+        SetExpr::Table(_) => {
+            *body = *syntax::query(&body.to_string().replacen("TABLE", "SELECT * FROM", 1))?.body
+        }
+        SetExpr::SetOperation { left, right, op: _, set_quantifier: _ } => {
+            spell_out(left).and(spell_out(right))?
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
 impl VisitorMut for Renamer<'_> {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
         let members = query.with.iter().flat_map(|with| &with.cte_tables);
         self.common_tables.extend(members.map(|member| syntax::name(&member.alias.name)));
-        match *query.body {
-            SetExpr::Table(_) => ControlFlow::Break(self.refusal()),
-            _ => ControlFlow::Continue(()),
-        }
+        spell_out(&mut query.body).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {

@@ -1,0 +1,14 @@
+# A statement failed on a value that no row needs
+
+`units <> 0 AND total / units > 5` divided by zero in a function, a generated column, an index or under `IS NOT TRUE`, because SQLite works
+out both operands of an AND that is a value, and we guarded against that only in some clauses. Now every such AND or OR is written in the
+guarded form, and the places that test a condition take the guard off.
+
+In a statement that writes, each member of the `WITH` ran beforehand, whole. One that is named once and is not volatile now stands in its
+reader's place, as in PostgreSQL. The outputs of a `LATERAL` select list without `FROM` are worked out where they are read.
+
+SQLite first tests the conditions whose columns an index holds, so a new index could put a cast before its guard. Conditions that compute
+from a row now come after those that do not, and mention their columns if an index could put them first. Such a condition is then tested
+after the row is fetched, and not on the index alone.
+
+"a value that no row needs is not worked out" in `answers/cases/translation.sql` shows it.
