@@ -11,4 +11,11 @@ SQLite first tests the conditions whose columns an index holds, so a new index c
 from a row now come after those that do not, and mention their columns if an index could put them first. Such a condition is then tested
 after the row is fetched, and not on the index alone.
 
+`BETWEEN` and `IN` get the same guard. The query behind a `MERGE`, or a write with `RETURNING`, leaves out the other relations' columns that
+nothing reads.
+
 "a value that no row needs is not worked out" in `answers/cases/translation.sql` shows it.
+
+Three forms still fail, and `sql/tests/engine/unneeded.rs` shows them: an unread column of a `LATERAL` query that has a `FROM`, an unread
+aggregate of a subquery, and a cast that an index puts before a view's own condition. Each needs to know of the outer query while the inner
+one is bound, and the binder makes one pass.

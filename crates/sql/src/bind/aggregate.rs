@@ -12,7 +12,7 @@ use super::{
     collation::is_collatable,
     order::{SortKey, comparable_key, order_clause},
     scope::Clause,
-    volatile::{mentioning, most_volatile, unrepeatable},
+    volatile::{mentioning_in_test, most_volatile, unrepeatable},
 };
 use crate::{
     plan::Direct,
@@ -167,15 +167,16 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?,
             );
         }
-        let mut filter =
-            call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?.map(Typed::tested);
+        let mut filter = call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        // For a window, SQLite works the filter out as a value.
+        filter = filter.map(|filter| if window.is_none() { filter.tested() } else { filter });
         // SQLite gives an aggregate to an outer query unless its SQL reads a column of this one. What was written may
         // have read one only where we leave it out, as in the ORDER BY of a `count`.
         if window.is_none() && self.references() - all_references > self.scope().references - references {
             let own =
                 self.scope().names.visible.iter().map(|field| &field.value).find(|it| it.direct.is_none());
             let filter = filter.get_or_insert_with(|| Typed::constant(true.into(), Type::Bool));
-            filter.sql = mentioning(own, &filter.sql);
+            filter.sql = mentioning_in_test(own, &filter.sql);
         }
         let volatility = most_volatile(arguments.iter().chain(&filter));
         if let Some(window) = window {

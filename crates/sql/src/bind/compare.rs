@@ -11,7 +11,7 @@ use super::{
     clauses::Call,
     coerce::{call_arguments, types},
     constants::folded,
-    expression::{boolean, connect, negate},
+    expression::{boolean, connect, in_turn, negate},
     join, string,
     volatile::{most_volatile, unrepeatable},
 };
@@ -152,7 +152,7 @@ impl Binder<'_> {
         let above = self.compare(operand.clone(), ">=", low)?;
         let both = [above, self.compare(self.again(&operand), "<=", high)?];
         self.check_single(&both, "AND")?;
-        Ok(connect(&both, "AND"))
+        Ok(in_turn(both.into(), "AND"))
     }
 
     /// The operand and the candidates in their common type, if they have one with an equality.
@@ -233,7 +233,7 @@ impl Binder<'_> {
             self.check_single(std::slice::from_ref(&test), "IN")?;
             tests.push(test);
         }
-        Ok(connect(&tests, "OR"))
+        Ok(in_turn(tests, "OR"))
     }
 
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {

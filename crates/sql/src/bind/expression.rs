@@ -78,6 +78,21 @@ pub fn connect(conditions: &[Typed], operator: &str) -> Typed {
     Typed { volatility: most_volatile(conditions), ..boolean(format!("({sql})")) }
 }
 
+/// Joins conditions with AND or OR, so that none can fail once an earlier one has decided.
+pub fn in_turn(conditions: Vec<Typed>, operator: &str) -> Typed {
+    let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::PREFIX));
+    if most_volatile(&conditions).is_volatile() {
+        let both = |left, right| short_circuit(&left, operator, &right);
+        return match may_fail {
+            true => conditions.into_iter().reduce(both).expect("there are two operands"),
+            false => connect(&conditions, operator),
+        };
+    }
+    let may_fail = may_fail || conditions[0].is_guarded();
+    let whole = connect(&Vec::from_iter(conditions.into_iter().map(Typed::tested)), operator);
+    if may_fail { guarded(whole) } else { whole }
+}
+
 impl Binder<'_> {
     pub fn expression(&mut self, expr: &Expr) -> Result<Typed> {
         crate::grammar::check_precedence(expr)?;
@@ -202,17 +217,7 @@ impl Binder<'_> {
         let name = operator.to_string();
         let conditions = operands.into_iter().rev().map(|operand| self.condition(operand, &name));
         let conditions = conditions.collect::<Result<Vec<_>>>()?;
-        let may_fail = conditions[1..].iter().any(|condition| condition.sql.contains(names::PREFIX));
-        if most_volatile(&conditions).is_volatile() {
-            let both = |left, right| short_circuit(&left, &name, &right);
-            return Ok(match may_fail {
-                true => conditions.into_iter().reduce(both).expect("there are two operands"),
-                false => connect(&conditions, &name),
-            });
-        }
-        let may_fail = may_fail || conditions[0].is_guarded();
-        let whole = connect(&Vec::from_iter(conditions.into_iter().map(Typed::tested)), &name);
-        Ok(if may_fail { guarded(whole) } else { whole })
+        Ok(in_turn(conditions, &name))
     }
 
     fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {

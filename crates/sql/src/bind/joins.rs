@@ -11,7 +11,7 @@ use values::Result;
 
 use super::{
     Binder, Place, SQL_BYTES_PER_STEP, Typed, join,
-    volatile::{FENCE, mentioning},
+    volatile::{FENCE, mentioning_in_test},
 };
 use crate::{
     catalog::{Id, Index, IndexKind, Part, Table},
@@ -141,10 +141,13 @@ impl Binder<'_> {
             .iter()
             .any(|index| index.kind != IndexKind::PrimaryKey && own.iter().any(|&at| index.mentions(at)));
         let mut expressions = table.indexes.iter().flat_map(Index::expressions);
-        if is_held && !expressions.any(|it| it.columns.iter().any(|at| own.contains(at))) {
-            let value = |&at: &usize| Place::Source(alias(sql)).value(table, at);
-            condition.sql =
-                mentioning(&Vec::from_iter(columns(guards).difference(&own).map(value)), &condition.sql);
+        let value = |&at: &usize| Place::Source(alias(sql)).value(table, at);
+        let guards = Vec::from_iter(columns(guards).difference(&own).map(value));
+        if is_held
+            && !guards.is_empty()
+            && !expressions.any(|it| it.columns.iter().any(|at| own.contains(at)))
+        {
+            condition.sql = mentioning_in_test(&guards, &condition.sql);
         }
     }
 

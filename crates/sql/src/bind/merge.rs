@@ -79,6 +79,7 @@ impl<'a> Binder<'a> {
                 .0,
             );
         }
+        self.blank_unread(&mut inputs, layout::row_types(table).len());
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
         let sql = format!("SELECT {list} FROM {} LEFT JOIN {joined} ON {}", from.join(", "), on.tested().sql);
         Ok((target, WriteKind::Merge(finish(&sql), inputs.iter().map(|input| input.ty).collect(), bound)))

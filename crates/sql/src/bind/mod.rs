@@ -38,7 +38,7 @@ mod writer;
 
 use std::{fmt::Write, sync::Arc};
 
-use host::Map;
+use host::{Map, Set};
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, Volatility, fail};
 
@@ -240,6 +240,8 @@ pub struct Binder<'a> {
     volatility: Volatility,
     /// How many calls compute a value from a row, and so may fail on some rows only.
     row_calls: usize,
+    /// The positions of the row at hand that a name has stood for.
+    read_inputs: Set<usize>,
     /// Whether the runner will evaluate what is being bound anew for each row.
     is_row_by_row: bool,
     /// How many volatile WITH members and functions in FROM rely on SQLite to keep their rows.
@@ -311,6 +313,7 @@ impl<'a> Binder<'a> {
             is_in_function: false,
             volatility: Volatility::Immutable,
             row_calls: 0,
+            read_inputs: Set::default(),
             is_row_by_row: false,
             kept_rows: 0,
             joined_draws: 0,

@@ -8,7 +8,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{Binder, Typed, aggregate::Window, clauses, collation};
 use crate::{
     catalog::{Part, Table},
-    plan::Slot,
+    plan::{Direct, Slot},
     sqlite::layout,
     syntax,
 };
@@ -474,6 +474,9 @@ impl Binder<'_> {
         account::charge(STEPS_PER_FIELD);
         if !matches!(scope.clause, Clause::Plain(_)) && !self.is_grouped(level, &field) {
             self.scopes[level].ungrouped.push(field.clone());
+        }
+        if let Some(Direct::Slot(Slot::Input(at, _))) = field.value.direct {
+            self.read_inputs.insert(at);
         }
         self.used.extend(field.origin);
         self.copied_bytes += field.copied_bytes;

@@ -59,6 +59,11 @@ pub fn mentioning<'t>(others: impl IntoIterator<Item = &'t Typed>, sql: &str) ->
     if arms.is_empty() { sql.into() } else { format!("(CASE {arms}ELSE {sql} END)") }
 }
 
+/// The same for a condition that is only asked whether it is true. It stays where SQLite tests it as one.
+pub fn mentioning_in_test<'t>(others: impl IntoIterator<Item = &'t Typed>, condition: &str) -> String {
+    mentioning(others, &format!("(CASE WHEN {condition} THEN 1 ELSE 0 END)"))
+}
+
 impl Binder<'_> {
     pub(super) fn note(&mut self, volatility: Volatility) {
         self.volatility = self.volatility.max(volatility);
@@ -185,8 +190,7 @@ impl Binder<'_> {
             let scope = self.scope();
             let relations = if scope.references == references { &scope.names.relations[..] } else { &[] };
             let columns = relations.iter().filter_map(|entry| entry.fields.first());
-            let mentions = join(columns.map(|field| format!("WHEN 0 THEN {} ", field.value.sql)), "");
-            volatile.push(boolean(format!("(CASE {mentions}WHEN {} THEN 1 ELSE 0 END)", condition.sql)));
+            volatile.push(boolean(mentioning_in_test(columns.map(|field| &field.value), &condition.sql)));
         }
         for (mut condition, own) in computing {
             self.keep_behind(&mut condition, &own, &read);

@@ -359,6 +359,16 @@ impl<'a> Binder<'a> {
         Ok(query.outputs.iter().enumerate().map(column).collect())
     }
 
+    /// Past the target's `width` columns, a row at hand holds those of other relations. One that nothing reads is
+    /// not worked out, since that could fail.
+    pub(super) fn blank_unread(&self, inputs: &mut [Typed], width: usize) {
+        for (_, input) in
+            inputs.iter_mut().enumerate().skip(width).filter(|(at, _)| !self.read_inputs.contains(at))
+        {
+            input.sql = "NULL".into();
+        }
+    }
+
     /// The query behind an UPDATE or a DELETE.
     fn matching(&mut self, change: Change) -> Result<Matching<'a>> {
         let Change {
@@ -416,8 +426,10 @@ impl<'a> Binder<'a> {
             let slot = Typed::slot(Slot::Input(at, ty), ty);
             field.value = Typed { direct: slot.direct, nullable: true, ..field.value.moved_to(slot.sql) };
         }
-        inputs.splice(width..width, values);
         written.overlay(names);
+        let returning = self.returning(returning, written)?;
+        self.blank_unread(&mut inputs, width);
+        inputs.splice(width..width, values);
 
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
         let mut sql = format!("SELECT {list} FROM {}{filter}", from.join(", "));
@@ -436,7 +448,7 @@ impl<'a> Binder<'a> {
             sql: finish(&sql),
             types,
             assigned,
-            returning: self.returning(returning, written)?,
+            returning,
         })
     }
 }

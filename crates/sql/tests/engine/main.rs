@@ -8,6 +8,7 @@ mod sequences;
 #[path = "../support/mod.rs"]
 mod support;
 mod tidy;
+mod unneeded;
 
 use std::sync::Arc;
 

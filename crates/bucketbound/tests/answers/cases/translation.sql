@@ -105,7 +105,7 @@ DELETE FROM shares; INSERT INTO shares VALUES (1, 80), (2, 80), (3, 80)
 
 ## a value that no row needs is not worked out
 CREATE TABLE lines (id int PRIMARY KEY, total int, units int, is_dear bool GENERATED ALWAYS AS (units <> 0 AND total / units > 5) STORED)
-CREATE INDEX ON lines ((units = 0 OR total / units > 5)); CREATE INDEX ON lines (id) WHERE units <> 0 AND total / units > 5
+CREATE INDEX dear ON lines ((units = 0 OR total / units > 5)); CREATE INDEX some_dear ON lines (id) WHERE units <> 0 AND total / units > 5
 INSERT INTO lines VALUES (1, 10, 0), (2, 10, 1), (3, 10, NULL) RETURNING is_dear
 CREATE FUNCTION is_dear(total int, units int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT units <> 0 AND total / units > 5'
 SELECT id, is_dear(total, units), NOT is_dear(total, units) OR id > 2 FROM lines ORDER BY id
@@ -113,6 +113,10 @@ SELECT id FROM lines WHERE (units <> 0 AND total / units > 5) IS NOT TRUE ORDER 
 SELECT id FROM lines WHERE NOT is_dear(total, units)
 SELECT (SELECT v FROM (VALUES (units <> 0 AND total / units > 5)) v (v)) FROM lines ORDER BY id
 SELECT id, units = 0 OR (SELECT id FROM lines o WHERE o.id > l.id) > 0 FROM lines l ORDER BY id
+SELECT id, units BETWEEN 1 AND total / units, 0 IN (units, total / units), count(*) FILTER (WHERE units <> 0 AND total / units > 5) OVER () FROM lines ORDER BY id
+DROP INDEX dear, some_dear; CREATE INDEX ON lines (units); SELECT id FROM lines WHERE id > 0 AND NOT (units <> 0 AND 10 / units > 5)
+UPDATE lines l SET total = 10 FROM (SELECT id, units, total / units FROM lines) s WHERE s.id = l.id RETURNING s.units
+MERGE INTO lines l USING (SELECT id, units, total / units FROM lines) s ON s.id = l.id WHEN MATCHED THEN UPDATE SET units = s.units
 MERGE INTO lines l USING (VALUES (1), (2)) s (id) ON l.id = s.id WHEN MATCHED AND units <> 0 AND total / units > 5 THEN DELETE
 CREATE TABLE fields (id int PRIMARY KEY, bill int, kind text, value text); INSERT INTO fields VALUES (1, 1, 'number', '7'), (2, 1, 'text', 'abc')
 CREATE TABLE numbers (n int)

@@ -1,0 +1,32 @@
+//! Errors that we still meet in values that no row needs. PostgreSQL answers each of these queries.
+
+use crate::support::*;
+
+fn assert_answered(query: &str) {
+    let mut database = Database::new();
+    database.run(
+        "CREATE TABLE fields (id int PRIMARY KEY, bill int, kind text, value text); CREATE INDEX ON fields (bill, value);
+         CREATE VIEW numbers AS SELECT * FROM fields WHERE kind = 'number';
+         INSERT INTO fields VALUES (1, 1, 'number', '7'), (2, 1, 'text', 'abc')",
+    );
+    let answer = database.run(query);
+    assert!(!answer.contains("ERROR"), "the answer is {answer}");
+}
+
+#[test]
+#[should_panic(expected = "the answer is ERROR 22P02")]
+fn known_bug_an_unread_column_of_a_lateral_query_is_worked_out() {
+    assert_answered("SELECT id FROM fields f, LATERAL (SELECT value::int FROM fields g WHERE g.id = f.id) l");
+}
+
+#[test]
+#[should_panic(expected = "the answer is ERROR 22P02")]
+fn known_bug_an_unread_aggregate_of_a_subquery_is_worked_out() {
+    assert_answered("SELECT id FROM (SELECT id, sum(value::int) FROM fields GROUP BY id) s");
+}
+
+#[test]
+#[should_panic(expected = "the answer is ERROR 22P02")]
+fn known_bug_an_index_puts_a_cast_before_the_condition_of_a_view() {
+    assert_answered("SELECT id FROM numbers WHERE bill = 1 AND value::int > 0");
+}
