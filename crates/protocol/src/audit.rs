@@ -1,7 +1,7 @@
 //! An offline check of the protocol's objects against their checksums, their keys and each other.
 //!
-//! Recovery trusts the bucket to keep what it was given: it takes a missing log position for the end of the
-//! log, and a missing decision for an abort. A lost object can therefore be detected only from what other
+//! Recovery sees only the objects that it needs, so it takes a missing last position for the end of the
+//! log, and a missing last decision for an abort. A lost object can be detected only from what other
 //! objects say about it. A log entry names its writer's epoch and a version that had settled, and a batch
 //! records decisions. Those facts were true when they were written, even in a batch that never counted, so the
 //! rest of the bucket must still agree with them.
@@ -16,7 +16,7 @@ use crate::{
     commit::{self, set::TxnSet},
     keys,
     names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version},
-    ownership::Lease,
+    ownership::{Lease, Witness},
     retention::Record,
     wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
 };
@@ -34,7 +34,7 @@ struct Trace {
 #[derive(Default)]
 struct Tenures {
     leases: BTreeMap<Epoch, Lease>,
-    /// The incarnations that have written entries, by epoch.
+    /// The incarnations that have written entries, or that a witness names, by epoch.
     writers: BTreeMap<Epoch, IncarnationId>,
     /// The newest version that an entry says had settled, and whose log that is in.
     settled: Option<(Version, IncarnationId)>,
@@ -71,6 +71,11 @@ impl Audit {
         if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::lease_epoch(key)) {
             let tenures = self.shards.entry(shard).or_default();
             tenures.leases.insert(epoch, envelope::unwrap(key, body)?);
+            return Ok(true);
+        }
+        if let Some(shard) = keys::parse_witness(key) {
+            let Witness(holders) = envelope::unwrap(key, body)?;
+            self.shards.entry(shard).or_default().writers.extend(holders);
             return Ok(true);
         }
         if let Some((term, position)) = keys::parse_decision(key) {
@@ -155,6 +160,9 @@ impl Audit {
                 gaps.entry(key).or_insert_with(|| format!("it is missing, though {why}"));
             }
         };
+        for number in self.keys.iter().filter_map(|key| keys::retention_number(key)).filter(|&it| it > 1) {
+            need(keys::retention(number - 1), "the next record exists");
+        }
         self.traces.iter().for_each(|(&owner, trace)| self.check_trace(owner, trace, &mut need));
         for shard in self.shards.keys().chain(newest_snapshots.keys()) {
             self.check_leases(shard, newest_snapshots.get(shard).copied(), &mut need);

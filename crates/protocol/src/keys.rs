@@ -9,6 +9,7 @@
 //! cluster/backup/..., <hash>/backup/...   only in a bucket that backups have gone to
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/lease/<epoch>       newest first
+//! <hash>/db/<shard>!witness             repeats the last leases, to show if one is lost
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
@@ -26,6 +27,8 @@ use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 pub(crate) const RETENTION: &str = "cluster/retention/";
+/// No escaped name ends so.
+const WITNESS: &str = "!witness";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
 /// so a log's segments are spread over this many.
@@ -155,6 +158,15 @@ pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
 pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
     let epoch = Epoch(LAST_EPOCH.checked_sub(key.rsplit_once('/')?.1.parse().ok()?)?);
     (lease(&shard_of(key)?, epoch) == key).then_some(epoch)
+}
+
+pub(crate) fn witness(id: &ShardId) -> String {
+    format!("{}{WITNESS}", shard(id).trim_end_matches('/'))
+}
+
+/// The shard whose witness this is.
+pub(crate) fn parse_witness(key: &str) -> Option<ShardId> {
+    shard_of(&format!("{}/", key.strip_suffix(WITNESS)?)).filter(|id| witness(id) == key)
 }
 
 /// Encodes a name using only the characters that every object store treats alike.

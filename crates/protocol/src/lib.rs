@@ -44,7 +44,7 @@ pub use names::{
     Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version,
 };
 pub use ownership::{
-    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, shards_in,
+    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, Witness, shards_in,
 };
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};

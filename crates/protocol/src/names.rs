@@ -133,6 +133,17 @@ pub struct SnapshotId {
     pub count: u64,
 }
 
+impl SnapshotId {
+    /// Comes before every snapshot of `epoch`, and after all earlier ones. No snapshot has it, since they count from 1.
+    pub(crate) fn bound(epoch: Epoch) -> Self {
+        Self { epoch, count: 0 }
+    }
+
+    pub(crate) fn is_bound(self) -> bool {
+        self.count == 0
+    }
+}
+
 /// Identifies one decision log. A new term is numbered above every term that its first user has heard of,
 /// and nodes prefer the highest, so they come to agree on one. Safety needs only that no term is started
 /// twice.

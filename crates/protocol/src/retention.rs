@@ -95,24 +95,21 @@ impl Retention {
         Ok(self.known())
     }
 
-    /// What was in force at some moment during this call. It takes one GET unless that has changed.
+    /// What was in force at some moment during this call. It takes one LIST unless that has changed. Asking for the
+    /// next number would be cheaper, but one lost record would then hide all later ones.
     pub async fn newest(&self) -> Result<Policy, Corrupt> {
-        let next = keys::retention(self.known.lock().number + 1);
-        if let Some(found) = self.bucket.get(&next).await {
-            self.learn(Record::decode(&next, &found)?);
-            self.catch_up(&next).await?;
+        let number = self.newest_number().await;
+        if number > self.known.lock().number {
+            let key = keys::retention(number);
+            let found = self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?;
+            self.learn(Record::decode(&key, &found)?);
         }
         Ok(self.known())
     }
 
-    /// Reads the newest record, unless that is the one at `read`.
-    async fn catch_up(&self, read: &str) -> Result<(), Corrupt> {
+    async fn newest_number(&self) -> u64 {
         let newest = self.bucket.first(keys::RETENTION, |key| keys::retention_number(key).is_some()).await;
-        if let Some(key) = newest.map(|listed| listed.key).filter(|key| key != read) {
-            let found = self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?;
-            self.learn(Record::decode(&key, &found)?);
-        }
-        Ok(())
+        newest.and_then(|listed| keys::retention_number(&listed.key)).unwrap_or(0)
     }
 
     /// The earliest moment that may be read under `policy`.
@@ -169,12 +166,17 @@ impl Retention {
             }
             let next = Record { number: known.number + 1, ..changed };
             let key = keys::retention(next.number);
-            let Created::Taken(found) = self.bucket.create(&key, envelope::wrap(&next)).await else {
-                self.learn(next);
-                return Ok(next);
-            };
-            self.learn(Record::decode(&key, &found)?);
-            self.catch_up(&key).await?;
+            let create = self.bucket.create(&key, envelope::wrap(&next));
+            let (created, newest) = tokio::join!(biased; create, self.newest_number());
+            match created {
+                // If there are later records, ours may only have taken the place of one that was lost.
+                _ if newest > next.number => _ = self.newest().await?,
+                Created::Taken(found) => self.learn(Record::decode(&key, &found)?),
+                Created::Ours => {
+                    self.learn(next);
+                    return Ok(next);
+                }
+            }
         }
     }
 

@@ -47,3 +47,17 @@ async fn a_node_that_is_many_records_behind_stamps_above_the_last_fixed_moment()
     assert_eq!(creator.newest().await, Ok(reader.known()));
     assert!(creators_clock.stamp() > moment);
 }
+
+#[tokio::test]
+async fn a_lost_record_does_not_hide_the_later_ones() {
+    let (host, tuning) = (Host::real(), Tuning { retention: Duration::ZERO, ..Tuning::default() });
+    let store = MemoryStore::new(host.clone(), Latency::NONE);
+    let bucket = Bucket::new(host.clone(), Arc::new(store.clone()));
+    let [administered, reader, expirer] =
+        [(); 3].map(|()| Retention::new(&host, &bucket, &Clock::new(&host), &tuning));
+    let horizon = administered.advance_horizon().await.unwrap();
+    administered.set_period(Some(DAY)).await.unwrap();
+    store.objects().pop_last();
+    assert_eq!(reader.newest().await.unwrap().period, DAY);
+    assert_eq!(expirer.advance_horizon().await, Ok(horizon));
+}

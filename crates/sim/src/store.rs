@@ -127,6 +127,15 @@ impl SimulatedBucket {
         self.objects.objects().remove(key).is_some()
     }
 
+    pub fn content(&self) -> BTreeMap<String, Bytes> {
+        self.objects.objects().clone()
+    }
+
+    /// Puts back what [`content`](Self::content) gave. No node may be running.
+    pub fn restore(&self, content: &BTreeMap<String, Bytes>) {
+        self.objects.objects().clone_from(content);
+    }
+
     /// The size of the objects whose keys contain `part`.
     pub fn stored_bytes(&self, part: &str) -> usize {
         self.objects.objects().iter().filter(|(key, _)| key.contains(part)).map(|(_, body)| body.len()).sum()

@@ -184,7 +184,8 @@ impl Shards {
         id: &ShardId,
         acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
-        let Acquired { epoch, lease, from, snapshot, changes, version } = acquired;
+        let Acquired { epoch, lease, from, snapshot, changes, version, witness } = acquired;
+        self.host.duty(witness.store(self.bucket.for_class(Class::Background), id.clone()));
         if version == Version::default() {
             // Before our claim, a reader may have been told that there was no such name. The record moves our clock
             // past its moment.

@@ -23,6 +23,10 @@ impl Snapshots for Snapshotted<'_> {
         SnapshotName { epoch: id.epoch.0, count: id.count }.key(&keys::shard(shard))
     }
 
+    fn epoch_of(&self, key: &str) -> Option<Epoch> {
+        SnapshotName::from_key(key).map(|name| Epoch(name.epoch))
+    }
+
     async fn newest(&self, bucket: &Bucket, shard: &ShardId) -> Option<Listed> {
         pages::newest_manifest(bucket, &keys::shard(shard)).await
     }

@@ -9,14 +9,14 @@
 //! sealer can fill a deleted key again, which is harmless. Only the last object and the seals after it mean
 //! anything, and those are never deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucket::{
     Bucket, Listed,
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::set::TxnSet;
 use crate::{
@@ -55,16 +55,21 @@ pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Opti
 struct Survey {
     occupied: Vec<Position>,
     last_object: Option<Position>,
+    /// What has the size of a seal and comes after that object, with its etag.
+    seals: Vec<(Position, String)>,
 }
 
 async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
     let (mut terms, seal_size) = (BTreeMap::<_, Survey>::new(), encode_seal().len() as u64);
-    for Listed { key, size, .. } in bucket.list(prefix, None).await {
+    for Listed { key, size, etag, .. } in bucket.list(prefix, None).await {
         let Some((term, position)) = keys::parse_decision(&key) else { continue };
         let survey = terms.entry(term).or_default();
         survey.occupied.push(position);
         if size != seal_size {
             survey.last_object = Some(position);
+            survey.seals.clear();
+        } else {
+            survey.seals.push((position, etag));
         }
     }
     terms
@@ -76,23 +81,37 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
 /// trimmed, in which case there is a newer object beyond them.
 pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt> {
     let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
+    let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
-        let Survey { occupied, last_object } =
+        let Survey { occupied, last_object, seals: found } =
             survey(bucket, &keys::term(term)).await.remove(&term).unwrap_or_default();
         let first = last_object.map_or(0, |last| last.0 + 1);
+        // Whoever made a seal this far on had seen a later object. One listing can miss that, if it was stored meanwhile.
+        if found.last().is_some_and(|(seal, _)| seal.0 >= first + WINDOW * FURTHEST_REACH) {
+            if suspect.replace(first) == Some(first) {
+                return Err(Corrupt::new(&keys::term(term), "its last object is missing"));
+            }
+            continue;
+        }
         let free =
             |count| (first..first + count).map(Position).filter(|it| occupied.binary_search(it).is_err());
         let has_ended = free(WINDOW).next().is_none();
         tries = FURTHEST_REACH.min(tries + 1);
 
         let seals = free(if has_ended { 0 } else { WINDOW * tries });
-        let seals = seals.map(async |position| {
+        let seals = Vec::from_iter(seals);
+        let others = found.into_iter().filter(|(position, _)| known_seals.insert(*position));
+        let checking = check_seals(bucket, term, others.collect());
+        known_seals.extend(&seals);
+        let seals = seals.into_iter().map(async |position| {
             bucket.create_unchecked(&keys::decision(term, position), encode_seal()).await
         });
         // We read the last object while sealing, because it will probably still be the last afterwards.
         let unread = last_object.filter(|&last| read.as_ref().is_none_or(|(position, _)| *position != last));
         let reading = async { Some((unread?, bucket.get(&keys::decision(term, unread?)).await?)) };
-        if let (_, Some((position, body))) = tokio::join!(biased; join_all(seals), reading) {
+        let (_, checked, body) = tokio::join!(biased; join_all(seals), checking, reading);
+        checked?;
+        if let Some((position, body)) = body {
             read = decode(term, position, &body)?.map(|listed| (position, listed));
         }
         if has_ended {
@@ -105,13 +124,58 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
     }
 }
 
+/// A decision that has been cut short can have the size of a seal. Objects with one etag need only one read.
+async fn check_seals(bucket: &Bucket, term: Term, mut seals: Vec<(Position, String)>) -> Result<(), Corrupt> {
+    seals.dedup_by(|(_, etag), (_, earlier)| etag == earlier && !etag.is_empty());
+    let check = async |(position, _)| match bucket.get(&keys::decision(term, position)).await {
+        Some(body) => decode(term, position, &body).map(drop),
+        None => Ok(()),
+    };
+    try_join_all(seals.into_iter().map(check)).await.map(drop)
+}
+
 /// Deletes what comes before the last object of each term under `prefix`.
 pub(crate) async fn trim(bucket: &Bucket, prefix: &str) {
     let mut garbage = Vec::new();
-    for (term, Survey { occupied, last_object }) in survey(bucket, prefix).await {
+    for (term, Survey { occupied, last_object, .. }) in survey(bucket, prefix).await {
         let is_garbage = |&position: &Position| last_object.is_some_and(|last| position < last);
         garbage
             .extend(occupied.into_iter().filter(is_garbage).map(|position| keys::decision(term, position)));
     }
     bucket.delete(garbage).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use host::Host;
+    use stores::{Latency, MemoryStore};
+
+    use super::*;
+    use crate::names::IncarnationId;
+
+    const TERM: Term = Term { sequencer: IncarnationId(1), number: 0 };
+
+    async fn seal_among(objects: impl IntoIterator<Item = (u64, Bytes)>) -> Result<(), String> {
+        let store = MemoryStore::new(Host::real(), Latency::NONE);
+        store
+            .objects()
+            .extend(objects.into_iter().map(|(at, body)| (keys::decision(TERM, Position(at)), body)));
+        seal(&Bucket::new(Host::real(), Arc::new(store)), TERM).await.map(drop).map_err(|corrupt| corrupt.key)
+    }
+
+    #[tokio::test]
+    async fn a_decision_that_is_cut_to_the_size_of_a_seal_is_not_taken_for_one() {
+        let cut = encode(TERM, Position(3), &TxnSet::default()).slice(..encode_seal().len());
+        let among_seals = [(2, encode_seal()), (3, cut), (4, encode_seal())];
+        assert_eq!(seal_among(among_seals).await, Err(keys::decision(TERM, Position(3))));
+    }
+
+    #[tokio::test]
+    async fn seals_beyond_any_sealers_reach_show_that_the_last_object_is_lost() {
+        let furthest = WINDOW * FURTHEST_REACH - 1;
+        assert_eq!(seal_among([(furthest, encode_seal())]).await, Ok(()));
+        assert_eq!(seal_among([(furthest + 1, encode_seal())]).await, Err(keys::term(TERM)));
+    }
 }

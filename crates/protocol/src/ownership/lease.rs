@@ -3,6 +3,8 @@
 //! It is current until its holder's log is sealed or the next epoch's lease exists. It is never renewed and
 //! never deleted, so an idle shard costs nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bucket::{
     Bucket, Created,
     envelope::{self, Corrupt},
@@ -52,16 +54,57 @@ impl Lease {
     }
 }
 
+/// Repeats whom a shard's leases name, from the oldest whose log a takeover needed. Each holder overwrites its shard's
+/// one witness, and waits for nothing.
+///
+/// If the bucket lost a lease, its epoch could be claimed again, and all that was committed in it undone. Only its
+/// holder's log would show that, and without the lease nobody knows which log that is.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Witness(pub(crate) BTreeMap<Epoch, IncarnationId>);
+
+impl Witness {
+    /// The leases must be in the bucket already.
+    pub async fn store(self, bucket: Bucket, shard: ShardId) {
+        bucket.put(&keys::witness(&shard), envelope::wrap(&self)).await;
+    }
+
+    /// A damaged one is no worse than none, and the next holder replaces it.
+    pub(crate) async fn read(bucket: &Bucket, shard: &ShardId) -> Self {
+        let key = keys::witness(shard);
+        bucket.get(&key).await.and_then(|found| envelope::unwrap(&key, &found).ok()).unwrap_or_default()
+    }
+
+    pub(crate) fn newest_epoch(&self) -> Option<Epoch> {
+        self.0.keys().next_back().copied()
+    }
+
+    /// Adds the holder of one more epoch.
+    pub(crate) fn with(mut self, epoch: Epoch, holder: IncarnationId) -> Self {
+        self.0.insert(epoch, holder);
+        self
+    }
+
+    /// Gives it back, unless an `earlier` one names another holder for some epoch.
+    pub(crate) fn agreeing_with(self, earlier: &Self, shard: &ShardId) -> Result<Self, Corrupt> {
+        match earlier.0.iter().find(|(epoch, holder)| self.0.get(epoch).is_some_and(|now| now != *holder)) {
+            Some((&epoch, holder)) => Err(Corrupt::new(
+                &keys::lease(shard, epoch),
+                format!("it was lost, and no longer names {holder}"),
+            )),
+            None => Ok(self),
+        }
+    }
+}
+
 /// Every name under one of the [`keys::shard_folders`] that has had a lease.
 pub async fn shards_in(bucket: &Bucket, folder: String) -> Vec<ShardId> {
-    let (mut shards, mut after) = (Vec::new(), None);
+    let (mut shards, mut after) = (BTreeSet::new(), None);
+    let leased = |key: &str| keys::lease_epoch(key).and(keys::shard_of(key));
     loop {
         let page = bucket.list_page(&folder, after.as_deref(), bucket::KEYS_PER_REQUEST).await;
-        let leases = page.iter().filter(|listed| keys::lease_epoch(&listed.key).is_some());
-        shards.extend(leases.filter_map(|listed| keys::shard_of(&listed.key)));
-        shards.dedup();
-        let Some(last) = page.get(bucket::KEYS_PER_REQUEST - 1) else { return shards };
-        // Past every key of the last shard, however many it has.
-        after = shards.last().map(|last| keys::shard(last) + "~").max(Some(last.key.clone()));
+        shards.extend(page.iter().filter_map(|it| leased(&it.key).or_else(|| keys::parse_witness(&it.key))));
+        let Some(last) = page.get(bucket::KEYS_PER_REQUEST - 1) else { return Vec::from_iter(shards) };
+        // Past every lease of the last shard, however many it has.
+        after = Some(leased(&last.key).map_or_else(|| last.key.clone(), |last| keys::shard(&last) + "~"));
     }
 }

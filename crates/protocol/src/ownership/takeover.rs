@@ -9,6 +9,11 @@
 //! That earlier listing need not be a real one. If we have a dead holder's sealed log in memory, we *predict*
 //! the listing from it, and send the claim, the reads and the real listing together. `models/takeover.py`
 //! shows why the real one cannot be left out.
+//!
+//! A listing cannot show what the bucket has lost. So we compare the leases with the shard's [`Witness`] and its
+//! newest snapshot, and that snapshot with what each sealed log relied on. A shard that fails this is not served.
+
+use std::sync::Arc;
 
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
@@ -17,7 +22,7 @@ use futures::{
     future::{try_join, try_join_all},
 };
 
-use super::lease::Lease;
+use super::lease::{Lease, Witness};
 use crate::{
     keys,
     names::{Epoch, IncarnationId, ShardId, SnapshotId, Timestamp, Version},
@@ -42,6 +47,9 @@ pub trait Snapshots: Sync {
 
     /// The key under which a listing would show a snapshot.
     fn key(&self, shard: &ShardId, id: SnapshotId) -> String;
+
+    /// The epoch whose holder published the snapshot at this key.
+    fn epoch_of(&self, key: &str) -> Option<Epoch>;
 
     /// Lists the shard's newest snapshot. The size is how much of it to read.
     fn newest(&self, bucket: &Bucket, shard: &ShardId) -> impl Future<Output = Option<Listed>> + Send;
@@ -73,6 +81,8 @@ pub struct Acquired<S> {
     /// What to apply to the snapshot, in order, to reach `version`.
     pub changes: Vec<Recovered>,
     pub version: Version,
+    /// For the new holder to store.
+    pub witness: Witness,
 }
 
 /// One change that came after the snapshot.
@@ -122,7 +132,10 @@ enum Source {
     SealedLog(Holding),
 }
 
-type Rebuilt<S> = (Opened<S>, Vec<Recovered>, Version);
+/// A shard's entries in one epoch, and the log that they are from.
+type Logged = (Epoch, Arc<SealedLog>, Vec<Entry>);
+
+type Rebuilt<S> = (Opened<S>, Vec<Recovered>, Version, Witness);
 
 impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// Claims the shard for `me` if its holder is gone, or adopts a lease that already names `me`. The
@@ -137,7 +150,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             return Ok(acquired);
         }
         for _ in 0..ATTEMPTS {
-            let listing = self.list().await;
+            let (listing, stored) = self.survey().await;
             let (epoch, lease, previous) = match listing.newest_lease {
                 None if may_create => (Epoch(0), self.lease_for(me), None),
                 None => return Err(NotAcquired::NoSuchShard),
@@ -170,11 +183,12 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let first_try = self.recover_from(&listing, epoch, &known);
             let (claimed, first_try) = tokio::try_join!(biased; claim, first_try.map(Ok))?;
             if claimed {
-                let (snapshot, changes, version) = match first_try {
+                let (snapshot, changes, version, witness) = match first_try {
                     Ok(Some(recovered)) => recovered,
                     _ => self.recover(epoch, &known).await?,
                 };
-                return Ok(Acquired { epoch, lease, from, snapshot, changes, version });
+                let witness = witness.with(epoch, me).agreeing_with(&stored, self.shard)?;
+                return Ok(Acquired { epoch, lease, from, snapshot, changes, version, witness });
             }
         }
         Err(NotAcquired::Contended)
@@ -183,6 +197,15 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// The lease that we would claim with. Its clock is enough only once the last holder's log has been recovered.
     fn lease_for(&self, me: IncarnationId) -> Lease {
         Lease { holder: me, handed_over_at: None, for_load: false, clock: self.recovery.clock.latest() }
+    }
+
+    /// Lists the shard, and reads its witness. If that or the newest snapshot is of a later epoch than any listed lease,
+    /// we take its word. Its lease has then been created meanwhile, or else reading it will show that it is lost.
+    async fn survey(&self) -> (Listing, Witness) {
+        let (listing, witness) = tokio::join!(biased; self.list(), Witness::read(&self.bucket, self.shard));
+        let published = listing.newest_snapshot.as_ref().and_then(|it| self.snapshots.epoch_of(&it.key));
+        let newest_lease = listing.newest_lease.max(published).max(witness.newest_epoch());
+        (Listing { newest_lease, ..listing }, witness)
     }
 
     async fn read_lease(&self, epoch: Epoch) -> Result<Lease, Corrupt> {
@@ -210,22 +233,26 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let (epoch, known) =
             (holding.epoch.next(), Vec::from_iter(previous.into_iter().chain([ours.clone()])));
         let claim = ours.create(&self.bucket, self.shard, epoch);
-        let (true, Ok(Some((snapshot, changes, version)))) =
-            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known))
+        let stored = Witness::read(&self.bucket, self.shard);
+        let (true, Ok(Some((snapshot, changes, version, witness))), stored) =
+            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known), stored)
         else {
             return None;
         };
-        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version })
+        let witness = witness.with(epoch, me).agreeing_with(&stored, self.shard).ok()?;
+        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version, witness })
     }
 
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
     /// it must be run on a `stores::Rehearsal` of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
-        let epoch = self.list().await.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
+        let (listing, stored) = self.survey().await;
+        let epoch = listing.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
         let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
-        let (snapshot, changes, version) = self.recover(epoch.next(), &known).await?;
-        Ok(Acquired { epoch, lease, from: None, snapshot, changes, version })
+        let (snapshot, changes, version, witness) = self.recover(epoch.next(), &known).await?;
+        let witness = witness.agreeing_with(&stored, self.shard)?;
+        Ok(Acquired { epoch, lease, from: None, snapshot, changes, version, witness })
     }
 
     async fn list(&self) -> Listing {
@@ -277,15 +304,20 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 (snapshot, entries)
             }
         };
-        let Some(entries) = entries else { return Ok(None) };
-        let (entries, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
-            Damage::Missing(format!("{}, the log entry for {lost:?},", keys::shard(self.shard)))
+        let Some(mut logged) = entries else { return Ok(None) };
+        let replayed =
+            replay(snapshot.version, logged.iter_mut().flat_map(|(.., entries)| entries.drain(..)));
+        // An entry is missing from a log only if recovery has put a seal in the place of its batch.
+        let (entries, version) = replayed.map_err(|lost| {
+            let log = logged.iter().find(|(epoch, ..)| *epoch == lost.epoch);
+            Damage::Missing(log.map_or_else(|| keys::snapshots(self.shard), |(_, log, _)| log.first_seal()))
         })?;
         let unstage = async |Entry { stamp, delta: logged, .. }| {
             let delta = self.snapshots.unstage(self.shard, logged.clone()).await?;
             Ok::<_, Damage>(Recovered { stamp, logged, delta })
         };
-        Ok(Some((snapshot, try_join_all(entries.into_iter().map(unstage)).await?, version)))
+        let witness = Witness(logged.iter().map(|(epoch, log, _)| (*epoch, log.writer)).collect());
+        Ok(Some((snapshot, try_join_all(entries.into_iter().map(unstage)).await?, version, witness)))
     }
 
     /// Reads the entries that follow `snapshot`, which holds those up to `after`, for each epoch before
@@ -297,7 +329,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         after: Version,
         epoch: Epoch,
         known: &[Lease],
-    ) -> Result<Option<Vec<Vec<Entry>>>, Damage> {
+    ) -> Result<Option<Vec<Logged>>, Damage> {
         let first = snapshot.map_or(0, |id| id.epoch.0);
         if snapshot.is_some() && first >= epoch.0 {
             // The snapshot shows that this epoch, or a later one, has already been served.
@@ -308,9 +340,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             None => Lease::read(&self.bucket, self.shard, Epoch(number)).await,
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
-        if leases.iter().any(|lease| lease.handed_over_at > snapshot) {
-            return Err(Damage::Missing(keys::snapshots(self.shard)));
-        }
+        self.expect_snapshot(snapshot, leases.iter().map(|lease| lease.handed_over_at))?;
 
         let taken_over =
             (first..).zip(leases.windows(2)).filter(|(_, pair)| pair[1].handed_over_at.is_none());
@@ -332,7 +362,25 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let read =
             taken_over.iter().zip(&logs).map(|(&(epoch, _), sealed)| self.entries(sealed, epoch, after));
         let (is_chosen, entries) = tokio::join!(biased; still_chosen, try_join_all(read.collect::<Vec<_>>()));
-        is_chosen.then_some(entries).transpose()
+        if !is_chosen {
+            return Ok(None);
+        }
+        self.expect_snapshot(snapshot, logs.iter().map(|sealed| sealed.relies_on(self.shard)))?;
+        let logged = taken_over.iter().zip(logs).zip(entries?);
+        Ok(Some(logged.map(|((&(epoch, _), sealed), entries)| (epoch, sealed, entries)).collect()))
+    }
+
+    /// Fails if any snapshot that is `named` comes after the `newest`. Only older ones are ever deleted.
+    fn expect_snapshot(
+        &self,
+        newest: Option<SnapshotId>,
+        named: impl Iterator<Item = Option<SnapshotId>>,
+    ) -> Result<(), Damage> {
+        match named.flatten().max().filter(|&named| Some(named) > newest) {
+            Some(lost) if lost.is_bound() => Err(Damage::Missing(keys::snapshots(self.shard))),
+            Some(lost) => Err(Damage::Missing(self.snapshots.key(self.shard, lost))),
+            None => Ok(()),
+        }
     }
 
     async fn entries(&self, sealed: &SealedLog, epoch: Epoch, after: Version) -> Result<Vec<Entry>, Damage> {

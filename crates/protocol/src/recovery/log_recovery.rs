@@ -13,17 +13,23 @@ use bucket::{
     Bucket, Class, Created, Listed,
     envelope::{self, Corrupt},
 };
-use futures::future::{OptionFuture, join, try_join_all};
+use futures::{
+    TryFutureExt,
+    future::{OptionFuture, join, try_join_all},
+};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use super::{seal::seal, sealed_log::SealedLog};
+use super::{
+    seal::seal,
+    sealed_log::{Damage, SealedLog},
+};
 use crate::{
     clock::Clock,
     commit::{self, Resolver},
     keys,
-    names::{Decision, IncarnationId, Position, ShardId, TxnId},
+    names::{Decision, IncarnationId, Position, ShardId, SnapshotId, TxnId},
     wal::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
@@ -94,7 +100,9 @@ impl LogRecovery {
         let known = self.known.lock();
         let sealed = known.values().filter_map(|(slot, _)| slot.get());
         let holders = sealed.filter_map(|sealed| Some((sealed.writer, *sealed.holdings.get(shard)?)));
-        holders.max_by_key(|(_, holding)| holding.epoch)
+        let last = holders.max_by_key(|(_, holding)| holding.epoch);
+        // A bound says that the shard has had a later holder.
+        last.filter(|(_, holding)| !holding.snapshot.is_some_and(SnapshotId::is_bound))
     }
 
     /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
@@ -131,7 +139,7 @@ impl LogRecovery {
             Some(point) => point,
             None => truncation::newest(&self.bucket, writer).await?,
         };
-        // The key of a segment that was missing, and the number of the truncation point that named it.
+        // The key of an object that was missing, and the number of the truncation point that needed it.
         let mut missing: Option<(String, u64)> = None;
         loop {
             if let Some(chunks) = point.sealed_index {
@@ -148,12 +156,15 @@ impl LogRecovery {
                     read_at,
                 }));
             }
-            // A segment is deleted only after a newer point is published. There is none, so the segment has
-            // been lost.
+            // Nothing is deleted before a newer point is published. There is none, so the object has been lost.
             if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == point.number) {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
-            missing = self.close(writer, &point, peers).await?.map(|key| (key, point.number));
+            missing = match self.close(writer, &point, peers).await {
+                Ok(()) => None,
+                Err(Damage::Missing(key)) => Some((key, point.number)),
+                Err(Damage::Corrupt(corrupt)) => return Err(corrupt),
+            };
             point = truncation::newest(&self.bucket, writer).await?;
         }
     }
@@ -165,21 +176,22 @@ impl LogRecovery {
 
     /// Seals the log, compacts its tail, and tries to publish a final truncation point as the successor of
     /// `point`. The caller must then read the newest point: if `point` was stale, our seal may be void, and
-    /// our point is not the newest. Returns the key of a missing segment, if there was one.
+    /// our point is not the newest. For the same reason, a missing object need not be lost.
     async fn close(
         &self,
         writer: IncarnationId,
         point: &TruncationPoint,
         peers: &impl RecoveryPeers,
-    ) -> Result<Option<String>, Corrupt> {
+    ) -> Result<(), Damage> {
         let indexes =
             try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
+        let indexes = indexes.err_into();
         let ((batches, seal), read) =
             tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes)?;
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
         for (name, index) in segments.iter().zip(read) {
-            let Some(mut index) = index else { return Ok(Some(keys::segment(writer, name.id))) };
+            let mut index = index.ok_or_else(|| Damage::Missing(keys::segment(writer, name.id)))?;
             index.retain(|(shard, chunk)| {
                 point.holdings.get(shard).is_none_or(|held| chunk.last > held.covered)
             });
@@ -219,7 +231,7 @@ impl LogRecovery {
         {
             tracing::info!(%writer, seal = seal.0, tail = seal.0 - point.position.0, "recovered a log");
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Finds the decision for every prepare in `batches`. It tries the cheapest source first: the log's own
@@ -253,7 +265,7 @@ impl LogRecovery {
                 number,
                 position,
                 segments: Vec::new(),
-                holdings: sealed.holdings.clone(),
+                holdings: sealed.holdings_without_entries(),
                 has_read_lease: false,
                 clock: sealed.clock,
                 sealed_index: Some(BTreeMap::new()),

@@ -3,6 +3,8 @@
 //! A log ends one [`WINDOW`] after its lowest seal at or above its truncation point, because the writer can
 //! never send a position that far past one that is not its own. A missing object proves nothing, since a PUT
 //! may still land there. So at each position up to the end we either read a batch or create a seal.
+//!
+//! The same rule shows a loss: a batch that lies beyond the end was sent when the first seal's position held a batch.
 
 use std::sync::Arc;
 
@@ -10,9 +12,10 @@ use bucket::{
     Bucket, Created,
     envelope::{self, Corrupt},
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use host::Map;
 
+use super::sealed_log::Damage;
 use crate::{
     keys,
     names::{IncarnationId, Position},
@@ -26,18 +29,24 @@ const READS_AT_ONCE: usize = 256;
 
 /// Seals the log, and returns its batches from `start` on, and the position of its first seal. The result
 /// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
-/// sealed a position that the writer had deleted.
+/// sealed a position that the writer had deleted, or report it missing.
 pub(crate) async fn seal(
     bucket: &Bucket,
     writer: IncarnationId,
     start: Position,
-) -> Result<(Vec<Arc<Batch>>, Position), Corrupt> {
+) -> Result<(Vec<Arc<Batch>>, Position), Damage> {
     let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let folder = keys::log(writer);
     let listed = bucket.list(&folder, after.as_deref()).await;
     let sizes: Map<u64, u64> =
         listed.iter().filter_map(|it| Some((keys::number_in(&folder, &it.key)?, it.size))).collect();
     let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
+    let seal_size = seal_body().len() as u64;
+    let last_batch =
+        sizes.iter().filter(|(_, size)| **size != seal_size).map(|(&position, _)| position).max();
+    if first_free == 0 && was_truncated(bucket, writer).await {
+        return Err(Damage::Missing(keys::truncation_points(writer)));
+    }
 
     let (mut batches, mut first_seal) = (Vec::new(), None);
     let mut reach = start.0..first_free + WINDOW;
@@ -52,12 +61,30 @@ pub(crate) async fn seal(
                 None => first_seal = first_seal.or(Some(position)),
             }
             if let Some(seal) = first_seal.filter(|seal| position + 1 == seal + WINDOW) {
-                return Ok((batches, Position(seal)));
+                return match last_batch.filter(|last| *last >= seal + WINDOW) {
+                    None => Ok((batches, Position(seal))),
+                    // With so much gone from the start of the log, it is the point that says so which is lost.
+                    Some(_)
+                        if seal == start.0 && batches.first().is_none_or(|it| it.position.0 > seal + 1) =>
+                    {
+                        Err(Damage::Missing(keys::truncation_points(writer)))
+                    }
+                    Some(_) => Err(Damage::Missing(keys::position(writer, Position(seal)))),
+                };
             }
         }
         // A writer that is still running fills up to a window in each round trip, so we reach further.
         reach = reach.end..first_seal.map_or(reach.end + 3 * WINDOW, |seal| seal + WINDOW);
     }
+}
+
+/// Whether the log's first position has been deleted. No segment is made before that position is taken.
+async fn was_truncated(bucket: &Bucket, writer: IncarnationId) -> bool {
+    let has_segment = async |variant| {
+        bucket.first(&keys::segments(writer, variant), |key| keys::parse(key).is_some()).await.is_some()
+    };
+    join_all((0..keys::SEGMENT_PREFIXES).map(has_segment)).await.contains(&true)
+        && bucket.get(&keys::position(writer, Position(0))).await.is_none()
 }
 
 /// Returns the batch at `position`, or `None` if a seal is there. A free position gets our seal.

@@ -7,11 +7,11 @@ use futures::future::try_join_all;
 
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, Position, ShardId, Timestamp, Version},
+    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, Version},
     wal::{
         Entry,
         segment::{self, Chunk},
-        truncation::Holdings,
+        truncation::{Holding, Holdings},
     },
 };
 
@@ -43,6 +43,26 @@ impl SealedLog {
     /// The shards with entries here, and the last epoch in which each wrote some.
     pub fn shards(&self) -> impl Iterator<Item = (&ShardId, Epoch)> {
         self.chunks.iter().filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
+    }
+
+    /// The snapshot for whose sake the log has dropped entries of `shard`. A later one will do as well.
+    pub(crate) fn relies_on(&self, shard: &ShardId) -> Option<SnapshotId> {
+        self.holdings.get(shard)?.snapshot
+    }
+
+    /// What the log relies on once all its entries are deleted: a snapshot of a later epoch for each of its shards.
+    pub(super) fn holdings_without_entries(&self) -> Holdings {
+        let mut holdings = self.holdings.clone();
+        for (shard, epoch) in self.shards() {
+            let unknown = Holding { epoch, snapshot: None, snapshot_bytes: 0, covered: Version::default() };
+            let holding = holdings.entry(shard.clone()).or_insert(unknown);
+            holding.snapshot = holding.snapshot.max(Some(SnapshotId::bound(epoch.next())));
+        }
+        holdings
+    }
+
+    pub(crate) fn first_seal(&self) -> String {
+        keys::position(self.writer, self.seal)
     }
 
     /// Reads a shard's entries in one epoch. Chunks that end at or before `after` are skipped, but some

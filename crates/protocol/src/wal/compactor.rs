@@ -29,8 +29,6 @@ use crate::{
 const MERGE: usize = 4;
 /// Segments at this level are never merged again.
 const TOP_LEVEL: u8 = 2;
-/// A truncation point lists at most this many of our shards, at about ten bytes each.
-const MOST_HOLDINGS: usize = 10_000;
 
 struct Segment {
     name: SegmentName,
@@ -92,7 +90,7 @@ impl Compactor {
             let (id, all) = (self.host.random(), self.holdings.lock().clone());
             let work = move || {
                 let compacted = compact(segments, batches, &aborted, &all, id, bytes);
-                (compacted, all.into_iter().take(MOST_HOLDINGS).collect())
+                (compacted, all)
             };
             let (upload, holdings): (_, Holdings);
             ((segments, upload), holdings) = self.host.offload(work).await;

@@ -41,7 +41,7 @@ pub(crate) struct TruncationPoint {
     pub position: Position,
     /// The segments that hold what is still needed from before `position`, oldest first.
     pub segments: Vec<SegmentName>,
-    /// The writer's shards. One that is missing here only costs its successor more round trips.
+    /// The writer's shards, at about ten bytes each. They save a successor round trips, and show if a snapshot is lost.
     pub holdings: Holdings,
     /// Whether a batch before `position` may have given the writer a [read lease](super::read_lease).
     pub has_read_lease: bool,

@@ -22,6 +22,7 @@ mod laggards;
 mod lineages;
 mod listings;
 mod locks;
+mod losses;
 mod moments;
 mod panics;
 mod payments;
@@ -112,6 +113,7 @@ pub const STORIES: &[Story] = &stories![
     gray::nine_nodes_split_five_to_four in gray::nine,
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
+    losses::the_bucket_loses_one_object in losses::prepare,
     strays::strangers_leave_keys_in_every_folder in trio,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_duplicate_is_found_in_a_gap in trio,

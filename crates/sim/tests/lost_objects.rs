@@ -1,0 +1,201 @@
+//! What a client hears after the bucket has lost, or damaged, one particular object.
+
+use std::time::Duration;
+
+use sim::{Cluster, Executor, Point, Setup, Verb};
+use stores::Latency;
+
+const SECOND: Duration = Duration::from_secs(1);
+const BALANCE: &str = "SELECT cents FROM shop.balance";
+const PAYMENT: &str =
+    "UPDATE shop.balance SET cents = cents - 30; UPDATE mill.balance SET cents = cents + 30";
+
+/// One node, with the databases `shop` and `mill` and 100 cents in each. It makes snapshots after this long.
+fn on_one_node(snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) {
+    let executor = Executor::new(1);
+    let mut setup = Setup::draw(&executor.dice);
+    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (1, Latency::S3, pages::Tuning::default());
+    setup.node = node::Tuning { threads_may_block: false, snapshot_after, ..node::Tuning::default() };
+    let cluster = Cluster::new(&executor, setup);
+    let ended = executor.block_on(async {
+        cluster.join(0).await;
+        for name in ["shop", "mill"] {
+            let table =
+                format!("CREATE TABLE {name}.balance (cents INT); INSERT INTO {name}.balance VALUES (100)");
+            assert_eq!(ask(&cluster, &format!("CREATE DATABASE {name}; {table}")).await, "");
+        }
+        story(&cluster).await;
+    });
+    let panic = executor.first_panic();
+    executor.clear();
+    assert_eq!((ended, panic), (Some(()), None));
+}
+
+fn without_snapshots(story: impl AsyncFnOnce(&Cluster)) {
+    on_one_node(3600 * SECOND, story);
+}
+
+/// The first field of the last answer's rows, or the error, once it is not "run it again".
+async fn ask(cluster: &Cluster, sql: &str) -> String {
+    let mut heard = String::new();
+    let is_final = async || {
+        heard = match async { cluster.log_in(0).await?.query(sql).await }.await {
+            Ok(answers) => answers.last().unwrap().rows.iter().filter_map(|row| row.text(0)).collect(),
+            Err(failure) => failure.to_string(),
+        };
+        !heard.contains("40001")
+    };
+    cluster.until(45 * SECOND, is_final).await;
+    heard
+}
+
+async fn restart(cluster: &Cluster) {
+    cluster.kill(0);
+    cluster.sleep(SECOND).await;
+    cluster.join(0).await;
+}
+
+async fn restart_without(cluster: &Cluster, key: &str) {
+    cluster.kill(0);
+    assert!(cluster.bucket.lose(key));
+    restart(cluster).await;
+}
+
+/// The refusal must last, so no node may have covered up the loss.
+async fn expect_refusal(cluster: &Cluster, naming: &str) {
+    for _ in 0..2 {
+        let heard = ask(cluster, BALANCE).await;
+        assert!(heard.contains("XX001") && heard.contains(naming), "{heard} does not name {naming}");
+        cluster.sleep(120 * SECOND).await;
+        restart(cluster).await;
+    }
+}
+
+async fn withdraw(cluster: &Cluster) {
+    assert_eq!(ask(cluster, "UPDATE shop.balance SET cents = 70").await, "");
+}
+
+fn folder(key: &str) -> &str {
+    &key[..=key.rfind('/').unwrap()]
+}
+
+#[test]
+fn a_lost_newest_snapshot_is_named() {
+    on_one_node(SECOND, async |cluster| {
+        cluster.sleep(5 * SECOND).await;
+        withdraw(cluster).await;
+        cluster.sleep(10 * SECOND).await;
+        let newest = &cluster.bucket.keys("/shop/image/")[0];
+        restart_without(cluster, newest).await;
+        expect_refusal(cluster, newest).await;
+        assert_eq!(ask(cluster, "SELECT cents FROM mill.balance").await, "100");
+    });
+}
+
+/// Its maker dies before it has named it in a truncation point of its own.
+#[test]
+fn a_lost_snapshot_for_whose_sake_a_log_was_collected_is_missed() {
+    without_snapshots(async |cluster| {
+        let first = cluster.status(0).unwrap().incarnation;
+        restart(cluster).await;
+        let points = format!("/truncation/{}/", cluster.status(0).unwrap().incarnation);
+        let _never = cluster.traps.stall(Point::before(Verb::Create, format!("{points}000000000001")));
+        let is_collected = async || cluster.bucket.keys(&format!("nodes/{first}")).is_empty();
+        assert!(cluster.until(600 * SECOND, is_collected).await);
+        let only = &cluster.bucket.keys("/shop/image/")[0];
+        cluster.kill(0);
+        drop(_never);
+        cluster.sleep(SECOND).await;
+        cluster.bucket.keys(&points).iter().for_each(|late| _ = cluster.bucket.lose(late));
+        restart_without(cluster, only).await;
+        expect_refusal(cluster, folder(only)).await;
+    });
+}
+
+#[test]
+fn a_lost_newest_lease_is_named() {
+    for earlier_owners in 0..3 {
+        without_snapshots(async |cluster| {
+            for _ in 0..earlier_owners {
+                restart(cluster).await;
+                assert_eq!(ask(cluster, BALANCE).await, "100");
+            }
+            withdraw(cluster).await;
+            let newest = &cluster.bucket.keys("/shop/lease/")[0];
+            restart_without(cluster, newest).await;
+            // A sealed log may say what the lease did.
+            for _ in 0..3 {
+                let heard = ask(cluster, BALANCE).await;
+                assert!(heard == "70" || heard.contains(newest), "{heard}");
+                restart(cluster).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_lost_truncation_point_is_missed() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        let point = cluster.bucket.keys("/truncation/").pop().unwrap();
+        restart_without(cluster, &point).await;
+        expect_refusal(cluster, folder(&point)).await;
+    });
+}
+
+#[test]
+fn a_lost_batch_is_named_even_if_it_was_empty() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        let compaction = cluster.traps.stall(Point::before(Verb::Put, "/segment/"));
+        assert_eq!(ask(cluster, "UPDATE mill.balance SET cents = 0").await, "");
+        for _ in 0..20 {
+            ask(cluster, BALANCE).await;
+        }
+        withdraw(cluster).await;
+        let empty = &cluster.bucket.keys("/log/")[2];
+        restart_without(cluster, empty).await;
+        drop(compaction);
+        expect_refusal(cluster, empty).await;
+    });
+}
+
+/// A writer may die while any of its last positions is on its way, and a log cannot say which have arrived.
+#[test]
+#[should_panic(expected = "the last batch went unmissed")]
+fn known_bug_a_lost_last_batch_undoes_its_commits() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        withdraw(cluster).await;
+        restart_without(cluster, &cluster.bucket.keys("/log/").pop().unwrap()).await;
+        assert!(ask(cluster, BALANCE).await != "100", "the last batch went unmissed");
+    });
+}
+
+/// The bucket is then just as if the sequencer had died before it decided.
+#[test]
+#[should_panic(expected = "the last decision went unmissed")]
+fn known_bug_a_lost_last_decision_undoes_its_payments() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(ask(cluster, PAYMENT).await, "");
+        restart_without(cluster, &cluster.bucket.keys("/decision/").pop().unwrap()).await;
+        assert!(ask(cluster, BALANCE).await != "100", "the last decision went unmissed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the newest retention record went unmissed")]
+fn known_bug_a_lost_newest_retention_record_brings_back_the_one_before() {
+    without_snapshots(async |cluster| {
+        for period in ["30 days", "60 days"] {
+            assert_eq!(
+                ask(cluster, &format!("ALTER SYSTEM SET bucketbound.retention = '{period}'")).await,
+                ""
+            );
+        }
+        restart_without(cluster, &cluster.bucket.keys("/retention/")[0]).await;
+        let period = ask(cluster, "SHOW bucketbound.retention").await;
+        assert!(period != "30 days", "the newest retention record went unmissed");
+    });
+}
