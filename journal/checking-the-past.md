@@ -84,7 +84,7 @@ Two people who had written none of this then read it in order to break it, one t
 The models missed the first because they have no images in memory. **These are left,** found by reading and not reproduced unless we say so:
 
 - Expiry spared only pinned manifests that are older than its base. That has since been [reproduced and fixed](bug-expiry-deletes-pinned-pages.md).
-- If one shard's snapshots keep failing while its writes succeed, its changes pile up until every writer on the node must wait.
+- If one shard's snapshots kept failing, its changes piled up until every writer on the node had to wait. That has since been [fixed](bug-a-damaged-database-stops-the-others.md).
 - A pin whose PUT lands after its receipt was deleted keeps its snapshot from being erased.
 - On a cluster that began as a backup, `verify` does not report pages without a database.
 - Seen: `SELECT now()` waits a second for a paused peer, whatever `statement_timeout` is. And as a startup option, `as_of=now` is taken for 1970.

@@ -199,3 +199,80 @@ fn known_bug_a_lost_newest_retention_record_brings_back_the_one_before() {
         assert!(period != "30 days", "the newest retention record went unmissed");
     });
 }
+
+/// Its successor replays a change to a page that it cannot read, so it can make no snapshot.
+#[test]
+fn a_database_that_can_have_no_snapshot_stops_only_its_own_writers_and_can_be_dropped() {
+    on_one_node(20 * SECOND, async |cluster| {
+        let notes = "CREATE TABLE shop.notes (id INT PRIMARY KEY, note TEXT); \
+                     INSERT INTO shop.notes SELECT n, md5(n::text) FROM generate_series(1, 5000) n";
+        assert_eq!(ask(cluster, notes).await, "");
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(ask(cluster, "UPDATE shop.notes SET note = upper(note) WHERE id = 2500").await, "");
+        let pages =
+            cluster.bucket.keys("/pages/").into_iter().max_by_key(|key| cluster.bucket.stored_bytes(key));
+        let pages = pages.unwrap();
+        restart_without(cluster, &pages).await;
+        assert_eq!(ask(cluster, BALANCE).await, "100");
+        cluster.sleep(60 * SECOND).await;
+
+        for write in ["UPDATE shop.balance SET cents = 0", PAYMENT] {
+            let heard = ask(cluster, write).await;
+            assert!(heard.contains("XX001") && heard.contains(&pages), "{heard}");
+        }
+        assert_eq!(ask(cluster, BALANCE).await, "100");
+        assert_eq!(ask(cluster, "UPDATE mill.balance SET cents = cents + 1 RETURNING cents").await, "101");
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        assert_eq!(ask(cluster, "CREATE DATABASE shop TEMPLATE mill").await, "");
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(ask(cluster, "UPDATE shop.balance SET cents = 5 RETURNING cents").await, "5");
+    });
+}
+
+/// The node dies just after a payment, whose decision is then damaged. Returns the key of that, and databases that
+/// took no part.
+async fn damage_a_decision(cluster: &Cluster) -> (String, Vec<String>) {
+    let bystanders = Vec::from_iter((0..10).map(|number| format!("other{number}")));
+    for name in &bystanders {
+        assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
+    }
+    cluster.sleep(10 * SECOND).await;
+    assert_eq!(ask(cluster, PAYMENT).await, "");
+    let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+    cluster.bucket.plant(&decision);
+    restart(cluster).await;
+    (decision, bystanders)
+}
+
+#[test]
+fn all_who_wait_for_a_damaged_decision_are_soon_told() {
+    without_snapshots(async |cluster| {
+        let ((decision, bystanders), began) = (damage_a_decision(cluster).await, cluster.world.now());
+        let read = async |name| ask(cluster, &format!("SELECT cents FROM {name}.balance")).await;
+        for heard in futures::future::join_all(bystanders.iter().map(read)).await {
+            assert!(heard == "100" || heard.contains(&decision), "{heard}");
+        }
+        assert!(cluster.world.now() - began < 8 * SECOND);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a bystander is refused")]
+fn known_bug_a_damaged_decision_stops_every_database_of_a_dead_node() {
+    without_snapshots(async |cluster| {
+        let (decision, bystanders) = damage_a_decision(cluster).await;
+        let heard = ask(cluster, &format!("SELECT cents FROM {}.balance", bystanders[0])).await;
+        assert!(!heard.contains(&decision), "a bystander is refused");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the drop is refused")]
+fn known_bug_a_database_that_cannot_be_opened_cannot_be_dropped() {
+    on_one_node(SECOND, async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        let newest = &cluster.bucket.keys("/shop/image/")[0];
+        restart_without(cluster, newest).await;
+        assert!(!ask(cluster, "DROP DATABASE shop").await.contains(newest), "the drop is refused");
+    });
+}

@@ -78,6 +78,8 @@ impl Backlog {
     fn account(&self, state: &mut State) {
         let dirty_bytes = match state.tenure {
             Tenure::Left => 0,
+            // No snapshot will free these, so nobody must wait for one.
+            _ if state.damage.is_some() => 0,
             _ => state.history.tip_state().dirty_bytes() + state.past().memory_bytes(),
         };
         let before = std::mem::replace(&mut state.dirty_bytes, dirty_bytes);
@@ -262,11 +264,14 @@ impl Snapshotter {
         if scheduled {
             state.snapshot_due.take().and_then(|due| backlog.due.lock().remove(&(due, shard.id.clone())));
         }
+        let is_dropped = state.history.tip_state().is_empty();
+        state.damage = published.clone().err().filter(|it| matches!(it, Refusal::Failed(_)) && !is_dropped);
         if state.tenure == Tenure::Left {
             backlog.account(&mut state);
         } else if published.is_ok() && state.covered < Some(state.history.newest()) {
             self.note_change(shard, &mut state, 0);
         } else if published.is_err() {
+            backlog.account(&mut state);
             backlog.schedule(shard, &mut state, self.host.now() + LOOK_AGAIN);
         }
         published

@@ -86,11 +86,18 @@ pub struct State {
     pub staged: Option<Version>,
     pub unlogged_uploads: UnloggedUploads,
     pub snapshot_due: Option<Instant>,
+    /// Why its last snapshot failed, if it could not read an object.
+    pub damage: Option<Refusal>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
     pub published: Option<Published>,
 }
 
 impl State {
+    /// Without snapshots a shard's changes would fill the node's memory, so the only one that it takes is its own drop.
+    pub fn check_damage(&self, image: &Image, delta: &[u8]) -> Result<(), Refusal> {
+        self.damage.as_ref().filter(|_| !delta.is_empty() && !image.is_empty()).cloned().map_or(Ok(()), Err)
+    }
+
     /// The way to every image before the settled one.
     pub fn past(&mut self) -> &mut Past {
         self.history.take_settled().iter().for_each(|(stamp, logged)| self.past.push(stamp.0, logged));
@@ -162,6 +169,7 @@ impl Shard {
             staged: None,
             unlogged_uploads: UnloggedUploads::default(),
             snapshot_due: None,
+            damage: None,
             published: None,
         };
         Self {

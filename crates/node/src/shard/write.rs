@@ -9,7 +9,10 @@ use sql::{NEGLIGIBLE_BYTES, Reservation};
 
 use super::{run::Change, snapshots::Snapshotter, state::Shard, uploads::Uploads};
 use crate::{
-    rpc::{plan::Part, refusal::Cause},
+    rpc::{
+        plan::Part,
+        refusal::{Cause, Refusal},
+    },
     shared::{Context, Shared},
 };
 
@@ -42,7 +45,11 @@ impl Writer {
         Change { image, delta, uploaded }: Change,
         prepare: Option<Outcome>,
         stamp: Option<Timestamp>,
-    ) -> Result<Ticket, Cause> {
+    ) -> Result<Ticket, Refusal> {
+        // A prepare was checked when it took the lock. To refuse it now would abort what stands on its other parts.
+        if prepare.is_none() {
+            shard.state.lock().check_damage(&image, &delta)?;
+        }
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
@@ -61,6 +68,7 @@ impl Writer {
             .append(&self.log, base, image, logged, prepare, stamp)
             .map_err(|_| Cause::Rewound)?;
         if changes_existence {
+            state.damage = None;
             state.changes_of_existence += 1;
             state.existence_changed_at = state.history.tip().stamp;
         }

@@ -147,7 +147,7 @@ impl Copies {
             let apply =
                 move || staging.apply(&mut image, &delta).map(|()| Change { image, delta, uploaded: None });
             let change = self.host.offload(apply).await.map_err(|corrupt| unreadable(&template, corrupt))?;
-            Ok::<_, Refusal>(self.writer.append(shard, part, &tip, change, None, stamp)?)
+            self.writer.append(shard, part, &tip, change, None, stamp)
         };
         let ticket = append.await.inspect_err(|_| self.release(shard, pin.clone()))?;
 
@@ -167,12 +167,12 @@ impl Copies {
         part: &Part,
         tip: &Tip<Image>,
         stamp: Option<Timestamp>,
-    ) -> Result<(Tip<Image>, Gate), Cause> {
+    ) -> Result<(Tip<Image>, Gate), Refusal> {
         let nothing = Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
         let trace = self.writer.append(shard, part, tip, nothing, None, stamp)?;
         // An abort may have rewound the shard already, and with that the DROP that freed the name.
         let new = shard.state.lock().history.tip();
-        if new.version > tip.version { Ok((new, trace.gate)) } else { Err(Cause::Rewound) }
+        if new.version > tip.version { Ok((new, trace.gate)) } else { Err(Cause::Rewound.into()) }
     }
 
     async fn ask(&self, template: &ShardId, task: Task, cancel: &Cancel) -> Result<Reply, Refusal> {

@@ -118,6 +118,9 @@ impl Participant {
                 self.host.timeout(bid.wait.grace.saturating_mul(4), run).await.ok_or(Refusal::Unready)??
             }
         };
+        if let Some(change) = &executed.change {
+            shard.state.lock().check_damage(&change.image, &change.delta)?;
+        }
         lock.set_rank(place.rank);
         lock.expect_stamp_above(self.clock.latest());
         // A coordinator that has gone quiet may have left a queue of requests, and each would hold the lock until

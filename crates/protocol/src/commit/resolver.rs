@@ -82,6 +82,20 @@ impl Resolver {
         Ok(found)
     }
 
+    /// Returns once the term of one of `txns` has turned out to be unreadable, so that waiting will not decide it.
+    pub(crate) async fn found_damaged(&self, txns: &[TxnId]) {
+        let is_damaged = |txn: &TxnId| {
+            self.state
+                .lock()
+                .sealing
+                .get(&txn.term)
+                .is_some_and(|sealing| matches!(sealing.get(), Some(Err(_))))
+        };
+        while !txns.iter().any(is_damaged) {
+            self.host.sleep(TICK).await;
+        }
+    }
+
     /// Runs for ever, resolving the transactions whose decisions this node has waited too long for.
     pub async fn resolve_late(self: Arc<Self>, sequencers: impl Sequencers) {
         loop {

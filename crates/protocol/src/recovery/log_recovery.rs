@@ -52,8 +52,8 @@ pub trait RecoveryPeers: Send + Sync {
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
 }
 
-/// Callers that want the same log share one recovery, and its result.
-type Slot = Arc<OnceCell<Arc<SealedLog>>>;
+/// Callers that want the same log share one recovery, and its result. Only later callers try again after a failure.
+type Slot = Arc<OnceCell<Result<Arc<SealedLog>, Corrupt>>>;
 
 pub struct LogRecovery {
     host: Host,
@@ -92,13 +92,13 @@ impl LogRecovery {
 
     /// Whether we know that `writer`'s log is sealed, without asking anyone.
     pub(crate) fn has_recovered(&self, writer: IncarnationId) -> bool {
-        self.known.lock().get(&writer).is_some_and(|(slot, _)| slot.initialized())
+        self.known.lock().get(&writer).is_some_and(|(slot, _)| matches!(slot.get(), Some(Ok(_))))
     }
 
     /// The last holder of `shard` among the writers of the sealed logs that we have in memory.
     pub(crate) fn last_holder(&self, shard: &ShardId) -> Option<(IncarnationId, Holding)> {
         let known = self.known.lock();
-        let sealed = known.values().filter_map(|(slot, _)| slot.get());
+        let sealed = known.values().filter_map(|(slot, _)| slot.get()?.as_ref().ok());
         let holders = sealed.filter_map(|sealed| Some((sealed.writer, *sealed.holdings.get(shard)?)));
         let last = holders.max_by_key(|(_, holding)| holding.epoch);
         // A bound says that the shard has had a later holder.
@@ -118,10 +118,13 @@ impl LogRecovery {
                 known.retain(|_, (_, used_at)| now - *used_at < FORGET_AFTER);
             }
             let (slot, used_at) = known.entry(writer).or_default();
+            if matches!(slot.get(), Some(Err(_))) {
+                *slot = Slot::default();
+            }
             *used_at = now;
             slot.clone()
         };
-        slot.get_or_try_init(|| self.reach_final_point(writer, peers)).await.cloned()
+        slot.get_or_init(|| self.reach_final_point(writer, peers)).await.clone()
     }
 
     /// Closes the log from its newest truncation point, and repeats that until the newest point is a final
@@ -249,7 +252,11 @@ impl LogRecovery {
         let prepares: Vec<_> =
             batches.iter().flat_map(|batch| &batch.entries).filter_map(|entry| entry.prepare).collect();
         let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| decisions.get(txn).is_none()).collect();
-        peers.consult(&in_doubt).await;
+        tokio::select! {
+            biased;
+            () = peers.consult(&in_doubt) => {}
+            () = self.resolver.found_damaged(&in_doubt) => {}
+        }
         self.resolver.resolve(prepares).await
     }
 
