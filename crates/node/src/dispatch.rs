@@ -118,6 +118,7 @@ impl Incarnation {
             let shard = match (opened, &task) {
                 // The shard is ours to open, and the plan will open it along with the others.
                 (Err(Refusal::Unready), Task::Coordinate(..)) => None,
+                (Err(Refusal::Failed(_)), Task::OpenToDrop) => Some(self.shards.open_to_drop(&shard).await?),
                 (opened, _) => Some(opened?),
             };
             is_open = true;
@@ -153,7 +154,7 @@ impl Incarnation {
             }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
-            Task::Open | Task::Coordinate(..) => Ok(Reply::Done),
+            Task::Open | Task::OpenToDrop | Task::Coordinate(..) => Ok(Reply::Done),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }

@@ -267,12 +267,37 @@ fn known_bug_a_damaged_decision_stops_every_database_of_a_dead_node() {
 }
 
 #[test]
-#[should_panic(expected = "the drop is refused")]
-fn known_bug_a_database_that_cannot_be_opened_cannot_be_dropped() {
+fn a_database_that_cannot_be_opened_can_be_dropped_and_its_name_used_again() {
     on_one_node(SECOND, async |cluster| {
+        assert_eq!(ask(cluster, "CREATE ROLE clerk; GRANT ALL ON DATABASE shop TO clerk").await, "");
         cluster.sleep(10 * SECOND).await;
+        let before = ask(cluster, "SELECT now()").await;
         let newest = &cluster.bucket.keys("/shop/image/")[0];
         restart_without(cluster, newest).await;
-        assert!(!ask(cluster, "DROP DATABASE shop").await.contains(newest), "the drop is refused");
+        // None of these may give up what the database holds.
+        for statement in
+            ["DROP SCHEMA shop", "BEGIN; DROP DATABASE shop; ROLLBACK", "DROP DATABASE shop; SELECT 1 / 0"]
+        {
+            assert_ne!(ask(cluster, statement).await, "");
+            assert!(ask(cluster, BALANCE).await.contains(newest), "{statement}");
+        }
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(*) FROM pg_database WHERE datname = 'shop'").await, "0");
+        let past = ask(cluster, &format!("SET bucketbound.as_of = '{before}'; {BALANCE}")).await;
+        assert!(past.contains("XX001"), "{past}");
+        assert_eq!(ask(cluster, "CREATE DATABASE shop TEMPLATE mill").await, "");
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "100");
+    });
+}
+
+/// Its last owner may be alive, and cannot be fenced.
+#[test]
+#[should_panic(expected = "the drop is refused")]
+fn known_bug_a_database_whose_last_owners_log_is_unreadable_cannot_be_dropped() {
+    without_snapshots(async |cluster| {
+        let (decision, _) = damage_a_decision(cluster).await;
+        assert!(!ask(cluster, "DROP DATABASE shop").await.contains(&decision), "the drop is refused");
     });
 }

@@ -46,6 +46,8 @@ pub struct DatabaseId(u64);
 impl DatabaseId {
     /// Stands for a database that does not exist, and for `postgres`, which was never created.
     pub const NONE: Self = Self(0);
+    /// That of every [condemned] database.
+    const CONDEMNED: Self = Self(u64::MAX);
 
     /// Reads the answer to [`Statement::identify`].
     pub fn from_answer(answer: &Answer) -> Self {
@@ -60,6 +62,12 @@ impl DatabaseId {
 /// Refuses a statement that is confined to another database than the one in `image`. The error is the same
 /// whether the name is free or in use again, so a removed merchant does not learn of its successor.
 pub fn check_identity(image: &Image, name: &str, statement: &Statement) -> Result<()> {
+    if DatabaseId::of(image) == DatabaseId::CONDEMNED && !Management::is(statement) {
+        fail!(
+            CORRUPT,
+            "database \"{name}\" cannot be read: it was damaged, and has been given up to be dropped"
+        );
+    }
     match statement.confined_to {
         None => Ok(()),
         Some(id) if id == DatabaseId::of(image) => Ok(()),
@@ -99,6 +107,25 @@ static BLANK: LazyLock<Bytes> = LazyLock::new(|| {
 
 fn create(image: &mut Image) {
     image.apply(account::unstoppable(|| &**BLANK)).expect("the image is empty, as the delta expects");
+}
+
+/// What takes the place of a database that cannot be opened, so that it can be dropped like any other. It allows
+/// nothing else.
+pub fn condemned() -> Image {
+    let mut image = Image::empty();
+    create(&mut image);
+    image.with_identity(DatabaseId::CONDEMNED.0)
+}
+
+/// Whether the statement drops the database `name`, whatever that holds.
+pub fn drops_database(statement: &Statement, name: &str) -> bool {
+    let drops = |management: Management| {
+        let mut image = condemned();
+        management.apply(&mut image, name, true).is_ok() && image.is_empty()
+    };
+    Management::is(statement)
+        && statement.confined_to.is_none()
+        && Management::parse(statement).is_ok_and(drops)
 }
 
 pub fn is_missing(image: &Image, name: &str) -> bool {
@@ -164,7 +191,7 @@ impl Management {
             read_only: statement.read_only,
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
             identifies: *statement.template == *IDENTIFY,
-            new_id: DatabaseId(statement.seed.max(1)),
+            new_id: DatabaseId(statement.seed.clamp(1, u64::MAX - 1)),
         })
     }
 

@@ -9,7 +9,7 @@ use pages::Image;
 use parking_lot::Mutex;
 use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
-use values::SqlError;
+use values::{SqlError, SqlState};
 
 use super::{interactive::Interactive, past::moment_of};
 use crate::{
@@ -206,7 +206,7 @@ impl Client {
     }
 
     async fn see_through(&self, whole: &Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
-        let (mut plan, mut missing) = (whole.clone(), None);
+        let (mut plan, mut missing, mut may_condemn) = (whole.clone(), None, true);
         loop {
             match self.submit(&plan, cancel).await {
                 Ok(Reply::Results(results)) => {
@@ -227,6 +227,11 @@ impl Client {
                     let error;
                     (plan, error) = self.without(&plan, &shard)?;
                     missing = error.map(|error| (shard, error)).or(missing);
+                }
+                Err(Refusal::Failed(error)) if error.state == SqlState::CORRUPT && may_condemn => {
+                    let Some(shard) = plan.only_drops() else { return Err(Refusal::Failed(error)) };
+                    may_condemn = false;
+                    Box::pin(self.ask(shard, Task::OpenToDrop, false, cancel)).await?;
                 }
                 Err(refusal) => return Err(refusal),
             }
@@ -302,6 +307,8 @@ impl Client {
         let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
         let reply = match moment {
             Some(moment) => Box::pin(self.ask_as_of(moment, &shard, task, creates, cancel)).await,
+            // A drop looks the same whatever it drops, and that may be unreadable.
+            None if sql::drops_database(&statement, &shard.0) => Err(Refusal::NoSuchShard(shard)),
             None => self.ask(&shard, task, creates, cancel).await,
         };
         match reply {

@@ -121,6 +121,8 @@ pub enum Task {
     },
     /// Commit a part that is this shortage's reservation.
     Reserve(Arc<Part>, Box<Shortage>),
+    /// Open the shard, even at the price of all that it holds.
+    OpenToDrop,
 }
 
 impl Task {

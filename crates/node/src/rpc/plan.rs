@@ -129,6 +129,14 @@ impl Plan {
         self.order.iter().all(|&part| part < self.parts.len())
     }
 
+    /// The database that it drops, if it does nothing else but forget the grants.
+    pub fn only_drops(&self) -> Option<&ShardId> {
+        let mut parts = self.parts.iter().filter(|part| *part.shard.0 != *front::ROLES_DATABASE);
+        let (Some(part), None, Goal::Commit) = (parts.next(), parts.next(), self.goal) else { return None };
+        matches!(&part.statements[..], [only] if sql::drops_database(only, &part.shard.0))
+            .then_some(&part.shard)
+    }
+
     pub fn may_commit(&self) -> bool {
         self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write())
     }

@@ -7,7 +7,8 @@ use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{
-    Acquired, Epoch, History, IncarnationId, Members, NotAcquired, ShardId, Takeover, Timestamp, Version,
+    Acquired, Epoch, History, IncarnationId, Members, NotAcquired, Recovered, ShardId, Takeover, Timestamp,
+    Version,
 };
 use tokio::sync::SetOnce;
 
@@ -32,6 +33,15 @@ const LONG_CHAIN: u64 = 3;
 const LONG_REPLAY_BYTES: usize = 256 << 10;
 
 type Opening = Arc<SetOnce<Result<Arc<Shard>, Refusal>>>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    Serve {
+        creates: bool,
+    },
+    /// Serve it too if it can be read, and otherwise give up what it holds.
+    Drop,
+}
 
 #[derive(Clone)]
 enum Slot {
@@ -120,7 +130,7 @@ impl Shards {
             let start = || {
                 ours = true;
                 let opening = Opening::default();
-                self.host.duty(self.clone().take_over(id.clone(), creates, opening.clone()));
+                self.host.duty(self.clone().take_over(id.clone(), Aim::Serve { creates }, opening.clone()));
                 Slot::Opening(opening)
             };
             let slot = self.slots.write().entry(id.clone()).or_insert_with(start).clone();
@@ -136,13 +146,28 @@ impl Shards {
         }
     }
 
-    async fn take_over(self: Arc<Self>, id: ShardId, creates: bool, opening: Opening) {
-        let result = self.acquire(&id, creates).await;
+    /// Opens a shard that has just proved unreadable, with a [condemned](sql::condemned) database in its place.
+    pub async fn open_to_drop(self: &Arc<Self>, id: &ShardId) -> Result<Arc<Shard>, Refusal> {
+        let opening = Opening::default();
+        match self.slots.write().get_mut(id) {
+            Some(Slot::Opening(failed)) if matches!(failed.get(), Some(Err(_))) => *failed = opening.clone(),
+            _ => return Err(Cause::Moving.into()),
+        }
+        self.host.duty(self.clone().take_over(id.clone(), Aim::Drop, opening.clone()));
+        self.host.timeout(OPEN_PATIENCE, opening.wait()).await.ok_or(Cause::Moving)?.clone()
+    }
+
+    async fn take_over(self: Arc<Self>, id: ShardId, aim: Aim, opening: Opening) {
+        let result = self.acquire(&id, aim).await;
         match &result {
             Err(Refusal::Failed(_)) => {
                 let _ = opening.set(result);
                 self.host.sleep(REMEMBER_DAMAGE).await;
-                return self.remove(&id);
+                let mut slots = self.slots.write();
+                if matches!(slots.get(&id), Some(Slot::Opening(last)) if Arc::ptr_eq(last, &opening)) {
+                    slots.remove(&id);
+                }
+                return;
             }
             Ok(shard) => drop(self.slots.write().insert(id, Slot::Open(shard.clone()))),
             Err(_) => self.remove(&id),
@@ -150,7 +175,7 @@ impl Shards {
         let _ = opening.set(result);
     }
 
-    async fn acquire(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+    async fn acquire(self: &Arc<Self>, id: &ShardId, aim: Aim) -> Result<Arc<Shard>, Refusal> {
         // When a whole cluster starts, the first node is home to every shard until the others have joined,
         // and they do so while it waits for the logs. If every node is cordoned, a shard has no home.
         let first_home = self.members.roster().home(id, |_| true);
@@ -167,7 +192,7 @@ impl Shards {
             shard: id,
             claims_instead: &claims_instead,
         };
-        match takeover.acquire(self.me, creates).await {
+        match takeover.acquire(self.me, aim == Aim::Serve { creates: true }).await {
             Ok(acquired) => self.recover(id, acquired).await,
             Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
             Err(NotAcquired::Held(holder)) => {
@@ -175,8 +200,30 @@ impl Shards {
                 Err(Refusal::Elsewhere(holder))
             }
             Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
-            Err(NotAcquired::Unreadable(trouble)) => Err(unreadable(id, trouble)),
+            Err(NotAcquired::Unreadable(trouble)) => {
+                if aim == Aim::Drop
+                    && let Some(acquired) = takeover.abandon(self.me).await
+                {
+                    tracing::warn!(shard = %id, %trouble, "giving up a damaged database, so that it can be dropped");
+                    return self.condemn(id, acquired).await;
+                }
+                Err(unreadable(id, trouble))
+            }
         }
+    }
+
+    async fn condemn(
+        self: &Arc<Self>,
+        id: &ShardId,
+        mut acquired: Acquired<(Archive, Image)>,
+    ) -> Result<Arc<Shard>, Refusal> {
+        // It has always been so, or a reader of the past would be told that there was no such database.
+        let (stamp, delta) = (Timestamp(1), sql::condemned().delta_from(&Image::empty()));
+        acquired.changes.push(Recovered { stamp, logged: delta.clone(), delta });
+        let shard = self.recover(id, acquired).await?;
+        // No log holds that change, so nothing may build on it before a snapshot does.
+        self.snapshotter.snapshot(&shard, false).await?;
+        Ok(shard)
     }
 
     async fn recover(

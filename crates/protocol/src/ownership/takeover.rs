@@ -243,6 +243,18 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version, witness })
     }
 
+    /// For a shard that `acquire` has claimed for `me`, and could not rebuild. It begins again as an empty one, which
+    /// outranks all that it held once it has a snapshot. `None` unless the last holder is known to be fenced.
+    pub async fn abandon(&self, me: IncarnationId) -> Option<Acquired<S::State>> {
+        let (listing, stored) = self.survey().await;
+        let epoch = listing.newest_lease?;
+        let lease = self.read_lease(epoch).await.ok().filter(|lease| lease.holder == me)?;
+        let witness = Witness::default().with(epoch, me).agreeing_with(&stored, self.shard).ok()?;
+        let (snapshot, version) =
+            (self.snapshots.open(self.shard, None, epoch).await.ok()?, Version { epoch, counter: 0 });
+        Some(Acquired { epoch, lease, from: None, snapshot, changes: Vec::new(), version, witness })
+    }
+
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
     /// it must be run on a `stores::Rehearsal` of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
