@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sql::scan::{Modes, identifier_list};
+use sql::scan::{Modes, split_names};
 use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 
 use crate::{
@@ -218,6 +218,14 @@ impl Settings {
         given.filter(|name| !matches!(*name, "" | "$user" | "pg_temp")).chain(default)
     }
 
+    /// Whether `$user` comes before every entry that names a database.
+    pub fn begins_with_user(&self) -> bool {
+        let is_place = |name: &&String| !matches!(name.as_str(), "" | "pg_catalog" | "pg_temp");
+        self.search_path
+            .as_ref()
+            .is_none_or(|path| path.names.iter().find(is_place).is_some_and(|it| it == "$user"))
+    }
+
     /// Those that name a database.
     pub fn places(&self) -> impl Iterator<Item = &str> {
         self.schemas().filter(|name| *name != "pg_catalog")
@@ -252,7 +260,7 @@ impl Settings {
     /// For a value from the startup message or `set_config`, where a list is one string.
     pub fn set_from_text(&mut self, name: &str, value: &str) -> Result<()> {
         match name {
-            "search_path" => self.set(name, &identifier_list(value).ok_or_else(|| invalid(name, value))?),
+            "search_path" => self.set(name, &split_names(value, ',').ok_or_else(|| invalid(name, value))?),
             _ => self.set(name, &[value.into()]),
         }
     }

@@ -14,7 +14,7 @@ pub use crate::namespace::{Name, Namespace, PUBLIC_ID, STORED_PATH};
 pub type Id = u32;
 
 /// Lower oids are PostgreSQL's own.
-const FIRST_ID: Id = 16384;
+pub const FIRST_ID: Id = 16384;
 const FORMAT: u8 = 5;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;

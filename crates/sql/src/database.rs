@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Answer, Command, Effect, Limits, Object, Reached, Statement, Stop, advisory,
+    Answer, Command, Effect, Limits, Object, PUBLIC, Reached, Statement, Stop, advisory,
     catalog::Catalog,
     define::{self, tree::Managed},
     schema,
@@ -30,7 +30,7 @@ use crate::{
 pub const ALWAYS_THERE: &str = "postgres";
 
 /// As the TEMPLATE of CREATE DATABASE, these ask for what a new database is anyway.
-pub(crate) const BLANK_TEMPLATES: [&str; 3] = ["template0", "template1", "default"];
+pub(crate) const BLANK_TEMPLATES: [&str; 2] = ["template0", "template1"];
 
 /// The template of [`Statement::probe`]. No client can send it, since it has no statement in it.
 pub const PROBE: &str = "-- exists";
@@ -147,6 +147,8 @@ pub fn existing<'a>(image: &'a Image, name: &str, statements: &[&Statement]) -> 
 
 /// CREATE or DROP DATABASE, or a probe. It concerns the whole file, so it is not planned or run as other statements are.
 pub struct Management {
+    /// The database that a client's statement names.
+    named: Option<String>,
     command: Command,
     /// IF EXISTS, IF NOT EXISTS, or a probe that takes either answer.
     lenient: bool,
@@ -177,17 +179,31 @@ impl Management {
     }
 
     pub fn parse(statement: &Statement) -> Result<Self> {
-        let probe = |lenient| Managed { command: Command::Select, lenient, cascade: false, copies: false };
-        let Managed { command, lenient, cascade, copies } = match &*statement.template {
+        let probe = |lenient| Managed {
+            name: String::new(),
+            command: Command::Select,
+            lenient,
+            cascade: false,
+            copies: None,
+        };
+        let Managed { name, command, lenient, cascade, copies } = match &*statement.template {
             PROBE | IDENTIFY => probe(true),
             STILL_ABSENT => probe(false),
             template => syntax::read(template, define::read::database)?,
         };
+        // Rights, grants and the audit log have gone by what the scanner made of it.
+        let is_clients = command != Command::Select && statement.naming.reached != Reached::Directly;
+        let copied = statement.arguments.last_text().filter(|_| statement.effect == Effect::CopyDatabase);
+        if is_clients && (!statement.naming.manages_database || copies.as_deref() != copied) {
+            return Err(misread());
+        }
+        let is_own = name == PUBLIC && statement.naming.reached == Reached::ByConnection;
         Ok(Self {
+            named: is_clients.then(|| if is_own { ALWAYS_THERE.into() } else { name }),
             command,
             lenient,
             cascade,
-            copies: copies || statement.effect == Effect::CopyDatabase,
+            copies: copies.is_some() || statement.effect == Effect::CopyDatabase,
             read_only: statement.read_only,
             may_create: statement.creates_database() || statement.naming.reached == Reached::Directly,
             identifies: *statement.template == *IDENTIFY,
@@ -196,6 +212,9 @@ impl Management {
     }
 
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
+        if self.named.as_ref().is_some_and(|named| named != name) {
+            return Err(misread());
+        }
         let exists = !image.is_empty() || name == ALWAYS_THERE;
         match (self.command, exists) {
             (Command::Select, true) if self.identifies => {
@@ -269,6 +288,10 @@ impl Copying {
             _ => Ok(image.with_identity(self.creation.new_id.0)),
         }
     }
+}
+
+fn misread() -> SqlError {
+    SqlError::unsupported("this spelling of a database's name", "Write it in double quotes.")
 }
 
 fn not_alone() -> SqlError {

@@ -54,7 +54,7 @@ pub use answer::{Answer, Column, Command, Description, Object, Row};
 pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
-pub use naming::{Naming, PUBLIC, Reached, SessionNames};
+pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Shortage};
 pub use staging::Staging;

@@ -98,6 +98,9 @@ impl Catalog {
 
     /// Where a statement's unqualified names are looked for.
     pub fn path(&self, statement: &Statement) -> Path {
+        if !statement.naming.leads.here() {
+            return Path::default();
+        }
         let settings = statement.settings.as_deref();
         let given = settings.and_then(|settings| settings.search_path.as_deref());
         if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &self.schemas[..])

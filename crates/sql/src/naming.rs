@@ -2,13 +2,17 @@
 //!
 //! To a client of `postgres` a database is also a schema. So what the catalogs call it, and what it means for it to be
 //! missing, depend on how the client came to it. The template has lost that, and it travels beside it.
+//!
+//! It is also what the scanner concluded, and the engine holds the statement to it. Merchants have the same names, so one
+//! that is meant for another database would be found here too. It is refused instead: an unqualified name unless the
+//! search path [leads](Leads) here, and a qualified one unless the scanner has [seen](Naming::schemas) it.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, fail};
 
-use crate::Statement;
+use crate::{Statement, catalog::Catalog, namespace::SYSTEM_SCHEMAS, scan};
 
 /// What a client calls the database that it connected to, when it speaks of it as a schema.
 pub const PUBLIC: &str = "public";
@@ -18,10 +22,31 @@ pub struct Naming {
     pub reached: Reached,
     /// The client connected to a database other than `postgres`, so to it a schema is one inside a database.
     pub sees_schemas: bool,
-    /// Whether the search path goes on to other databases. One statement touches one, so we cannot look there.
-    pub path_continues: bool,
+    pub leads: Leads,
+    /// The schemas that the scanner saw named after the database, as in `m1.audit.events`.
+    pub schemas: Vec<String>,
+    /// It was authorised and audited as CREATE or DROP DATABASE.
+    pub manages_database: bool,
     /// Only for a statement that may ask about it.
     pub session: Option<Box<SessionNames>>,
+}
+
+/// Where the search path leads, seen from the database that a statement runs on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leads {
+    #[default]
+    Here,
+    /// Here, and then to other databases. One statement touches one, so we cannot look there.
+    Onward,
+    Elsewhere,
+    /// The statement seemed to need no database, and runs on an empty image. No name means anything in that.
+    Nowhere,
+}
+
+impl Leads {
+    pub fn here(self) -> bool {
+        matches!(self, Self::Here | Self::Onward)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,41 +80,114 @@ impl Naming {
         !self.sees_schemas && matches!(self.reached, Reached::ByQualifier | Reached::BySearchPath)
     }
 
-    /// For whatever is about to answer that there is no such relation.
+    /// Whether `a.t` means this database's schema `a` to the client, as it does in a template and in the catalog.
+    pub(crate) fn is_at_home(&self) -> bool {
+        self.reached == Reached::Directly || (self.sees_schemas && self.leads.here())
+    }
+
+    /// For whatever is about to answer that an unqualified name finds nothing.
     pub(crate) fn check_absent(&self) -> Result<()> {
-        if !self.path_continues {
+        match self.leads {
+            Leads::Here => Ok(()),
+            Leads::Onward => Err(SqlError::unsupported(
+                "looking for a name beyond the first entry of search_path",
+                "The first entry does not have it. Qualify the name, or leave one entry in search_path.",
+            )),
+            Leads::Elsewhere | Leads::Nowhere => Err(SqlError::unsupported(
+                "an unqualified name in a statement that does not run where search_path leads",
+                "Qualify the name, or put its database first in search_path, before any \"$user\".",
+            )),
+        }
+    }
+
+    /// For a statement that writes, and takes a number for a relation. Each database counts its own oids, so nothing
+    /// says which one's catalog a client of several has it from.
+    pub(crate) fn check_oid(&self) -> Result<()> {
+        if self.is_at_home() {
             return Ok(());
         }
-        Err(SqlError::unsupported(
-            "looking for a name beyond the first entry of search_path",
-            "The first entry does not have it. Qualify the name, or leave one entry in search_path.",
-        ))
+        let what = "a relation's oid in a statement that writes, unless you connected to its database,";
+        Err(SqlError::unsupported(what, "Give the relation's name."))
     }
+
+    /// For a schema's name in a template. Unless the scanner left it there, the client means another database by it.
+    fn check_seen(&self, schema: &str) -> Result<()> {
+        let is_seen =
+            schema == PUBLIC || is_system_schema(schema) || self.schemas.iter().any(|it| it == schema);
+        if is_seen || self.is_at_home() { Ok(()) } else { Err(beyond(schema)) }
+    }
+
+    /// Does that for each of the catalog's schemas that the template names. Any other gives an error anyway.
+    pub(crate) fn check_schemas(&self, template: &str, catalog: &Catalog) -> Result<()> {
+        if self.is_at_home() || catalog.schemas.iter().all(|schema| schema.name == PUBLIC) {
+            return Ok(());
+        }
+        let named = scan::qualifiers(template)?;
+        named
+            .iter()
+            .filter(|name| catalog.find_schema(name).is_some())
+            .try_for_each(|name| self.check_seen(name))
+    }
+}
+
+pub fn is_system_schema(name: &str) -> bool {
+    SYSTEM_SCHEMAS.iter().any(|(_, own)| *own == name)
+}
+
+/// Refuses a qualifier that the statement was not routed by.
+pub fn beyond(qualifier: &str) -> SqlError {
+    SqlError::unsupported(
+        format_args!("the qualifier \"{qualifier}\" in this place"),
+        "It cannot choose the statement's database there. Put that first in search_path, and leave the qualifier out.",
+    )
 }
 
 pub fn no_schema<T>(name: &str) -> Result<T> {
     fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist")
 }
 
-/// What the client hears of an error, which was met on an empty stand-in if the database is `missing`.
-pub fn explain(error: SqlError, statement: &Statement, missing: Option<&str>) -> SqlError {
-    let kinds = ["relation ", "table ", "view ", "sequence ", "index ", "constraint "];
-    let is_of_name = matches!(error.state, SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_OBJECT)
-        && kinds.iter().any(|kind| error.message.starts_with(kind))
-        && !error.message.contains(" of relation ")
-        && !error.message.contains(" for table ");
-    if !is_of_name {
-        return error;
+/// What the client hears of an error in `database`, which was met on an empty stand-in if that `is_missing`.
+pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_missing: bool) -> SqlError {
+    let naming = &statement.naming;
+    if error.message == NO_SCHEMA_SELECTED {
+        return naming.check_absent().err().unwrap_or(error);
     }
+    let Some((kind, name)) = what_is_absent(&error) else { return error };
     // A query or a write misses the table, and so does a definition by a query. Anything else misses the schema.
     let words = || statement.template.split(|letter: char| !letter.is_ascii_alphabetic());
     let verb = words().next().unwrap_or_default();
     let verbs = ["", "select", "insert", "update", "delete", "with", "table", "values"];
     let is_data = verbs.iter().any(|own| own.eq_ignore_ascii_case(verb))
         || words().any(|word| word.eq_ignore_ascii_case("select"));
-    let better = match missing {
-        Some(name) if statement.naming.reached == Reached::ByQualifier && !is_data => no_schema(name),
-        _ => statement.naming.check_absent(),
+    let is_in_text = || statement.template.to_lowercase().contains(&database.to_lowercase());
+    let misses_schema = is_missing && naming.reached == Reached::ByQualifier;
+    let better = match (kind, name.split_once('.')) {
+        ("type" | "function", None) if values::is_builtin(name) || naming.leads == Leads::Nowhere => Ok(()),
+        _ if misses_schema && (!is_data || (kind != "relation" && name.contains('.'))) => no_schema(database),
+        ("relation" | "type" | "function" | "constraint", None) => naming.check_absent(),
+        // The database's name is in a value, which was read as the client meant it, unless the scanner left it in the text.
+        _ if name.split('.').next() == Some(database) && !is_in_text() => Ok(()),
+        ("schema", _) => naming.check_seen(name),
+        (_, Some((schema, _))) => naming.check_seen(schema),
+        _ => Ok(()),
     };
+    if naming.means_schema() && name.starts_with("public.") {
+        error.message = error.message.replacen(PUBLIC, database, 1);
+    }
     better.err().unwrap_or(error)
+}
+
+pub const NO_SCHEMA_SELECTED: &str = "no schema has been selected to create in";
+
+/// The kind and the name of what an error says does not exist.
+fn what_is_absent(error: &SqlError) -> Option<(&str, &str)> {
+    const KINDS: [&str; 9] =
+        ["relation", "table", "view", "sequence", "index", "constraint", "type", "function", "schema"];
+    let (kind, name) = error.message.strip_suffix(" does not exist")?.split_once(' ')?;
+    let name = if kind == "function" {
+        name.split('(').next()?
+    } else {
+        name.strip_prefix('"')?.strip_suffix('"')?
+    };
+    (KINDS.contains(&kind) && !name.contains("\" ")).then_some((kind, name))
 }

@@ -212,7 +212,11 @@ impl Catalog {
             name.schema.iter().try_for_each(|schema| self.schema(schema).map(drop))?;
             // Every table's row is a type too.
             let is_row = matches!(self.find(&name, path), Some(Relation::Table(_) | Relation::View(_)));
-            return if is_row { syntax::refuse("a row as a value") } else { Err(error) };
+            return match name.schema {
+                _ if is_row => syntax::refuse("a row as a value"),
+                Some(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
+                None => Err(error),
+            };
         };
         if !syntax::type_name(written).1.is_empty() {
             fail!(SYNTAX_ERROR, "type modifier is not allowed for type \"{name}\"");

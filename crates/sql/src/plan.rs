@@ -36,6 +36,8 @@ pub struct Plan {
     pub reads_in_zone: bool,
     /// It calls `setval`.
     pub sets_sequence: bool,
+    /// It takes a number for a relation, and reads no catalog that the number could come from.
+    pub takes_oid: bool,
     pub work: Work,
 }
 

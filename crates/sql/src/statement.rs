@@ -6,7 +6,8 @@
 //! in PostgreSQL's dialect, with two changes that make it the same for every database and for most
 //! values, so that its plan is made once:
 //!
-//! - The database's name is gone wherever it qualified a name. A schema's stays. The name in CREATE or DROP DATABASE stays, and is ignored.
+//! - The database's name is gone wherever it qualified a name, and the schema's is there: `m1.t` is `public.t`.
+//!   A name in a string stays as the client wrote it, and so does the one in CREATE or DROP DATABASE.
 //! - In SELECT, VALUES, INSERT, UPDATE and DELETE, a number or string may be lifted into an
 //!   argument wherever the grammar allows a parameter. That excludes `numeric(12, 2)` and
 //!   `ESCAPE '!'`. Ours allows `DATE $1` and `INTERVAL $1`. Lifting never changes the meaning: where a
@@ -27,6 +28,7 @@ use values::{Env, Type, Value};
 
 use crate::{
     CurrentValues, Naming, Staging,
+    catalog::{FIRST_ID, PUBLIC_ID},
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     sequence::Grants,
 };
@@ -210,7 +212,7 @@ impl Statement {
     /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.
     pub fn size_in_bytes(&self) -> usize {
         let session = self.naming.session.as_deref();
-        let path = session.iter().flat_map(|session| &session.path);
+        let path = session.iter().flat_map(|session| &session.path).chain(&self.naming.schemas);
         let settings = session.iter().flat_map(|session| &session.settings);
         let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
         let roles = self.roles.iter().flat_map(|all| all.iter().map(|(name, ..)| name));
@@ -295,6 +297,23 @@ pub struct Argument<'a> {
 }
 
 impl Argument<'_> {
+    /// Whether it may be the oid of something that a database has defined, or of its `public`, or a list with one.
+    pub(crate) fn may_be_oid(&self) -> bool {
+        let is_oid = |number: u64| number > u64::from(FIRST_ID) || number == u64::from(PUBLIC_ID);
+        let is_number = |ty: Type| ty.is_integer() || ty == Type::Oid;
+        let bytes = self.bytes.unwrap_or_default();
+        match (self.source, Type::from_oid(self.oid)) {
+            (Source::Parameter(Format::Binary), Some(ty)) if is_number(ty) => {
+                is_oid(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+            }
+            (Source::Parameter(Format::Binary), Some(ty)) if ty != Type::Text => {
+                ty.element().is_some_and(is_number)
+            }
+            _ => (bytes.split(|byte| b"{,} ".contains(byte)))
+                .any(|digits| str::from_utf8(digits).is_ok_and(|digits| digits.parse().is_ok_and(is_oid))),
+        }
+    }
+
     pub(crate) fn decode(&self, ty: Type, env: &Env) -> values::Result<Value> {
         const BYTES_PER_STEP: usize = 8;
         let Some(bytes) = self.bytes else { return Ok(Value::Null) };

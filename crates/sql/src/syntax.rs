@@ -263,10 +263,17 @@ pub fn object_name(object: &ObjectName) -> Result<Name> {
 
 /// A name inside a string, as in `'audit.events'::regclass`.
 pub fn name_in(text: &str) -> Result<Name> {
-    match is_plain(text) {
-        true => Ok(Name::plain(text)),
-        false => object_name(&parse(text, |parser| parser.parse_object_name(false))?),
+    match &mut parts_in(text)?[..] {
+        [name] => Ok(Name::plain(std::mem::take(name))),
+        [schema, name] => Ok(Name { schema: Some(std::mem::take(schema)), name: std::mem::take(name) }),
+        _ => refuse(format_args!("the name {text:.200}")),
     }
+}
+
+/// The parts of such a name.
+pub fn parts_in(text: &str) -> Result<Vec<String>> {
+    let parts = scan::split_names(text, '.').filter(|parts| !parts.is_empty());
+    parts.ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))
 }
 
 /// A name that nothing can qualify, such as a column's in a list of them.

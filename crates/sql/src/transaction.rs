@@ -7,7 +7,8 @@ use account::Metered;
 use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
-    Answer, Column, Command, Description, Format, Formats, Progress, Source, Statement, Stop, advisory,
+    Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
+    advisory,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
@@ -41,16 +42,13 @@ impl<'a> Transaction<'a> {
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
+        statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         self.caches.plan(&self.schema, statement)
     }
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
         let context = self.connection.context();
-        naming::explain(
-            self.schema.catalog.explain(error),
-            statement,
-            context.is_missing.then_some(&context.database),
-        )
+        naming::explain(self.schema.catalog.explain(error), statement, &context.database, context.is_missing)
     }
 
     /// Says that the image is only a stand-in for a database that does not exist.
@@ -215,7 +213,8 @@ impl<'a> Transaction<'a> {
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
         context.sessions.clone_from(&statement.sessions);
-        if context.is_missing {
+        context.writes = plan.writes;
+        if context.is_missing && statement.naming.reached == Reached::BySearchPath {
             statement.naming.check_absent()?;
         }
         context.counters.begin(statement);
@@ -301,6 +300,9 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     }
     if plan.writes && statement.read_only {
         return Err(read_only(plan.command));
+    }
+    if plan.writes && plan.takes_oid {
+        statement.naming.check_oid()?;
     }
     if plan.sets_sequence && !statement.sets_sequence() {
         return Err(SqlError::unsupported("this spelling of setval", "Write its name without quotes."));

@@ -9,6 +9,7 @@ mod generated;
 mod generator;
 mod names;
 mod pair;
+mod pool;
 mod psql;
 mod reports;
 mod scripts;

@@ -28,10 +28,15 @@ impl Servers {
         Ok(Self { cluster, postgres, _dir: dir })
     }
 
+    /// Sessions on `postgres`, where a database of ours is a schema of PostgreSQL's.
+    pub async fn pool(&self, number: u64) -> Result<Pair> {
+        let ours = Wire::connect(&self.cluster.node(number as usize % 2).sql.to_string()).await?;
+        Ok(Pair { ours, real: Wire::connect(&self.postgres.address()).await? })
+    }
+
     /// Sessions in a new database of ours, and a new schema of PostgreSQL's.
     pub async fn pair(&self, number: u64) -> Result<Pair> {
-        let mut ours = Wire::connect(&self.cluster.node(number as usize % 2).sql.to_string()).await?;
-        let mut real = Wire::connect(&self.postgres.address()).await?;
+        let Pair { mut ours, mut real } = self.pool(number).await?;
         ours.run(&format!("CREATE DATABASE d{number}")).await?;
         real.run(&format!("CREATE SCHEMA d{number}")).await?;
         for wire in [&mut ours, &mut real] {

@@ -4,7 +4,7 @@ use sql::{
     Arguments, Effect, Format, Statement,
     scan::{Query, RoleAction, RoleChange},
 };
-use values::{Result, Type, fail};
+use values::{Result, SqlError, Type, fail};
 
 use super::{Session, fairness::TURN, pending::Reply};
 use crate::{
@@ -117,6 +117,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Goes before CREATE or DROP DATABASE, in its transaction.
     pub(super) async fn manage_database(&mut self, database: &str, query: &Query) -> Result<()> {
+        // Such a database can no longer be created, but an older bucket may have one.
+        if let Some(template) = query.blank_template
+            && self.backend.exists(template).await?
+        {
+            let hint = "That name stands for an empty database. Restore a dump of it under another.";
+            return Err(SqlError::unsupported(format_args!("copying a database called {template}"), hint));
+        }
         if query.drops_database && (self.block.changes_roles || self.backend.exists(ROLES_DATABASE).await?) {
             self.begin_changing_roles()?;
             store::forgetting(database).into_iter().try_for_each(|it| self.defer(it, Reply::Silent))?;

@@ -34,7 +34,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Readies a client's statement for the backend, confined to the database that its role was granted.
-    pub(super) async fn routed(&mut self, database: Arc<str>, statement: Statement) -> Result<Routed> {
+    pub(super) async fn routed(&mut self, database: Arc<str>, mut statement: Statement) -> Result<Routed> {
+        self.heed_users_database(&database, &mut statement).await?;
         let mut routed = Routed { terms: self.terms(&database), database, statement };
         self.show_temporary(&routed.database, &mut routed.statement);
         if !self.access.confine(&routed.database, &mut routed.statement)? {

@@ -2,7 +2,7 @@
 //!
 //! Each database has a catalog of its own, where PostgreSQL has one for all schemas. Tools ask for a
 //! schema's tables by its name and then for their details by oid, so the first kind of query picks
-//! the database and the second stays with it.
+//! the database, and a query that has an oid in it stays with the database of the statement before it.
 //!
 //! Which databases and roles there are is no part of any one database. The session finds that out
 //! inside the client's transaction, so that it is true of the same moment, and sends it with the statement.
@@ -10,46 +10,69 @@
 use std::{pin::pin, sync::Arc};
 
 use sql::{
-    PUBLIC, Reached, Statement,
+    Leads, PUBLIC, Reached, Statement,
     scan::{Query, Subject},
 };
-use values::Result;
+use values::{Result, SqlError};
 
 use super::{Session, control, transaction::Status};
 use crate::{Backend, Transaction, roles};
 
+fn two_catalogs() -> SqlError {
+    SqlError::unsupported(
+        "a statement that reads one database's catalogs and uses another database",
+        "Use one statement for each database, and qualify its names or set search_path.",
+    )
+}
+
 impl<B: Backend> Session<'_, B> {
-    /// The database whose catalog answers `query`, which the search path sends to `current`.
+    /// The database whose catalog answers `query`, which its names or the search path send to `routed`.
     pub(super) async fn aim_at_catalog(
         &mut self,
         query: &Query,
         statement: &mut Statement,
-        current: Arc<str>,
+        routed: Arc<str>,
     ) -> Result<Arc<str>> {
-        let named = match &query.names.subject {
-            Subject::Unsaid => self.catalog_in_use.take(),
-            Subject::Schema(schema) => control::operand(schema, &statement.arguments).ok().map(Arc::from),
-            Subject::SearchPath | Subject::Database(_) | Subject::OwnDatabase => None,
+        let mut named: Vec<Arc<str>> = match &query.names.subject {
+            Subject::Unsaid if query.reads_only_catalog() && query.may_ask_by_oid(&statement.arguments) => {
+                Vec::from_iter(self.last_database.clone())
+            }
+            Subject::Schemas(schemas) if query.names.system_tables => (schemas.iter())
+                .filter_map(|schema| control::operand(schema, &statement.arguments).ok())
+                .map(|name| if name == PUBLIC { self.own.clone() } else { name.into() })
+                .collect(),
+            _ => Vec::new(),
         };
-        let Some(name) = named else {
-            self.catalog_in_use = None;
-            return Ok(current);
-        };
-        let (database, reached) = match &*name {
-            PUBLIC => (self.own.clone(), Reached::ByConnection),
-            _ => (name.clone(), Reached::ByQualifier),
-        };
-        // A database that the role may not read is passed over just like one that is not there.
-        let is_visible = database == current
-            || (self.access.check_reading(&database).is_ok()
-                && self.is_there(&database, &current, self.as_of()).await?);
-        self.catalog_in_use = is_visible.then_some(name);
-        if !is_visible {
-            return Ok(current);
+        named.sort_unstable();
+        named.dedup();
+        let mut found = None;
+        for name in named {
+            // A database that the role may not read is passed over just like one that is not there.
+            let is_visible = name == routed
+                || (self.access.check_reading(&name).is_ok()
+                    && self.is_there(&name, &routed, self.as_of()).await?);
+            if is_visible && found.replace(name).is_some() {
+                return Err(two_catalogs());
+            }
         }
-        (statement.naming.reached, statement.naming.path_continues) = (reached, false);
+        let Some(database) = found.filter(|database| *database != routed) else { return Ok(routed) };
+        if !query.reads_only_catalog() {
+            return Err(two_catalogs());
+        } else if self.is_dumping() {
+            let what = "reading another database's catalogs in a read-only transaction with an empty search_path, as pg_dump does,";
+            return Err(SqlError::unsupported(what, "Connect to that database."));
+        }
+        let reached = if database == self.own { Reached::ByConnection } else { Reached::ByQualifier };
+        (statement.naming.reached, statement.naming.leads) = (reached, Leads::Elsewhere);
         statement.naming.session.iter_mut().for_each(|session| session.may_write = self.may_write(&database));
         Ok(database)
+    }
+
+    /// Such a client goes on to read whole catalogs, and would take those of `postgres` for the schema that it has found.
+    fn is_dumping(&self) -> bool {
+        self.settings.current.places().next().is_none()
+            && matches!(self.block.status, Status::Open)
+            && self.is_read_only()
     }
 
     /// Gives a statement that will run on `database` what it reads of other databases and of roles:

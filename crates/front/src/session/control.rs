@@ -27,7 +27,7 @@ pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
     let column = |name: &str, ty: Type| Column { name: name.into(), oid: ty.oid(), modifier: -1 };
     let of_call = |call: &Call| match call.function {
         SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, Type::Text),
-        SessionFunction::CurrentDatabase | SessionFunction::CurrentSchema => column(&call.label, Type::Name),
+        SessionFunction::CurrentDatabase => column(&call.label, Type::Name),
         SessionFunction::BackendPid => column(&call.label, Type::Int4),
         SessionFunction::AdvisoryUnlockAll => column(&call.label, Type::Void),
     };
@@ -161,6 +161,7 @@ impl<B: Backend> Session<'_, B> {
             ISOLATION | READ_ONLY | DEFERRABLE => self.set_mode(name, value),
             AS_OF => self.set_moment(value, local),
             _ => {
+                self.last_database.take_if(|_| name == "search_path");
                 self.access.check_setting(name, value, self.current_database())?;
                 self.settings.change(local, change)
             }
@@ -186,10 +187,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn reset(&mut self, name: &str, local: bool) -> Result<()> {
+        self.last_database.take_if(|_| name == "search_path");
         self.settings.change(local, |settings| settings.reset(name, &self.initial))
     }
 
     fn reset_all(&mut self) -> Result<()> {
+        self.last_database = None;
         self.settings.change(false, |settings| {
             settings.clone_from(&self.initial);
             Ok(())
@@ -288,10 +291,6 @@ impl<B: Backend> Session<'_, B> {
             }
             (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
             (SessionFunction::CurrentDatabase, _) => self.own.to_string(),
-            (SessionFunction::CurrentSchema, _) => {
-                let Some(first) = self.settings.current.schemas().next() else { return Ok(None) };
-                first.into()
-            }
             (SessionFunction::BackendPid, _) if format == Format::Binary => {
                 return Ok(Some(self.seat.process.to_be_bytes().into()));
             }

@@ -267,6 +267,9 @@ impl<B: Backend> Session<'_, B> {
         arguments.append(&query.literals);
         let mut statement = self.statement(query, arguments, TEXT);
         prepared.hold_to_types(&mut statement);
+        if database.is_some() && !query.reads_only_catalog() {
+            self.last_database.clone_from(&database);
+        }
         let described = self.describe_statement(database, statement).await?;
         prepared.fix_types(
             described.parameters[..].into(),

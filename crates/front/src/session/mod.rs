@@ -114,8 +114,8 @@ struct Session<'a, B: Backend> {
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
     dump: Option<Box<Dump>>,
-    /// The database that the last catalog query named.
-    catalog_in_use: Option<Arc<str>>,
+    /// Where the last statement went, and so where the oids that the client has just learnt belong.
+    last_database: Option<Arc<str>>,
 
     position: Position,
     /// An error has made us drop messages up to the next Sync.
@@ -174,7 +174,7 @@ impl<'a, B: Backend> Session<'a, B> {
             block: Block::default(),
             copying: None,
             dump: None,
-            catalog_in_use: None,
+            last_database: None,
             position: Position::default(),
             skipping: false,
             opens_block: false,
@@ -487,9 +487,10 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         match database {
             Some(mut database) => {
-                if query.reads_only_catalog() && !self.sees_schemas() {
+                if query.names.catalog && !query.may_change_schema && !self.sees_schemas() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
+                self.last_database = Some(database.clone());
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }

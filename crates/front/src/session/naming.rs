@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use sql::{
-    Naming, PUBLIC, Reached, SessionNames,
+    Leads, Naming, PUBLIC, Reached, SessionNames, Statement,
     scan::{Query, Right},
 };
 use values::{Result, SqlError, fail};
@@ -47,6 +48,27 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// On a connection to `postgres`, `$user` is the database with the role's name, if there is one that it may read.
+    /// Statements are routed without asking, so if there is, the search path does not lead where they were sent.
+    pub(super) async fn heed_users_database(
+        &mut self,
+        database: &str,
+        statement: &mut Statement,
+    ) -> Result<()> {
+        let (naming, user) = (&mut statement.naming, self.access.role.name.clone());
+        if naming.reached != Reached::Directly
+            && naming.leads.here()
+            && !naming.sees_schemas
+            && ![database, &self.own].contains(&&*user)
+            && self.settings.current.begins_with_user()
+            && self.access.check_reading(&user).is_ok()
+            && self.backend.exists(&user).boxed().await?
+        {
+            naming.leads = Leads::Elsewhere;
+        }
+        Ok(())
+    }
+
     pub(super) fn may_write(&self, database: &str) -> bool {
         self.access.right(database) == Some(Right::Write)
     }
@@ -60,22 +82,29 @@ impl<B: Backend> Session<'_, B> {
         };
         let first = self.current_database();
         let is_elsewhere = |place| **first != *if place == PUBLIC { &*self.own } else { place };
-        let searches = names.unqualified || (names.qualifier.is_none() && !names.public);
+        let named = names.qualifier.as_ref().or(names.public.then_some(&self.own));
+        let leads = match named {
+            _ if matches!(names.resolve(&self.own, first), Ok(None)) => Leads::Nowhere,
+            // A portal's unqualified names were found to lead to its database when it was bound.
+            Some(named) if named != first && !names.unqualified => Leads::Elsewhere,
+            _ if settings.sees_schemas => Leads::Here,
+            _ if settings.places().next().is_none() && !names.unqualified => Leads::Elsewhere,
+            _ if settings.places().skip(1).any(is_elsewhere) => Leads::Onward,
+            _ => Leads::Here,
+        };
         let session = || SessionNames {
             database: self.own.clone(),
             path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
-            may_write: self.may_write(names.qualifier.as_ref().unwrap_or(if names.public {
-                &self.own
-            } else {
-                first
-            })),
+            may_write: self.may_write(named.unwrap_or(first)),
             settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
             drew: None,
         };
         Naming {
             reached,
             sees_schemas: settings.sees_schemas,
-            path_continues: searches && !settings.sees_schemas && settings.places().skip(1).any(is_elsewhere),
+            leads,
+            schemas: names.schemas.clone(),
+            manages_database: query.manages_database,
             session: (names.catalog || names.reads_settings).then(|| Box::new(session())),
         }
     }

@@ -11,6 +11,7 @@ mod greed;
 mod limits;
 mod locks;
 mod model;
+mod names;
 mod reused_names;
 mod roles;
 mod schemas;

@@ -361,6 +361,8 @@ impl Binder<'_> {
         if let (Alias::Class, Type::Unknown, Some(Direct::Constant(Value::Text(name)))) =
             (alias, value.ty, &value.direct)
             && let Ok(name) = syntax::name_in(name)
+            // What a client means by a qualifier depends on its connection, and a plan must not.
+            && (self.stored.is_some() || name.schema.as_deref().is_none_or(crate::naming::is_system_schema))
             && let Some(id) = system::class(self.catalog, &name, self.path_of_text())
         {
             // The name may come to mean another relation, so nothing that is stored may be computed from it.
@@ -397,7 +399,10 @@ impl Binder<'_> {
         }
         let oid = match value.ty.category() {
             Category::String | Category::Unknown => self.builtin(alias.input(), vec![value])?,
-            _ => self.coerce(value, Type::Oid, Coercion::Explicit)?,
+            _ => {
+                self.takes_oid |= alias == Alias::Class && value.alias.is_none() && self.stored.is_none();
+                self.coerce(value, Type::Oid, Coercion::Explicit)?
+            }
         };
         Ok(Typed { alias: Some(alias), ..oid })
     }

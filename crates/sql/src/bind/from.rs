@@ -264,7 +264,10 @@ impl Binder<'_> {
                     let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
                     names.relations[0].schema = home.filter(|_| alias.is_none());
                     names.relations[0].hidden.extend(hidden);
-                    return Ok((source.sql, names));
+                    let is_known = self.view_sources.iter().any(|source| source.written == name);
+                    let may_have_moved =
+                        is_known && name.schema.is_none() && names.relations[0].schema.is_some();
+                    return Ok((source.sql, names.movable(may_have_moved)));
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
                     let (name, arguments) = (syntax::object_name(name)?, plain_arguments(arguments)?);
@@ -338,7 +341,11 @@ impl Binder<'_> {
             }
             let mut source = self.shelved(&handles(table), fields(&table.columns), false);
             self.compute_columns(table, &mut source.fields)?;
-            return Ok((Source { kind: Kind::System, ..source }, None));
+            self.reads_catalog = true;
+            return Ok((
+                Source { kind: Kind::System, ..source },
+                self.catalog.schema_name(table.schema).map(String::from),
+            ));
         }
         let found = match known {
             Some(source) => self.catalog.find_id(source.relation),

@@ -51,7 +51,8 @@ impl<'a> Binder<'a> {
         let source = [TableWithJoins { relation: source.clone(), joins: Vec::new() }];
         let (from, mut source) = self.sources(&source, None, Namespace::default())?;
 
-        let mut both = Namespace::of_table(name.clone(), table, Place::Source(&own));
+        let schema = self.schema_of(&target, &name).filter(|_| alias.is_none());
+        let mut both = Namespace::of_table(name.clone(), table, Place::Source(&own)).in_schema(schema);
         both.extend(source.clone())?;
         let (on, _) =
             self.within(Scope::new(both, Clause::JOIN), |binder| binder.condition(on, "JOIN/ON"))?;
@@ -65,7 +66,7 @@ impl<'a> Binder<'a> {
             let slot = Typed::slot(Slot::Input(at, ty), ty);
             field.value = Typed { direct: slot.direct, nullable: true, ..field.value.moved_to(slot.sql) };
         }
-        let mut both = Namespace::of_table(name, table, Place::Input(0));
+        let mut both = Namespace::of_table(name, table, Place::Input(0)).in_schema(schema);
         both.overlay(source.clone());
 
         let mut bound = Vec::new();

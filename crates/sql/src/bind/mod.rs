@@ -254,6 +254,8 @@ pub struct Binder<'a> {
     locks_rows: bool,
     reads_in_zone: bool,
     sets_sequence: bool,
+    takes_oid: bool,
+    reads_catalog: bool,
     copied: Option<Arc<[Column]>>,
 }
 
@@ -322,6 +324,8 @@ impl<'a> Binder<'a> {
             locks_rows: false,
             reads_in_zone: false,
             sets_sequence: false,
+            takes_oid: false,
+            reads_catalog: false,
             copied: None,
         }
     }
@@ -434,6 +438,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         locks_rows: runs && plan.locks_rows,
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
+        takes_oid: plan.takes_oid,
         work: Work::Explain(Box::new(Explained { plan, runs, entries })),
     })
 }
@@ -481,6 +486,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         locks_rows,
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
+        takes_oid: binder.takes_oid && !binder.reads_catalog,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,

@@ -7,7 +7,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{Binder, Typed, aggregate::Window, clauses, collation};
 use crate::{
-    catalog::{Part, Table},
+    catalog::{Name, Part, Table},
     plan::{Direct, Slot},
     sqlite::layout,
     syntax,
@@ -118,6 +118,8 @@ pub struct Entry {
     pub name: String,
     /// For a relation without an alias, which tells it from one of the same name in another schema.
     pub schema: Option<String>,
+    /// Set in stored text for a relation whose schema may have had another name when the text was written.
+    pub may_have_moved: bool,
     pub kind: Kind,
     pub fields: Vec<Field>,
     /// Set if an outer join makes up rows for it, to a column that is NULL only in those, if it has one.
@@ -139,12 +141,32 @@ impl Namespace {
     pub fn of(name: String, kind: Kind, fields: Vec<Field>) -> Self {
         Self {
             visible: fields.clone(),
-            relations: vec![Entry { name, schema: None, kind, fields, witness: None, hidden: Vec::new() }],
+            relations: vec![Entry {
+                name,
+                schema: None,
+                may_have_moved: false,
+                kind,
+                fields,
+                witness: None,
+                hidden: Vec::new(),
+            }],
         }
     }
 
     pub fn of_table(name: String, table: &Table, place: Place) -> Self {
         Self::of(name, Kind::Stored, table_fields(table, place))
+    }
+
+    /// Lets its one relation be named with this schema.
+    pub fn in_schema(mut self, schema: Option<&str>) -> Self {
+        self.relations[0].schema = schema.map(String::from);
+        self
+    }
+
+    /// Lets its one relation be named with any schema that no other has.
+    pub fn movable(mut self, may_have_moved: bool) -> Self {
+        self.relations[0].may_have_moved = may_have_moved;
+        self
     }
 
     /// Under the client's alias if there is one, which may rename the first few fields too.
@@ -195,13 +217,11 @@ impl Namespace {
     }
 
     pub fn relation(&self, name: &str) -> Result<Option<&Entry>> {
-        self.relation_in(None, name)
+        self.relation_that(name, |_| true)
     }
 
-    fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<Option<&Entry>> {
-        let is_in =
-            |entry: &&Entry| entry.schema.as_deref().zip(schema).is_none_or(|(own, given)| own == given);
-        let mut matches = self.relations.iter().filter(|entry| entry.name == name).filter(is_in);
+    fn relation_that(&self, name: &str, fits: impl Fn(&Entry) -> bool) -> Result<Option<&Entry>> {
+        let mut matches = self.relations.iter().filter(|entry| entry.name == name && fits(entry));
         match (matches.next(), matches.next()) {
             (_, Some(_)) => fail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous"),
             (found, None) => Ok(found),
@@ -411,10 +431,20 @@ impl Binder<'_> {
         self.relation_in(None, name)
     }
 
+    /// With a schema, it is never an alias, a subquery or a member of a WITH.
     pub(super) fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<(usize, &Entry)> {
-        for (level, scope) in self.scopes.iter().enumerate().rev() {
-            if let Some(entry) = scope.names.relation_in(schema, name)? {
-                return Ok((level, entry));
+        let own = schema.map(|schema| {
+            self.catalog.schemas_for(&Name { schema: Some(schema.into()), name: String::new() }, self.path)
+        });
+        let own = own.and_then(|ids| self.catalog.schema_name(*ids.first()?));
+        let is_in = |entry: &Entry| {
+            schema.is_none() || (entry.schema.is_some() && [schema, own].contains(&entry.schema.as_deref()))
+        };
+        for fits in [&is_in as &dyn Fn(&Entry) -> bool, &|entry| entry.may_have_moved] {
+            for (level, scope) in self.scopes.iter().enumerate().rev() {
+                if let Some(entry) = scope.names.relation_that(name, fits)? {
+                    return Ok((level, entry));
+                }
             }
         }
         fail!(UNDEFINED_TABLE, "missing FROM-clause entry for table \"{name}\"")

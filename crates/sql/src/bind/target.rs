@@ -207,7 +207,8 @@ impl<'a> Binder<'a> {
                 0 => fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(width))),
                 _ => fields.truncate(width),
             }
-            let names = Namespace::aliased(&written.name, Kind::Stored, fields, source.alias)?;
+            let names = Namespace::aliased(&written.name, Kind::Stored, fields, source.alias)?
+                .movable(source.alias.is_none());
             let outer = std::mem::replace(&mut self.view_sources, &view.sources);
             let (outputs, condition) = self.apart(Scope::new(names, Clause::Outputs), |binder| {
                 let condition =
@@ -238,7 +239,14 @@ impl<'a> Binder<'a> {
         place: Place,
     ) -> Result<(Namespace, Vec<Typed>)> {
         let (fields, conditions) = self.through_views(target, place)?;
-        Ok((Namespace::of(name.into(), Kind::Stored, fields), conditions.into_iter().flatten().collect()))
+        let names = Namespace::of(name.into(), Kind::Stored, fields).in_schema(self.schema_of(target, name));
+        Ok((names, conditions.into_iter().flatten().collect()))
+    }
+
+    /// The schema that may stand before the target's name, unless `name` is an alias.
+    pub(super) fn schema_of(&self, target: &Target, name: &str) -> Option<&'a str> {
+        let schema = target.views.last().map_or(target.table.schema, |(view, _)| view.schema);
+        self.catalog.schema_name(schema).filter(|_| name == target.name)
     }
 
     /// What CHECK OPTION asks of each new row, with the name of the view that would not show it. The innermost comes first.

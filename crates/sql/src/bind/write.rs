@@ -396,9 +396,7 @@ impl<'a> Binder<'a> {
         self.joins = Default::default();
         self.note_entry(&target, Some(table.id), [&table.name, &name]);
         let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
-        let is_named = alias.is_none() && !changed.is_view();
-        names.relations[0].schema =
-            self.catalog.schema_name(table.schema).filter(|_| is_named).map(String::from);
+        names.relations[0].schema.take_if(|_| alias.is_some());
         let (mut from, mut names) = self.sources(others, Some(target), names)?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);

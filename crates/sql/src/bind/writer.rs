@@ -28,7 +28,10 @@ impl Binder<'_> {
         place: Place,
         clause: &'static str,
     ) -> Result<Typed> {
-        let scope = Scope::new(Namespace::of_table(table.name.clone(), table, place), Clause::Plain(clause));
+        let scope = Scope::new(
+            Namespace::of_table(table.name.clone(), table, place).movable(true),
+            Clause::Plain(clause),
+        );
         self.apart(scope, |binder| binder.expression(expr))
     }
 

@@ -96,6 +96,26 @@ impl Definer<'_> {
         }
     }
 
+    /// A function's query is kept as it was written, and a qualifier in it is read as one of this database's schemas.
+    /// So its author must mean that too.
+    fn check_qualifiers(&self, query: &str, function: &str, parameters: &[Parameter]) -> Result<()> {
+        let mut qualifiers = crate::scan::qualifiers(query)?;
+        qualifiers.retain(|name| name != function && parameters.iter().all(|it| it.name != *name));
+        super::each_name(&mut syntax::query(query)?, |_, text| {
+            qualifiers.extend(syntax::name_in(text).ok().and_then(|name| name.schema));
+        });
+        let context = self.runner.connection.context();
+        match qualifiers.iter().find(|&name| !context.local_schema(name).is_ok_and(|local| local == name)) {
+            Some(name) if !context.is_missing => Err(SqlError::unsupported(
+                format_args!(
+                    "the qualifier \"{name}\" in a function's query, unless you connected to the function's database,"
+                ),
+                "Leave it out, and give the function SET search_path.",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn create_function(&mut self, written: &NewFunction) -> Result<()> {
         let &NewFunction {
             ref name,
@@ -132,13 +152,14 @@ impl Definer<'_> {
             fail!(INVALID_PARAMETER, "COST and ROWS must be positive, and only a set has ROWS");
         }
         syntax::check_is_one_query(&query)?;
+        self.check_qualifiers(&query, &name.name, &parameters)?;
         let entries =
             path.as_ref().map(|path| path.iter().filter(|name| !["", "pg_temp"].contains(&name.as_str())));
         let schema_id = |name: &String| {
             self.runner
                 .connection
                 .context()
-                .find_schema(name)
+                .find_schema(name)?
                 .map_or_else(|| refuse("a missing schema in a function's search_path"), Ok)
         };
         let path = entries.map(|entries| entries.map(schema_id).collect()).transpose()?;

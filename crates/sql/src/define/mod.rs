@@ -167,7 +167,7 @@ impl<'a> Definer<'a> {
             }
             (Some(schema), _) => self.catalog.schema(schema)?,
             (None, Some(first)) => *first,
-            (None, None) => fail!(UNKNOWN_SCHEMA, "no schema has been selected to create in"),
+            (None, None) => fail!(UNKNOWN_SCHEMA, "{}", naming::NO_SCHEMA_SELECTED),
         };
         if let Some((_, schema)) = SYSTEM_SCHEMAS.iter().find(|(own, _)| *own == id) {
             fail!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{schema}.{}\"", name.name);
@@ -206,7 +206,7 @@ impl<'a> Definer<'a> {
         if crate::system::table(name, &self.path).is_some() {
             return Err(crate::catalog::no_relation(&name.name));
         }
-        self.runner.connection.context().naming.check_absent()
+        self.runner.connection.context().check_absent(name)
     }
 
     /// A deferred check speaks of a table as it was, so the table must stay so until the check is made.

@@ -99,7 +99,7 @@ impl Definer<'_> {
                 fail!(DUPLICATE_OBJECT, "extension \"{}\" already exists", name.name)
             };
         }
-        let name = self.runner.connection.context().localized(name.clone());
+        let name = self.runner.connection.context().localized(name.clone())?;
         let schema = match name.schema.as_deref() {
             Some("pg_catalog") => return refuse("an extension in pg_catalog"),
             _ => self.home(&name)?,
@@ -156,6 +156,7 @@ impl Definer<'_> {
             }
             ObjectChange::Rename(to) => self.move_object(id, schema, to),
             ObjectChange::SetSchema(to) => {
+                self.check_sees_schemas()?;
                 match self.home(&Name { schema: Some(to.clone()), name: name.clone() })? {
                     to if to == schema => Ok(()),
                     to => self.move_object(id, to, &name),

@@ -165,10 +165,11 @@ impl Requalifier<'_> {
 impl Definer<'_> {
     /// A part of a definition, with its names such that they mean the same without the session's search path.
     pub(super) fn qualified<'t, T: Clone + VisitMut>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
-        if *self.path == *STORED_PATH {
+        if *self.path == *STORED_PATH && self.runner.connection.context().naming.is_at_home() {
             return Ok(Cow::Borrowed(tree));
         }
         let mut tree = tree.clone();
+        self.localize(&mut tree)?;
         self.check_found(&mut tree)?;
         requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))
     }
@@ -212,6 +213,18 @@ impl Definer<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Takes the database's name out of the strings that name relations, as the scanner does for the rest of the text.
+    fn localize(&self, tree: &mut impl VisitMut) -> Result<()> {
+        let (context, mut outcome) = (self.runner.connection.context(), Ok(()));
+        each_name(tree, |literal, text| match context.name_in(text) {
+            Ok(name) if name.schema.is_some() => *literal = ast::Value::SingleQuotedString(name.quoted()),
+            Ok(_) if text.parse::<Id>().is_err() => {}
+            Ok(_) => outcome = outcome.clone().and_then(|()| context.naming.check_oid()),
+            Err(error) => outcome = Err(error),
+        });
+        outcome
     }
 
     /// Those of this database, for a definition that is being made.

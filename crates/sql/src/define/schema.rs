@@ -14,10 +14,14 @@ pub(super) const MAX_SCHEMAS: usize = 1000;
 
 impl Definer<'_> {
     /// To a client of `postgres` a schema is a database, which these statements must not be taken to mean.
-    fn check_sees_schemas(&self) -> Result<()> {
-        if !self.runner.connection.context().naming.sees_schemas {
+    pub(super) fn check_sees_schemas(&self) -> Result<()> {
+        let naming = &self.runner.connection.context().naming;
+        if !naming.sees_schemas || !naming.is_at_home() {
             let hint = "Connect to the database that has the schema.";
-            return Err(SqlError::unsupported("this use of a schema on a connection to postgres", hint));
+            return Err(SqlError::unsupported(
+                "this use of a schema on a connection to another database",
+                hint,
+            ));
         }
         Ok(())
     }

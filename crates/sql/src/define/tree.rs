@@ -97,12 +97,13 @@ impl Definition {
 
 /// CREATE or DROP, of a database or a schema.
 pub struct Managed {
+    pub name: String,
     pub command: Command,
     /// IF EXISTS, or IF NOT EXISTS.
     pub lenient: bool,
     pub cascade: bool,
-    /// It names a database as its TEMPLATE.
-    pub copies: bool,
+    /// The database that it names as its TEMPLATE.
+    pub copies: Option<String>,
 }
 
 /// VACUUM, ANALYZE or LOCK. There is nothing to do but see that what they name exists.

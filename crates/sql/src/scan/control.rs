@@ -101,7 +101,6 @@ pub enum SessionFunction {
     SetConfig,
     CurrentSetting,
     CurrentDatabase,
-    CurrentSchema,
     BackendPid,
     AdvisoryUnlockAll,
 }
@@ -277,8 +276,8 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
         return Ok(Control::Set { name, values, local });
     }
     cursor.eat_any(&["=", "to"]);
-    let values =
-        if cursor.eat_any(&["default", "local"]) { Vec::new() } else { cursor.list(Cursor::value)? };
+    let is_default = cursor.eat("default") || (name == "timezone" && cursor.eat("local"));
+    let values = if is_default { Vec::new() } else { cursor.list(Cursor::value)? };
     Ok(Control::Set { name, values, local })
 }
 
@@ -309,16 +308,13 @@ fn zone_at_offset(offset: &str) -> Result<String> {
 }
 
 /// The calls of a SELECT that has nothing else in it, if they all ask about the session.
-pub fn session_calls(mut cursor: Cursor, sees_schemas: bool) -> Option<Vec<Call>> {
+pub fn session_calls(mut cursor: Cursor) -> Option<Vec<Call>> {
     cursor.eat("select");
     let mut calls = Vec::new();
     loop {
         calls.push(call(&mut cursor)?);
         if !cursor.eat_kind(Kind::Comma) {
-            // Only the database knows whether it exists, and so whether it is the current schema.
-            let is_schema = |call: &Call| call.function == SessionFunction::CurrentSchema;
-            let needs_session = !(calls.iter().all(is_schema) || sees_schemas && calls.iter().any(is_schema));
-            return (needs_session && cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
+            return (cursor.rest.is_empty() && calls.len() <= MAX_CALLS).then_some(calls);
         }
     }
 }
@@ -327,24 +323,20 @@ pub fn session_calls(mut cursor: Cursor, sees_schemas: bool) -> Option<Vec<Call>
 const MAX_CALLS: usize = 1664;
 
 fn call(cursor: &mut Cursor) -> Option<Call> {
-    const FUNCTIONS: [(&str, SessionFunction, &[usize]); 6] = [
+    const FUNCTIONS: [(&str, SessionFunction, &[usize]); 5] = [
         ("set_config", SessionFunction::SetConfig, &[3]),
         ("current_setting", SessionFunction::CurrentSetting, &[1, 2]),
         ("current_database", SessionFunction::CurrentDatabase, &[0]),
-        ("current_schema", SessionFunction::CurrentSchema, &[0]),
         ("pg_backend_pid", SessionFunction::BackendPid, &[0]),
         ("pg_advisory_unlock_all", SessionFunction::AdvisoryUnlockAll, &[0]),
     ];
     cursor.eat("pg_catalog .");
     let (name, function, arities) = FUNCTIONS.into_iter().find(|(name, ..)| cursor.eat(name))?;
     let mut operands = Vec::new();
-    if cursor.eat_kind(Kind::Open) {
-        while !cursor.eat_kind(Kind::Close) {
-            (operands.is_empty() || cursor.eat_kind(Kind::Comma)).then_some(())?;
-            operands.push(operand(cursor)?);
-        }
-    } else if function != SessionFunction::CurrentSchema {
-        return None;
+    cursor.eat_kind(Kind::Open).then_some(())?;
+    while !cursor.eat_kind(Kind::Close) {
+        (operands.is_empty() || cursor.eat_kind(Kind::Comma)).then_some(())?;
+        operands.push(operand(cursor)?);
     }
     let label = if cursor.eat("as") { cursor.name().ok()? } else { name.into() };
     arities.contains(&operands.len()).then_some(Call { function, operands, label })

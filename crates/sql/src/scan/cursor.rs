@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState};
 
-use super::lexer::{Kind, Lexer, Token};
+use super::lexer::{Kind, Token};
 
 pub fn name<'a>(text: &'a str, token: &Token) -> Cow<'a, str> {
     let written = token.text(text);
@@ -61,19 +61,33 @@ fn unescape(inner: &str) -> Option<String> {
     Some(value)
 }
 
-/// The names in a setting such as `"$user", public`. `None` if it is no such list.
-pub fn identifier_list(text: &str) -> Option<Vec<String>> {
-    let mut tokens = Vec::new();
-    Lexer::new(text).next_statement(&mut tokens).ok()?;
-    if tokens.is_empty() {
-        return Some(Vec::new());
+/// The names in a value such as `"$user", public` or `audit.events`. `None` if it is no such list.
+///
+/// A value is not SQL. As in PostgreSQL, only a separator or a space ends a name, so `shop--eu` is one.
+pub fn split_names(text: &str, separator: char) -> Option<Vec<String>> {
+    let is_space = |letter: char| letter.is_ascii_whitespace();
+    let (mut names, mut rest) = (Vec::new(), text.trim_matches(is_space));
+    while !(rest.is_empty() && names.is_empty()) {
+        let mut name = String::new();
+        if !rest.starts_with('"') {
+            let word;
+            (word, rest) =
+                rest.split_at(rest.find(|it| it == separator || is_space(it)).unwrap_or(rest.len()));
+            name = Some(word).filter(|word| !word.is_empty())?.to_ascii_lowercase();
+        }
+        while let Some(quoted) = rest.strip_prefix('"') {
+            let piece;
+            (piece, rest) = quoted.split_once('"')?;
+            name.extend([piece, if rest.starts_with('"') { "\"" } else { "" }]);
+        }
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        names.push(name);
+        if rest.is_empty() {
+            break;
+        }
+        rest = rest.trim_start_matches(is_space).strip_prefix(separator)?.trim_start_matches(is_space);
     }
-    let item = |tokens: &[Token]| match tokens {
-        [only] if only.is_name() => Some(name(text, only).into_owned()),
-        [first, .., last] | [first @ last] => Some(text[first.start..last.end].to_ascii_lowercase()),
-        [] => None,
-    };
-    tokens.split(|token| token.kind == Kind::Comma).map(item).collect()
+    Some(names)
 }
 
 #[derive(Clone, Copy)]

@@ -51,6 +51,8 @@ pub enum Keyword {
     ReadsNamed,
     Currval,
     Regclass,
+    /// The type, or `to_regnamespace`.
+    Regnamespace,
     /// Has a value that depends on the database.
     OfDatabase,
     /// `current_schema` or `current_schemas`.
@@ -122,7 +124,8 @@ impl Keyword {
             b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
-            b"regnamespace" | b"to_regnamespace" | b"regproc" | b"regprocedure" => Self::OfDatabase,
+            b"regnamespace" | b"to_regnamespace" => Self::Regnamespace,
+            b"regproc" | b"regprocedure" => Self::OfDatabase,
             _ => Self::None,
         }
     }

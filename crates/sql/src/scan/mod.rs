@@ -4,8 +4,9 @@
 //! turns each of the others into a template and the one database that it names. It builds no syntax
 //! tree, because it sees every statement while the parser sees only templates that are new.
 //!
-//! Keeping merchants apart does not rest on it being right. A statement runs on the image of the
-//! one database that it was routed to, so a name that the scanner missed can only be an error there.
+//! All merchants have the same tables, so a name that it missed would be found in whichever database the
+//! statement was sent to. Its conclusions therefore travel with the statement, as a [`Naming`](crate::Naming)
+//! and an [`Effect`], and the engine refuses whatever goes beyond them.
 
 mod control;
 mod copy;
@@ -22,11 +23,11 @@ mod role;
 mod subject;
 mod template;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_commit};
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
-pub use cursor::identifier_list;
+pub use cursor::split_names;
 pub use declare::{Declaration, Motion};
 pub(crate) use explain::{EXPLAIN, EXPLAIN_ANALYZE};
 pub use names::Names;
@@ -42,7 +43,7 @@ use self::{
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
 };
-use crate::{Arguments, Effect, grammar, syntax};
+use crate::{Arguments, Effect, PUBLIC, grammar, syntax};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -66,6 +67,8 @@ pub struct Query {
     pub drops_database: bool,
     /// The TEMPLATE of CREATE DATABASE.
     pub copied_database: Option<Box<str>>,
+    /// Its TEMPLATE, if that is one of PostgreSQL's own, which stand for an empty database.
+    pub blank_template: Option<&'static str>,
     pub placement: Placement,
     pub names: Names,
     /// Set if it is the query of a DECLARE.
@@ -86,6 +89,22 @@ impl Query {
             ["now", "current_timestamp", "localtimestamp", "transaction_timestamp", "statement_timestamp"];
         let mut words = self.template.split(|it: char| !it.is_alphanumeric() && it != '_');
         words.any(|word| CLOCKS.iter().any(|clock| word.eq_ignore_ascii_case(clock)))
+    }
+
+    /// Whether it may look for something by its oid. A bound such as `LIMIT 50000` is no such number.
+    pub fn may_ask_by_oid(&self, arguments: &Arguments) -> bool {
+        const BEFORE_BOUND: [&str; 8] = ["<", "<=", ">", ">=", "<>", "!=", "limit", "offset"];
+        let (text, mut tokens) = (&*self.template, Vec::new());
+        let oids = Vec::from_iter(arguments.iter().map(|argument| argument.may_be_oid()));
+        oids.contains(&true)
+            && Lexer::new(text).next_statement(&mut tokens).is_ok()
+            && tokens.windows(2).any(|pair| {
+                pair[1].kind == Kind::Parameter
+                    && pair[1].text(text)[1..]
+                        .parse()
+                        .is_ok_and(|number: usize| oids.get(number - 1) == Some(&true))
+                    && !BEFORE_BOUND.iter().any(|word| pair[0].text(text).eq_ignore_ascii_case(word))
+            })
     }
 
     pub fn reads_only_catalog(&self) -> bool {
@@ -164,7 +183,7 @@ impl Scanner {
             Kind::Word(Keyword::Insert | Keyword::Update | Keyword::Delete) => {}
             Kind::Word(Keyword::Copy) => return Ok(Scanned::Copy(Box::new(copy::parse(cursor, query)?))),
             Kind::Word(Keyword::Select) => {
-                if let Some(calls) = control::session_calls(cursor, sees_schemas) {
+                if let Some(calls) = control::session_calls(cursor) {
                     return Ok(Scanned::Control(Control::Select(calls)));
                 }
             }
@@ -193,6 +212,24 @@ pub(crate) fn constants(text: &str) -> Vec<String> {
         _ => cursor::string(text, token).map(String::from),
     };
     tokens.iter().filter_map(constant).collect()
+}
+
+/// The first parts of the dotted names in a statement, if nothing in it has such a name. They cannot stand for
+/// a table or an alias, so they are schemas. `public` is always taken for one.
+pub(crate) fn qualifiers(text: &str) -> Result<BTreeSet<String>> {
+    let (mut tokens, mut qualifiers, mut others) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    Lexer::new(text).next_statement(&mut tokens)?;
+    account::spend(tokens.len())?;
+    let is_dot = |at: usize| tokens.get(at).is_some_and(|token| token.kind == Kind::Dot);
+    for (at, token) in tokens.iter().enumerate().filter(|(_, token)| token.is_name()) {
+        match (at > 0 && is_dot(at - 1), is_dot(at + 1)) {
+            (false, true) => qualifiers.insert(cursor::name(text, token).into_owned()),
+            (_, false) => others.insert(cursor::name(text, token)),
+            (true, true) => continue,
+        };
+    }
+    qualifiers.retain(|name| name == PUBLIC || !others.contains(name.as_str()));
+    Ok(qualifiers)
 }
 
 /// Cuts long text after commas and brackets, into pieces that the parser's tokenizer gets through in a

@@ -15,11 +15,14 @@ use super::{
     lexer::{Kind, Token},
     subject::Subject,
 };
+use crate::{PUBLIC, catalog::Name, database::BLANK_TEMPLATES, system};
 
 /// How a statement refers to databases.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Names {
     pub qualifier: Option<Arc<str>>,
+    /// The schemas that it names after that database, as in `m1.audit.events`.
+    pub schemas: Vec<String>,
     /// It names something in the database that the client connected to: by its schema, or as `public`.
     pub public: bool,
     /// It names a table without a qualifier, so the search path decides.
@@ -28,6 +31,8 @@ pub struct Names {
     pub says_schema: bool,
     /// It reads the catalog, which every database has.
     pub catalog: bool,
+    /// It reads one of the catalog's tables, and does not only call its functions.
+    pub system_tables: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
     /// It reads `pg_roles`.
@@ -73,13 +78,13 @@ impl Names {
         }
     }
 
-    /// Notes what qualifies a name, and says how many of those parts to remove from the template.
+    /// Notes what qualifies a name, and says what takes the place of its first part in the template, if that is a database.
     pub(super) fn note_all(
         &mut self,
         first: &str,
         second: Option<&str>,
         sees_schemas: bool,
-    ) -> Result<usize> {
+    ) -> Result<Option<&'static str>> {
         let is_systems =
             |schema| matches!(schema, "pg_catalog" | "information_schema" | "pg_temp" | "pg_toast");
         match second {
@@ -88,9 +93,9 @@ impl Names {
                 && (first == "pg_temp" || !is_systems(first) && !first.starts_with("pg_")) =>
             {
                 self.public = true;
-                Ok(0)
+                Ok(None)
             }
-            None => self.note(first).map(usize::from),
+            None => Ok(self.note(first)?.then_some("public.")),
             Some(schema) => {
                 if first == "public" && sees_schemas || !self.note(first)? {
                     return Err(SqlError::unsupported(
@@ -99,15 +104,19 @@ impl Names {
                     ));
                 } else if is_systems(schema) {
                     self.note(schema)?;
+                } else if !self.schemas.iter().any(|own| own == schema) {
+                    if self.schemas.len() == MAX_SCHEMAS {
+                        fail!(TOO_COMPLEX, "statement names more than {MAX_SCHEMAS} schemas");
+                    }
+                    self.schemas.push(schema.into());
                 }
-                // From `postgres`, it is where an unqualified name is looked for.
-                Ok(if schema == "public" && !sees_schemas { 2 } else { 1 })
+                Ok(Some(""))
             }
         }
     }
 
     /// Notes a database or one of the system's schemas, and says whether it is a database.
-    fn note(&mut self, qualifier: &str) -> Result<bool> {
+    pub(super) fn note(&mut self, qualifier: &str) -> Result<bool> {
         match (qualifier, &self.qualifier) {
             ("pg_catalog" | "information_schema", _) => {
                 self.catalog = true;
@@ -137,6 +146,7 @@ fn two_databases(one: &str, other: &str) -> SqlError {
 
 const MAX_DEPTH: usize = 1000;
 const MAX_COMMON_TABLES: usize = 1000;
+const MAX_SCHEMAS: usize = 100;
 
 /// What is known inside one pair of parentheses.
 #[derive(Clone, Copy, Default)]
@@ -241,8 +251,13 @@ impl Walk {
     }
 
     /// Takes in the word or dotted name that starts at `index`. Returns how many tokens it has,
-    /// and how many of those, at its start, name the database and should go.
-    pub fn name(&mut self, text: &str, tokens: &[Token], index: usize) -> Result<(usize, usize)> {
+    /// and what replaces the first two if they name the database.
+    pub fn name(
+        &mut self,
+        text: &str,
+        tokens: &[Token],
+        index: usize,
+    ) -> Result<(usize, Option<&'static str>)> {
         let mut length = 1;
         while let [dot, part, ..] = &tokens[index + length..]
             && dot.kind == Kind::Dot
@@ -255,7 +270,7 @@ impl Walk {
             && keyword != Keyword::None
             && self.keyword(keyword, text, tokens, index)
         {
-            return Ok((1, 0));
+            return Ok((1, None));
         }
         let part = |number: usize| cursor::name(text, &tokens[index + 2 * number]);
         let is_call = kind_at(tokens, Some(index + length)) == Some(Kind::Open);
@@ -268,10 +283,14 @@ impl Walk {
             wanted = Wanted::Table;
         }
         let parts = length.div_ceil(2);
+        let follows = |word| index > 0 && tokens[index - 1].text(text).eq_ignore_ascii_case(word);
         let qualifiers = match wanted {
             Wanted::Nothing => {
                 self.function(tokens[index + length - 1].kind);
                 match !self.frame.is_query || parts > 1 {
+                    // The engine takes this word for ours, so a client's must never pass unnoticed. After
+                    // FOR UPDATE OF it is a syntax error.
+                    true if parts == 2 && part(0) == PUBLIC && !follows("of") => 1,
                     true if self.is_type_or_function(text, tokens, index, is_call && parts > 1) => parts - 1,
                     _ => parts.saturating_sub(2),
                 }
@@ -294,6 +313,12 @@ impl Walk {
                     let hint = "That name stands for the database that you connected to.";
                     return Err(SqlError::unsupported("a database called public", hint));
                 }
+                if self.names.qualifier.as_deref().is_some_and(|name| BLANK_TEMPLATES.contains(&name))
+                    && tokens[0].kind == Kind::Word(Keyword::Create)
+                {
+                    let hint = "As a TEMPLATE, that name stands for an empty database. Choose another.";
+                    return Err(SqlError::unsupported(format_args!("a database called {}", part(0)), hint));
+                }
                 self.manages_database = true;
                 0
             }
@@ -305,38 +330,32 @@ impl Walk {
                 let table = part(parts - 1);
                 let shadowed = wanted == Wanted::Source
                     && self.common_tables.iter().any(|&common| cursor::name(text, &tokens[common]) == table);
-                self.table(&table, parts > 1, shadowed)?;
+                let schema = (parts > 1).then(|| part(parts - 2));
+                self.table(&table, schema.as_deref(), shadowed && parts == 1);
                 parts - 1
             }
         };
-        let removed = match qualifiers {
-            0 => 0,
+        let replacement = match qualifiers {
+            0 => None,
             1 => self.names.note_all(&part(0), None, self.sees_schemas)?,
             _ => self.names.note_all(&part(0), Some(&part(1)), self.sees_schemas)?,
         };
-        Ok((length, 2 * removed))
+        Ok((length, replacement))
     }
 
-    fn table(&mut self, table: &str, qualified: bool, shadowed: bool) -> Result<()> {
+    fn table(&mut self, table: &str, schema: Option<&str>, shadowed: bool) {
         self.names.lists_databases |= table == "pg_database";
         self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";
         self.names.lists_usage |= table == "pg_stat_statements";
         self.names.other_tables |= !matches!(table, "pg_stat_activity" | "pg_stat_statements") && !shadowed;
-        match (qualified, shadowed) {
-            (false, false) if table.starts_with("pg_") => self.names.catalog = true,
-            (false, false) => self.names.unqualified = true,
-            // Without its qualifier, the name would mean the common table.
-            (true, true) if !self.sees_schemas => {
-                return Err(SqlError::unsupported(
-                    format_args!("a qualified table with the same name as the common table \"{table}\""),
-                    "Give the common table another name.",
-                ));
-            }
-            _ => {}
+        match schema {
+            Some(schema) => self.names.system_tables |= matches!(schema, "pg_catalog" | "information_schema"),
+            None if shadowed => {}
+            None if is_system_table(table) => (self.names.catalog, self.names.system_tables) = (true, true),
+            None => self.names.unqualified = true,
         }
-        Ok(())
     }
 
     /// Whether the name at `index` stands where that of one of a database's own types or functions may.
@@ -355,9 +374,10 @@ impl Walk {
             return false;
         }
         let follows_column = || {
-            matches!(kind(1), Some(Kind::Word(Keyword::None) | Kind::QuotedName))
+            matches!(kind(1), Some(Kind::Word(_) | Kind::QuotedName))
                 && (matches!(kind(2), Some(Kind::Open | Kind::Comma))
                     || is_any(index.checked_sub(2), &["add", "column", "exists"]))
+                && !is_reserved(text, &tokens[index - 1])
         };
         let is_in_definition = || {
             is_any(index.checked_sub(1), &["type", "domain", "function", "returns", "setof"])
@@ -368,8 +388,6 @@ impl Walk {
             || matches!(kind(1), Some(Kind::Cast | Kind::Word(Keyword::As)))
             || (!self.frame.is_query && is_in_definition()))
             && !is_any(Some(index), &["pg_catalog", "information_schema"])
-// Without its qualifier, such a name would mean PostgreSQL's own.
-&& !(tokens.get(index + 2).is_some_and(|name| name.is_name() && values::is_builtin(&cursor::name(text, name))))
     }
 
     fn function(&mut self, name: Kind) {
@@ -388,6 +406,7 @@ impl Walk {
                 | Keyword::Currval
                 | Keyword::ReadsNamed
                 | Keyword::Regclass
+                | Keyword::Regnamespace
                 | Keyword::OfDatabase
                 | Keyword::CurrentSchema
         );
@@ -397,8 +416,7 @@ impl Walk {
     fn keyword(&mut self, keyword: Keyword, text: &str, tokens: &[Token], index: usize) -> bool {
         let before = kind_at(tokens, index.checked_sub(1));
         let after = kind_at(tokens, Some(index + 1));
-        let starts_statement = matches!(before, None | Some(Kind::Open | Kind::Close))
-            && matches!(after, Some(Kind::Word(_) | Kind::QuotedName));
+        let may_start_statement = matches!(before, None | Some(Kind::Open | Kind::Close));
         // The few words that lead a definition, as in CREATE OR REPLACE VIEW or COMMENT ON TABLE.
         let leads_definition = (1..=4).contains(&index)
             && self.wanted == Wanted::Nothing
@@ -410,6 +428,12 @@ impl Walk {
             return false;
         }
         match keyword {
+            // Any word may be a database's name, so only these phrases are not one.
+            _ if self.wanted == Wanted::Database => {
+                let begins = |phrase| cursor::Cursor::new(text, &tokens[2..]).eat(phrase);
+                return (index < 4 && begins("if exists")) || (index < 5 && begins("if not exists"));
+            }
+            Keyword::Values if self.wanted != Wanted::Nothing && after != Some(Kind::Open) => return false,
             Keyword::Select | Keyword::Values => self.begin_query(),
             Keyword::Table if self.wanted == Wanted::Table => {}
             Keyword::Table | Keyword::Relation | Keyword::Index if leads_definition => {
@@ -434,14 +458,16 @@ impl Walk {
                 self.begin_query();
                 self.wanted = Wanted::Source;
             }
-            Keyword::Insert | Keyword::Update | Keyword::Delete if starts_statement => {
+            Keyword::Insert | Keyword::Update | Keyword::Delete
+                if before.is_none() || (may_start_statement && goes_on_as_write(text, &tokens[index..])) =>
+            {
                 self.begin_query();
                 self.writes = true;
                 if keyword == Keyword::Update {
                     self.wanted = Wanted::Table;
                 }
             }
-            Keyword::Merge if starts_statement && after == Some(Kind::Word(Keyword::Into)) => {
+            Keyword::Merge if may_start_statement && after == Some(Kind::Word(Keyword::Into)) => {
                 self.begin_query();
                 self.frame.is_merge = true;
             }
@@ -464,12 +490,14 @@ impl Walk {
                 self.wanted = Wanted::Table
             }
             Keyword::References => self.wanted = Wanted::Table,
-            Keyword::Like if before == Some(Kind::Open) => self.wanted = Wanted::Table,
+            Keyword::Like if matches!(before, Some(Kind::Open | Kind::Comma)) => self.wanted = Wanted::Table,
             Keyword::Copy if index == 0 => self.wanted = Wanted::Table,
             Keyword::OverTables if index == 0 => self.list_tables(Wanted::Table),
             // As in VACUUM ANALYZE. Anywhere else, `lock` may well be a table.
             Keyword::OverTables
-                if self.wanted != Wanted::Nothing && tokens[0].kind == Kind::Word(keyword) => {}
+                if self.wanted != Wanted::Nothing
+                    && tokens[0].kind == Kind::Word(keyword)
+                    && is_reserved(text, &tokens[index]) => {}
             Keyword::BeforeTable if self.wanted != Wanted::Nothing => {}
             Keyword::With if defines_common_table(text, &tokens[index + 1..]) => {
                 self.frame.lists_tables = false;
@@ -495,6 +523,28 @@ impl Walk {
         self.frame =
             Frame { is_query: true, outer_common_tables: self.frame.outer_common_tables, ..Frame::default() };
         self.wanted = Wanted::Nothing;
+    }
+}
+
+pub(super) fn is_system_table(name: &str) -> bool {
+    name.starts_with("pg_") && system::table(&Name::plain(name), &[]).is_some()
+}
+
+fn is_reserved(text: &str, token: &Token) -> bool {
+    token.kind != Kind::QuotedName && system::is_reserved(&cursor::name(text, token))
+}
+
+/// Whether INSERT, UPDATE or DELETE goes on as a statement does, and not as a column of that name would.
+fn goes_on_as_write(text: &str, tokens: &[Token]) -> bool {
+    /// `UPDATE ONLY (a.b.c) AS d SET`
+    const LONGEST_HEAD: usize = 12;
+    match tokens {
+        [verb, next, ..] if verb.kind == Kind::Word(Keyword::Update) => {
+            next.is_name()
+                && tokens.iter().take(LONGEST_HEAD).any(|it| it.text(text).eq_ignore_ascii_case("set"))
+        }
+        [_, next, ..] => matches!(next.kind, Kind::Word(Keyword::Into | Keyword::From)),
+        _ => false,
     }
 }
 

@@ -3,8 +3,10 @@
 use super::{
     Operand, control,
     cursor::{self, Cursor},
-    lexer::Token,
+    lexer::{Kind, Token},
 };
+
+const SCHEMA_COLUMNS: &[&str] = &["nspname", "schemaname", "schema_name", "table_schema"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Subject {
@@ -13,7 +15,7 @@ pub enum Subject {
     /// Whatever the search path makes visible.
     SearchPath,
     /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
-    Schema(Operand),
+    Schemas(Vec<Operand>),
     /// It reads nothing of `pg_database` but `WHERE datname = ...`.
     Database(Operand),
     /// The same, with `current_database()`.
@@ -22,10 +24,9 @@ pub enum Subject {
 
 impl Subject {
     pub(super) fn of(mut cursor: Cursor) -> Self {
-        const SCHEMA_COLUMNS: &[&str] = &["nspname", "schemaname", "schema_name", "table_schema"];
         let is_list = |token: &&Token| token.is_name() && cursor::name(cursor.text, token) == "pg_database";
         let lists_once = cursor.rest.iter().filter(is_list).count() == 1;
-        let mut subject = Self::Unsaid;
+        let (mut subject, mut schemas) = (Self::Unsaid, Vec::new());
         while let [_, rest @ ..] = cursor.rest {
             if cursor.eat_any(&[
                 "pg_table_is_visible",
@@ -35,21 +36,20 @@ impl Subject {
             ]) {
                 subject = Self::SearchPath;
             } else if lists_once && cursor.eat("pg_database") {
-                if let Some(only) = only_database(cursor) {
+                if let Some(only) = only_database(cursor).filter(|_| schemas.is_empty()) {
                     return only;
                 }
             } else if cursor.eat_any(SCHEMA_COLUMNS) {
-                match compared_with(&mut cursor) {
-                    Some(Operand::Constant(name))
-                        if name.starts_with("pg_") || name == "information_schema" => {}
-                    Some(schema) => return Self::Schema(schema),
-                    None => {}
-                }
+                schemas.extend(compared_with(&mut cursor));
+            } else if let Some(schema) = compared_to(cursor) {
+                schemas.push(schema);
+                cursor.rest = rest;
             } else {
                 cursor.rest = rest;
             }
         }
-        subject
+        schemas.retain(|it| !matches!(it, Operand::Constant(name) if name.starts_with("pg_") || name == "information_schema"));
+        if schemas.is_empty() { subject } else { Self::Schemas(schemas) }
     }
 }
 
@@ -73,10 +73,24 @@ fn only_database(mut cursor: Cursor) -> Option<Subject> {
         .then_some(subject)
 }
 
-fn compared_with(cursor: &mut Cursor) -> Option<Operand> {
-    if cursor.eat("=") {
-        return control::operand(cursor);
+/// As in `'m1' = n.nspname`.
+fn compared_to(mut cursor: Cursor) -> Option<Operand> {
+    let schema = control::operand(&mut cursor).filter(|_| cursor.eat("="))?;
+    if let [_, dot, rest @ ..] = cursor.rest
+        && dot.kind == Kind::Dot
+    {
+        cursor.rest = rest;
     }
-    let pattern = cursor.eat("operator ( pg_catalog . ~ )").then(|| cursor.string().ok())??;
-    Some(Operand::Constant(pattern.strip_prefix("^(")?.strip_suffix(")$")?.into()))
+    cursor.eat_any(SCHEMA_COLUMNS).then_some(schema)
+}
+
+fn compared_with(cursor: &mut Cursor) -> Vec<Operand> {
+    if cursor.eat_any(&["in (", "= any ( array ["]) {
+        return std::iter::from_fn(|| control::operand(cursor).inspect(|_| _ = cursor.eat(","))).collect();
+    } else if cursor.eat("=") {
+        return Vec::from_iter(control::operand(cursor));
+    }
+    let pattern = cursor.eat("operator ( pg_catalog . ~ )").then(|| cursor.string().ok()).flatten();
+    let name = pattern.as_deref().and_then(|pattern| pattern.strip_prefix("^(")?.strip_suffix(")$"));
+    Vec::from_iter(name.map(|name| Operand::Constant(name.into())))
 }

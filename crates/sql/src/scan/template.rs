@@ -1,4 +1,4 @@
-//! Writing a statement's template: its text without comments, qualifiers and literals.
+//! Writing a statement's template: its text without comments, literals and the database's name.
 
 use values::{Result, Type, fail};
 
@@ -6,8 +6,8 @@ use super::{
     Placement, Query, Subject,
     cursor::{self, Cursor},
     keyword::Keyword,
-    lexer::{Kind, Lexer, Token, continues_word},
-    names::{Names, Walk},
+    lexer::{Kind, Token, continues_word},
+    names::{Walk, is_system_table},
 };
 use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMETERS};
 
@@ -72,21 +72,17 @@ pub fn query(
         let mut length = 1;
         match token.kind {
             Kind::Word(_) | Kind::QuotedName => {
-                let removed;
-                (length, removed) = walk.name(text, tokens, index)?;
-                if removed > 0 {
-                    writer.skip(token.start, tokens[index + removed].start);
+                let replacement;
+                (length, replacement) = walk.name(text, tokens, index)?;
+                if let Some(replacement) = replacement {
+                    writer.skip(token.start, tokens[index + 2].start).push_str(replacement);
                 }
             }
             Kind::Open | Kind::OpenBracket => walk.open(before.map(|before| before.kind))?,
             Kind::Close | Kind::CloseBracket => walk.close(index, tokens),
             Kind::Comma => walk.comma(),
-            Kind::String if names_relation(tokens, index) => {
-                let inner = &text[token.start + 1..token.end - 1];
-                let qualifier = note_relation(inner, &mut walk.names, walk.sees_schemas)?;
-                writer.template.push_str(&text[writer.copied_to..token.start + 1]);
-                writer.copied_to = token.start + 1 + qualifier;
-            }
+            // The planner looks up an unqualified name, and the rest are read as the statement runs.
+            Kind::String if !note_named(text, tokens, index, walk)? => {}
             Kind::Number | Kind::String | Kind::EscapedString | Kind::DollarString
                 if is_data
                     && arguments < MAX_ARGUMENTS
@@ -118,7 +114,7 @@ pub fn query(
     if names.qualifier.is_none() && !names.public && !names.unqualified {
         names.unqualified = !names.concern_only_sessions() && !names.catalog && names_stranger(text, tokens);
     }
-    if names.catalog && (!walk.writes || names.lists_databases) {
+    if names.catalog && is_data {
         names.subject = Subject::of(Cursor::new(text, tokens));
     }
     // A definition always concerns some database, even if we saw no name in it.
@@ -131,7 +127,9 @@ pub fn query(
             says_temporary(&pair[0])
                 && matches!(pair[1].kind, Kind::Dot | Kind::Word(Keyword::Table | Keyword::Relation))
         });
-    let copied_database = walk.manages_database.then(|| copied(Cursor::new(text, tokens))).flatten();
+    let source = walk.manages_database.then(|| copied(Cursor::new(text, tokens))).flatten();
+    let blank_template = BLANK_TEMPLATES.into_iter().find(|blank| source.as_deref() == Some(blank));
+    let copied_database = source.filter(|_| blank_template.is_none());
     let effect = match first {
         _ if let Some(database) = &copied_database => {
             literals.push_string(database);
@@ -140,6 +138,7 @@ pub fn query(
         Kind::Word(Keyword::Create) if walk.manages_database => Effect::CreateDatabase,
         _ if walk.sets_sequence => Effect::SetSequence,
         _ if is_data && !walk.writes => Effect::Read,
+        _ if !is_data && locks_to_read(Cursor::new(text, tokens)) => Effect::Read,
         _ => Effect::Write,
     };
     Ok(Query {
@@ -151,6 +150,7 @@ pub fn query(
         manages_database: walk.manages_database,
         drops_database: walk.manages_database && first == Kind::Word(Keyword::Drop),
         copied_database: copied_database.map(String::into_boxed_str),
+        blank_template,
         placement: if is_data { Placement::Anywhere } else { Placement::of(Cursor::new(text, tokens)) },
         names,
         cursor: None,
@@ -165,7 +165,14 @@ fn copied(mut cursor: Cursor) -> Option<String> {
         cursor.take(|_, _| Some(()))?;
     }
     cursor.eat("=");
-    cursor.value().ok().filter(|name| !BLANK_TEMPLATES.contains(&&**name))
+    if cursor.eat("default") { None } else { cursor.value().ok() }
+}
+
+/// Whether it is the one kind of LOCK for which PostgreSQL asks only the right to read. `pg_dump` sends it.
+fn locks_to_read(mut cursor: Cursor) -> bool {
+    cursor.eat("lock")
+        && (0..cursor.rest.len())
+            .any(|at| Cursor::new(cursor.text, &cursor.rest[at..]).eat("in access share mode"))
 }
 
 /// False for a string that only the parser can read, and for the two numbers whose type a minus changes.
@@ -277,34 +284,45 @@ pub fn is_type_word(word: &str) -> bool {
     TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
 }
 
-/// Whether this string is a relation's name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.
-fn names_relation(tokens: &[Token], index: usize) -> bool {
-    let is_argument = matches!(&tokens[..index], [.., function, open]
-        if open.kind == Kind::Open && matches!(function.kind, Kind::Word(Keyword::Nextval | Keyword::Setval | Keyword::Currval | Keyword::ReadsNamed)));
-    let is_cast = matches!(&tokens[index + 1..], [cast, to, ..]
-        if cast.kind == Kind::Cast && to.kind == Kind::Word(Keyword::Regclass));
-    is_argument || is_cast
-}
-
-/// Notes the database of a relation's name, and returns how many bytes to remove from its start.
-fn note_relation(name: &str, names: &mut Names, sees_schemas: bool) -> Result<usize> {
-    let mut tokens = Vec::new();
-    Lexer::new(name).next_statement(&mut tokens).ok();
-    match &tokens[..] {
-        [first, dot, .., relation]
-            if first.is_name() && dot.kind == Kind::Dot && matches!(tokens.len(), 3 | 5) =>
+/// Notes the database of a string that is a name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.
+/// Returns false if it is a relation's name that has no qualifier, or the system's.
+fn note_named(text: &str, tokens: &[Token], index: usize, walk: &mut Walk) -> Result<bool> {
+    use Keyword::{Currval, Nextval, ReadsNamed, Regclass, Regnamespace, Setval};
+    let taker = match (&tokens[..index], &tokens[index + 1..]) {
+        (_, [cast, to, ..])
+            if cast.kind == Kind::Cast && matches!(to.kind, Kind::Word(Regclass | Regnamespace)) =>
         {
-            let second = (tokens.len() == 5).then(|| cursor::name(name, &tokens[2]));
-            let removed = names.note_all(&cursor::name(name, first), second.as_deref(), sees_schemas)?;
-            // Without its qualifier, such a name would mean a system table.
-            let is_systems =
-                2 * removed + 1 == tokens.len() && cursor::name(name, relation).starts_with("pg_");
-            Ok(if is_systems || removed == 0 { 0 } else { tokens[2 * removed].start })
+            to
         }
-        [relation] if relation.is_name() && !cursor::name(name, relation).starts_with("pg_") => {
-            names.unqualified = true;
-            Ok(0)
+        ([.., function, open], _) if open.kind == Kind::Open => function,
+        _ => return Ok(true),
+    };
+    let parts = || {
+        cursor::string(text, &tokens[index])
+            .and_then(|name| cursor::split_names(&name, '.'))
+            .unwrap_or_default()
+    };
+    match taker.kind {
+        Kind::Word(Regnamespace)
+            if !walk.sees_schemas
+                && let [schema] = &parts()[..]
+                && !schema.starts_with("pg_") =>
+        {
+            walk.names.note(schema)?;
         }
-        _ => Ok(0),
+        Kind::Word(Nextval | Setval | Currval | ReadsNamed | Regclass) => match &parts()[..] {
+            [oid] if oid.parse::<u32>().is_ok() => {}
+            [relation] => {
+                walk.names.unqualified |= !is_system_table(relation);
+                return Ok(false);
+            }
+            [first, between @ .., _] if between.len() < 2 => {
+                walk.names.note_all(first, between.first().map(String::as_str), walk.sees_schemas)?;
+                return Ok(!matches!(&**first, "pg_catalog" | "information_schema"));
+            }
+            _ => {}
+        },
+        _ => {}
     }
+    Ok(true)
 }

@@ -8,9 +8,10 @@ use rusqlite::types::Value as Held;
 use values::{Cell, Env, Result, SqlError, Type, Value, quote_identifier as quote};
 
 use crate::{
-    Naming, PUBLIC, Reached, Settings, Stop,
-    catalog::{Catalog, Id, Name, Relation},
+    ALWAYS_THERE, Leads, Naming, PUBLIC, Reached, Settings, Stop,
+    catalog::{Catalog, Id, Name, Relation, STORED_PATH},
     namespace::{PG_CATALOG_ID, Path, SYSTEM_SCHEMAS},
+    naming,
     sequence::Counters,
     syntax,
 };
@@ -25,6 +26,8 @@ pub struct Context {
     /// Whether there is no such database, and the statement runs on an empty stand-in.
     pub is_missing: bool,
     pub naming: Naming,
+    /// Whether the statement writes, or draws from a sequence.
+    pub writes: bool,
     pub path: Path,
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[(String, i32)]>>,
@@ -52,8 +55,8 @@ impl Context {
     /// Whether a client of `postgres` means this database by a schema of this name.
     fn is_called(&self, name: &str) -> bool {
         !self.naming.sees_schemas
-            && !self.is_missing
-            && (name == self.database || (name == PUBLIC && self.connected_to() == self.database))
+            && self.naming.leads != Leads::Nowhere
+            && (name == self.database || (name == PUBLIC && self.database == ALWAYS_THERE))
     }
 
     /// The parts of what the client calls a schema. A client of `postgres` knows `m1.public` as `m1`.
@@ -72,28 +75,41 @@ impl Context {
         }
     }
 
+    /// Our name for what the client calls a schema. It is refused if that is in another database, or is one.
+    pub fn local_schema<'n>(&self, name: &'n str) -> Result<&'n str> {
+        match self.is_called(name) {
+            true if self.is_missing => Ok(name),
+            true => Ok(PUBLIC),
+            false if self.naming.is_at_home() || naming::is_system_schema(name) => Ok(name),
+            false => Err(naming::beyond(name)),
+        }
+    }
+
     /// The schema that the client knows by this name.
-    pub fn find_schema(&self, name: &str) -> Option<Id> {
-        self.catalog.find_schema(if self.is_called(name) { PUBLIC } else { name })
+    pub fn find_schema(&self, name: &str) -> Result<Option<Id>> {
+        Ok(self.catalog.find_schema(self.local_schema(name)?))
     }
 
     /// A name that reached us in a value, where the scanner could not take the database's own name from it.
     pub fn name_in(&self, text: &str) -> Result<Name> {
-        if syntax::is_plain(text) {
-            return Ok(Name::plain(text));
+        match &syntax::parts_in(text)?[..] {
+            [name] => Ok(Name::plain(name)),
+            [schema, name] => self.localized(Name { schema: Some(schema.clone()), name: name.clone() }),
+            [database, schema, name] if *database == self.database && self.naming.leads != Leads::Nowhere => {
+                Ok(Name { schema: Some(schema.clone()), name: name.clone() })
+            }
+            parts => Err(naming::beyond(&parts[0])),
         }
-        let mut name = syntax::parse(text, |parser| parser.parse_object_name(false))?;
-        if let [database, _, _] = &name.0[..]
-            && database.as_ident().is_some_and(|database| syntax::name(database) == self.database)
-        {
-            name.0.remove(0);
-            return syntax::object_name(&name);
-        }
-        syntax::object_name(&name).map(|name| self.localized(name))
     }
 
-    pub fn localized(&self, name: Name) -> Name {
-        Name { schema: name.schema.filter(|schema| !self.is_called(schema)), ..name }
+    pub fn localized(&self, name: Name) -> Result<Name> {
+        let schema = name.schema.as_deref().map(|schema| self.local_schema(schema)).transpose()?;
+        Ok(Name { schema: schema.map(String::from), name: name.name })
+    }
+
+    /// For whatever is about to answer that this name finds nothing.
+    pub fn check_absent(&self, name: &Name) -> Result<()> {
+        if name.schema.is_none() { self.naming.check_absent() } else { Ok(()) }
     }
 
     pub fn temporary_schema(&self) -> Option<Id> {
@@ -128,10 +144,10 @@ impl Context {
     /// The schemas whose objects the client can name without a qualifier, in order.
     pub fn visible_schemas(&self) -> &[Id] {
         let leads_here = |name| name == self.as_schema() || self.is_called(name);
-        if self.naming.sees_schemas || self.search_path().into_iter().any(leads_here) {
-            &self.path
-        } else {
-            &[]
+        match self.naming.sees_schemas {
+            true => &self.path,
+            false if self.search_path().into_iter().any(leads_here) => STORED_PATH,
+            false => &[],
         }
     }
 

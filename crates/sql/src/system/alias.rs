@@ -1,7 +1,7 @@
 //! `regclass` and its kin: oids that are read and written as names.
 
 use values::{
-    Result,
+    Result, SqlState,
     Type::{self, Oid, Text},
     Value, fail, quote_identifier as quote,
 };
@@ -17,6 +17,7 @@ use crate::{
     naming::no_schema,
     sqlite::context::Context,
     syntax,
+    temporary::PG_TEMP,
 };
 
 /// A type of the catalogs that is held as another, and written in a way of its own.
@@ -77,19 +78,28 @@ impl Alias {
 
 pub const BUILTINS: &[Builtin] = &[
     define("regclassin", &[Text], Oid, |context, name| {
+        if context.writes && name[0].text().parse::<Id>().is_ok() {
+            context.naming.check_oid()?;
+        }
         read(name, |text| {
-            let name = context.name_in(text).map_err(|_| no_relation(text))?;
-            if let Some(schema) = name.schema.as_ref().filter(|_| context.naming.sees_schemas) {
+            let name = context.name_in(text)?;
+            if let Some(schema) =
+                name.schema.as_ref().filter(|schema| context.naming.sees_schemas && *schema != PG_TEMP)
+            {
                 context.catalog.schema(schema)?;
             }
-            class(&context.catalog, &name, &context.path).ok_or_else(|| no_relation(text))
+            if let Some(found) = class(&context.catalog, &name, &context.path) {
+                return Ok(found);
+            }
+            context.check_absent(&name)?;
+            Err(no_relation(&syntax::parts_in(text)?.join(".")))
         })
     })
     .gives(Alias::Class),
     define("to_regclass", &[Text], Oid, |context, name| {
-        let name = context.name_in(name[0].text()).ok();
-        let found = name.and_then(|name| class(&context.catalog, &name, &context.path));
-        found.map_or_else(|| context.naming.check_absent().map(|()| Value::Null), |id| Ok(id.datum()))
+        let Some(name) = unless_absent(context.name_in(name[0].text()))? else { return Ok(Value::Null) };
+        let found = class(&context.catalog, &name, &context.path);
+        found.map_or_else(|| context.check_absent(&name).map(|()| Value::Null), |id| Ok(id.datum()))
     })
     .gives(Alias::Class),
     define("regclassout", &[Oid], Text, |context, oid| {
@@ -106,15 +116,17 @@ pub const BUILTINS: &[Builtin] = &[
     }),
     define("regtypein", &[Text], Oid, |context, name| read(name, |name| type_named(context, name)))
         .gives(Alias::Type),
-    define("to_regtype", &[Text], Oid, |context, name| Ok(type_named(context, name[0].text()).ok().datum()))
-        .gives(Alias::Type),
+    define("to_regtype", &[Text], Oid, |context, name| {
+        Ok(unless_absent(type_named(context, name[0].text()))?.datum())
+    })
+    .gives(Alias::Type),
     define("regtypeout", &[Oid], Text, |context, oid| {
         Ok(written(oid, postgres::type_name(id(oid)).or_else(|| context.own_type_with_oid(id(oid)))))
     }),
     define("regnamespacein", &[Text], Oid, |context, name| read(name, |name| schema_named(context, name)))
         .gives(Alias::Namespace),
     define("to_regnamespace", &[Text], Oid, |context, name| {
-        Ok(schema_named(context, name[0].text()).ok().datum())
+        Ok(unless_absent(schema_named(context, name[0].text()))?.datum())
     })
     .gives(Alias::Namespace),
     define("regnamespaceout", &[Oid], Text, |context, oid| {
@@ -212,7 +224,7 @@ pub fn class(catalog: &Catalog, name: &Name, path: &[Id]) -> Option<Id> {
 
 fn schema_named(context: &Context, text: &str) -> Result<Id> {
     let name = syntax::name_in(text)?.to_string();
-    context.find_schema(&name).map_or_else(|| no_schema(&name), Ok)
+    context.find_schema(&name)?.map_or_else(|| no_schema(&name), Ok)
 }
 
 fn type_named(context: &Context, text: &str) -> Result<Id> {
@@ -226,19 +238,28 @@ fn type_named(context: &Context, text: &str) -> Result<Id> {
     {
         return Ok(found);
     }
-    let ours = context.catalog.data_type(&written, &context.path).map(|declared| declared.oid());
-    // On a connection to `postgres`, the database's own name may stand before it.
-    let local =
-        syntax::own_type(&written).filter(|(_, is_array)| !is_array).map(|(name, _)| context.localized(name));
-    let ours = ours.or_else(|error| {
-        local
-            .and_then(|name| match context.catalog.find_type(&name, &context.path) {
-                Some(object) => Some(object.as_type()?.oid()),
-                None => super::row_types::oid(context.catalog.find(&name, &context.path)?),
-            })
-            .ok_or(error)
-    });
-    ours.or_else(|error| postgres::type_named(&syntax::type_name(&written).0).ok_or(error))
+    let system = postgres::type_named(&syntax::type_name(&written).0);
+    let Some((name, is_array)) = syntax::own_type(&written).filter(|_| system.is_none()) else {
+        let ours = context.catalog.data_type(&written, &context.path).map(|declared| declared.oid());
+        return ours.or_else(|error| system.ok_or(error));
+    };
+    let name = context.localized(name)?;
+    let local = format!("{}{}", name.quoted(), if is_array { "[]" } else { "" });
+    let ours =
+        context.catalog.data_type(&syntax::parse(&local, |parser| parser.parse_data_type())?, &context.path);
+    ours.map(|declared| declared.oid()).or_else(|error| {
+        let row =
+            context.catalog.find(&name, &context.path).filter(|_| !is_array).and_then(super::row_types::oid);
+        row.ok_or_else(|| context.check_absent(&name).err().unwrap_or(error))
+    })
+}
+
+/// For the functions that give NULL in place of an error. A refusal does not say that the name finds nothing.
+fn unless_absent<T>(found: Result<T>) -> Result<Option<T>> {
+    match found {
+        Err(error) if error.state != SqlState::NOT_SUPPORTED => Ok(None),
+        found => found.map(Some),
+    }
 }
 
 fn function(id: Id) -> Option<&'static Vec<&'static str>> {

@@ -28,7 +28,7 @@ pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin};
-pub use postgres::type_named;
+pub use postgres::{is_reserved, type_named};
 pub use table::{SystemColumn, SystemTable, columns, shelve, table};
 pub use updatable::spans_rows;
 

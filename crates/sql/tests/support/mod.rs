@@ -2,7 +2,7 @@
 
 use pages::Image;
 use sql::{
-    Answer, Engine, Run, RunOptions, Statement, Stop,
+    Answer, Engine, Reached, Run, RunOptions, Statement, Stop,
     scan::{Scanned, Scanner},
 };
 use values::SqlError;
@@ -24,6 +24,9 @@ pub fn statements(text: &str, moment: i64) -> Result<Vec<Statement>, SqlError> {
         };
         let mut statement = Statement::new(query.template, query.literals, query.effect);
         (statement.now, statement.seed) = (NOW + moment, at as u64);
+        if query.names.qualifier.is_some() && !query.manages_database {
+            statement.naming.reached = Reached::ByQualifier;
+        }
         Ok(statement)
     };
     scanned.into_iter().enumerate().map(statement).collect()

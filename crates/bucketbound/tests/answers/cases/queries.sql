@@ -115,3 +115,23 @@ SELECT jsonb_set(doc, '{paid}', 'true'), doc #>> '{items,0}', json_build_object(
 ? SELECT row_to_json(inv) FROM inv
 SELECT day::date, count(id) FROM generate_series('2026-01-31'::date, '2026-02-02', '1 day') day LEFT JOIN inv ON due = day GROUP BY 1 ORDER BY 1
 SELECT to_char(cents, 'FM999,990.00'), to_char(due, 'Mon DD, YYYY'), pg_typeof(cents * 2)::text FROM inv
+
+## a column's schema never leads to an alias (connected to it)
+CREATE TABLE orders (id int PRIMARY KEY, cents int); INSERT INTO orders VALUES (1, 100), (2, 200)
+CREATE SCHEMA archive; CREATE TABLE archive.orders AS SELECT 1 AS id, 7 AS cents
+SELECT id FROM public.orders WHERE EXISTS (SELECT 1 FROM archive.orders orders WHERE orders.id = public.orders.id)
+WITH orders AS (SELECT 1 AS id) SELECT id FROM public.orders WHERE EXISTS (SELECT 1 FROM orders WHERE orders.id = public.orders.id)
+SELECT public.o.id FROM orders o
+INSERT INTO orders SELECT * FROM archive.orders ON CONFLICT (id) DO UPDATE SET cents = archive.orders.cents
+INSERT INTO orders VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET cents = public.orders.cents + 1 RETURNING public.orders.*
+SELECT pg_catalog.pg_class.relname FROM pg_class WHERE relname = 'orders'
+CREATE VIEW totals AS SELECT public.orders.cents FROM orders WHERE public.orders.id = 1
+CREATE SCHEMA moved; ALTER TABLE orders SET SCHEMA moved
+UPDATE totals SET cents = public.totals.cents + 1 RETURNING public.totals.cents
+SELECT * FROM totals
+
+## a name in a value is not read as SQL (connected to it)
+CREATE SEQUENCE numbers; CREATE SEQUENCE "numbers--eu" START 500; CREATE SCHEMA local; CREATE SCHEMA "a;b"
+SELECT nextval('numbers--eu'), nextval(' PUBLIC . "numbers" ')
+SELECT nextval('numbers x')
+SET search_path = local; SELECT current_schema()

@@ -31,8 +31,8 @@ pub fn database(parser: &mut Parser) -> Result<Managed> {
     let object = if is_schema { Object::Schema } else { Object::Database };
     let lenient = reader.eat(if creates { "if not exists" } else { "if exists" });
     reader.refuse_any("CREATE SCHEMA", "authorization")?;
-    reader.name()?;
-    let (mut cascade, mut copies) = (!is_schema, false);
+    let name = reader.name()?;
+    let (mut cascade, mut copies) = (!is_schema, None);
     match (creates, is_schema) {
         (true, true) => reader.refuse_any("CREATE SCHEMA ...", "authorization, create, grant")?,
         (true, false) => copies = reader.database_options()?,
@@ -42,6 +42,7 @@ pub fn database(parser: &mut Parser) -> Result<Managed> {
         (false, false) => drop(reader.eat_any("with ( force ), ( force )")),
     }
     Ok(Managed {
+        name,
         command: if creates { Command::Create(object) } else { Command::Drop(object) },
         lenient,
         cascade,
@@ -50,20 +51,23 @@ pub fn database(parser: &mut Parser) -> Result<Managed> {
 }
 
 impl Reader<'_, '_> {
-    /// Returns whether they name a database to copy.
-    fn database_options(&mut self) -> Result<bool> {
+    /// Returns the database that they name to copy.
+    fn database_options(&mut self) -> Result<Option<String>> {
         self.eat("with");
-        let (mut seen, mut copies) = (Vec::new(), false);
+        let (mut seen, mut copies) = (Vec::new(), None);
         while let Some((option, harmless)) = OPTIONS.iter().find(|(option, _)| self.eat(option)) {
             if seen.contains(option) {
                 fail!(SYNTAX_ERROR, "conflicting or redundant options");
             }
             seen.push(option);
             self.eat("=");
+            if self.eat("default") {
+                continue;
+            }
             let value = self.value()?;
             if *option == "template" {
-                copies = !harmless.contains(&&*value);
-            } else if value != "default" && !harmless.contains(&&*value.to_lowercase()) {
+                copies = Some(value).filter(|name| !harmless.contains(&name.as_str()));
+            } else if !harmless.contains(&&*value.to_lowercase()) {
                 return refuse(format_args!("CREATE DATABASE ... {} {value}", option.to_uppercase()));
             }
         }

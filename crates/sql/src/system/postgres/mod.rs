@@ -33,6 +33,11 @@ pub static OPERATOR_CLASSES: Records = LazyLock::new(|| records(include_str!("op
 /// A category, whether its words can be labels without AS, and the words.
 pub static KEYWORDS: Records = LazyLock::new(|| records(include_str!("keywords.txt")));
 
+/// Whether a table or a column of this name must be quoted.
+pub fn is_reserved(word: &str) -> bool {
+    KEYWORDS.iter().any(|record| matches!(record[0], "R" | "T") && record[2..].contains(&word))
+}
+
 pub fn oid(word: &str) -> Id {
     word.parse().expect("it was recorded as an oid")
 }
