@@ -34,6 +34,8 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) scheduler: Arc<Scheduler>,
     pub(crate) outstanding: Arc<Mutex<Outstanding>>,
+    /// Held while the link is being sounded.
+    pub(crate) sounding: Arc<tokio::sync::Mutex<()>>,
     shared: Arc<Shared>,
     class: Class,
     rank: u64,
@@ -49,8 +51,8 @@ struct Shared {
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let scheduler = Scheduler::new(host.clone());
-        let (outstanding, shared) = Default::default();
-        Self { host, store, scheduler, outstanding, shared, class: Class::Read, rank: u64::MAX }
+        let (outstanding, sounding, shared) = Default::default();
+        Self { host, store, scheduler, outstanding, sounding, shared, class: Class::Read, rank: u64::MAX }
     }
 
     /// Turns hedging on or off. Without it, a request is sent again only when it fails or is silent for a second.
@@ -112,12 +114,16 @@ impl Bucket {
     /// Sends the same bytes until the key is occupied, by us or by someone else.
     pub async fn create(&self, key: &str, body: Bytes) -> Created {
         let (request, mut conflicts) = (self.request(Verb::Create, key, body.len(), 0), 0);
+        let mut unstored = None;
         while let Some(found) = self.create_or_read(key, request, &body).await {
             // We may have collided with our own earlier attempt, or with a write that then failed.
             match found {
                 Some(found) if found == body => break,
                 Some(found) => return Created::Taken(found),
-                None => self.host.sleep(self.host.jitter(flow::backoff(conflicts))).await,
+                None => {
+                    unstored = unstored.or_else(|| self.await_end_of_conflicts(key, &request));
+                    self.host.sleep(self.host.jitter(flow::backoff(conflicts))).await
+                }
             }
             conflicts += 1;
         }

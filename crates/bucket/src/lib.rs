@@ -11,6 +11,7 @@ mod flow;
 mod format;
 mod probe;
 mod retry;
+mod sounding;
 mod stall;
 
 use std::ops::Range;

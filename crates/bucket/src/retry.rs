@@ -103,6 +103,7 @@ impl Bucket {
                         attempts.remove(1);
                     }
                     (flight.last_sent, flight.retry_at) = (self.host.now(), None);
+                    awaited.iter().for_each(Awaited::note_repeat);
                     attempts.push(self.attempt(flight, connection, send()));
                     continue;
                 }

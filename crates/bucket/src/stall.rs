@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Class,
-    flow::{Request, Verb},
+    Bucket, Class, Fault,
+    flow::{Request, SMALL_BYTES, Verb},
 };
 
 /// In bytes a second. We cannot see a transfer move, so it is not stalled while a link like this would explain it.
@@ -22,9 +22,11 @@ const LARGEST_TRIAL: usize = 8 << 20;
 /// A request without its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Likeness {
-    verb: Verb,
+    pub(crate) verb: Verb,
     pub key: String,
-    bytes: usize,
+    pub(crate) bytes: usize,
+    /// Whether it is a create that was told that its key is taken, when it was not.
+    has_conflicted: bool,
 }
 
 impl Likeness {
@@ -35,7 +37,11 @@ impl Likeness {
 
     /// The same without its bulk, so that a narrow link does not slow it.
     pub fn small(&self) -> Self {
-        Self { bytes: 0, ..self.clone() }
+        self.of_size(0)
+    }
+
+    pub(crate) fn of_size(&self, bytes: usize) -> Self {
+        Self { bytes, ..self.clone() }
     }
 }
 
@@ -46,6 +52,7 @@ pub struct Unanswered {
     pub request: Likeness,
     sent_at: Instant,
     has_failed: bool,
+    is_repeated: bool,
 }
 
 #[derive(Default)]
@@ -55,12 +62,25 @@ pub(crate) struct Outstanding {
     serials: u64,
 }
 
+impl Outstanding {
+    /// How long `bytes` would take on the narrowest link. Transfers share a link evenly, so each of the others has
+    /// moved at most as much as this one.
+    fn slowest_transfer(&self, bytes: usize) -> Duration {
+        let shared: usize = self.requests.values().map(|other| other.request.bytes.min(bytes)).sum();
+        Duration::from_secs_f64(shared as f64 / NARROWEST_LINK)
+    }
+}
+
 /// Keeps a request among the outstanding ones until it is dropped.
 pub(crate) struct Awaited(Arc<Mutex<Outstanding>>, u64);
 
 impl Awaited {
     pub fn note_failure(&self) {
         self.0.lock().requests.entry(self.1).and_modify(|request| request.has_failed = true);
+    }
+
+    pub fn note_repeat(&self) {
+        self.0.lock().requests.entry(self.1).and_modify(|request| request.is_repeated = true);
     }
 }
 
@@ -78,14 +98,37 @@ impl Bucket {
         if request.class == Class::Background || is_heartbeat {
             return None;
         }
-        let request = Likeness { verb: request.verb, key: key.to_owned(), bytes: request.bytes };
+        let request =
+            Likeness { verb: request.verb, key: key.to_owned(), bytes: request.bytes, has_conflicted: false };
         let Outstanding { requests, serials } = &mut *self.outstanding.lock();
         *serials += 1;
         requests.insert(
             *serials,
-            Unanswered { serial: *serials, request, sent_at: self.host.now(), has_failed: false },
+            Unanswered {
+                serial: *serials,
+                request,
+                sent_at: self.host.now(),
+                has_failed: false,
+                is_repeated: false,
+            },
         );
         Some(Awaited(self.outstanding.clone(), *serials))
+    }
+
+    /// For a create whose attempts are answered and store nothing, which is as much a stall as no answer is.
+    pub(crate) fn await_end_of_conflicts(&self, key: &str, request: &Request) -> Option<Awaited> {
+        let awaited = self.await_answer(key, request)?;
+        let note = |it: &mut Unanswered| (it.has_failed, it.request.has_conflicted) = (true, true);
+        self.outstanding.lock().requests.entry(awaited.1).and_modify(note);
+        Some(awaited)
+    }
+
+    /// Of those older than `age`. It counts as large if a narrow link would explain seconds of silence.
+    pub(crate) fn oldest_large_transfer(&self, age: Duration) -> Option<Likeness> {
+        let (now, outstanding) = (self.host.now(), self.outstanding.lock());
+        let mut old = outstanding.requests.values().take_while(|it| now - it.sent_at > age);
+        let oldest = &old.find(|it| it.request.bytes > SMALL_BYTES && !it.has_failed)?.request;
+        (outstanding.slowest_transfer(oldest.bytes) > crate::LONGEST_WAIT / 2).then(|| oldest.clone())
     }
 
     /// Any one of the requests that were first sent more than `age` ago.
@@ -98,18 +141,30 @@ impl Bucket {
 
     /// How long a request has waited beyond what its size explains. It is zero once the request has ended.
     pub fn stalled_for(&self, request: &Unanswered) -> Duration {
-        let requests = &self.outstanding.lock().requests;
-        let Some(request) = requests.get(&request.serial) else { return Duration::ZERO };
-        // Transfers share a link evenly, so each of the others has moved at most as much as this one.
-        let bytes: usize =
-            requests.values().map(|other| other.request.bytes.min(request.request.bytes)).sum();
-        let excused = if request.has_failed { 0.0 } else { bytes as f64 / NARROWEST_LINK };
-        (self.host.now() - request.sent_at).saturating_sub(Duration::from_secs_f64(excused))
+        let (now, Likeness { verb, bytes, .. }) = (self.host.now(), &request.request);
+        let sounding = self.scheduler.state().timing.sounding(*verb, now);
+        let outstanding = self.outstanding.lock();
+        let Some(request) = outstanding.requests.get(&request.serial) else { return Duration::ZERO };
+        let slowest = if request.has_failed { Duration::ZERO } else { outstanding.slowest_transfer(*bytes) };
+        // One lost attempt is no stall, so the link's real pace counts only once there has been another.
+        let sounded = sounding.filter(|_| request.is_repeated).map_or(slowest, |it| it.explains(*bytes));
+        (now - request.sent_at).saturating_sub(slowest.min(sounded))
     }
 
-    /// How long a trial takes, unless it fails or outlasts `limit`. It is sent once, and at once: a retry
-    /// or a wait in the scheduler would say more about us than about the bucket.
+    /// How long a trial takes, unless it fails or outlasts `limit`. A large one is not sent over a link that
+    /// could not carry it in time.
     pub async fn time(&self, like: &Likeness, limit: Duration) -> Option<Duration> {
+        if like.bytes > SMALL_BYTES {
+            let pace = self.sound(like).await?.pace?;
+            if pace * like.bytes.min(LARGEST_TRIAL) as f64 > limit.as_secs_f64() {
+                return None;
+            }
+        }
+        self.send_trial(like, limit).await
+    }
+
+    /// It is sent once, and at once: a retry or a wait in the scheduler would say more about us than about the bucket.
+    pub(crate) async fn send_trial(&self, like: &Likeness, limit: Duration) -> Option<Duration> {
         let (Likeness { verb, key, .. }, store) = (like, &self.store);
         let (bytes, began) = (like.bytes.min(LARGEST_TRIAL), self.host.now());
         let (scratch, body) = (|| Scratch::beside(self, key), || Bytes::from(vec![0; bytes]));
@@ -117,6 +172,12 @@ impl Bucket {
             match verb {
                 Verb::Get => store.get(key, Some(0..bytes.max(1) as u64)).await.map(drop),
                 Verb::List => store.list(key, None, 1).await.map(drop),
+                // No other trial has this key, so a conflict is a failure.
+                Verb::Create if like.has_conflicted => {
+                    let scratch = Scratch::beside(self, &format!("{key}-{:x}", self.host.random()));
+                    let is_stored = store.create(&scratch.key, body()).await?;
+                    is_stored.then_some(()).ok_or_else(|| Fault::Unknown("a conflict".into()))
+                }
                 Verb::Create => store.create(&scratch().key, body()).await.map(drop),
                 Verb::Put | Verb::Delete => store.put(&scratch().key, body()).await,
             }

@@ -77,6 +77,8 @@ impl Handler for Incarnation {
             Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
             Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
+            Notice::AlsoStalled(node) => self.watchdog.note_stalled(node),
+            Notice::Absent { node, witness } => self.absence.hear(node, witness),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
                 self.host.duty(async move { drop(retention.newest().await) });

@@ -13,6 +13,7 @@ use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, R
 use crate::{
     admin::views::Views,
     cluster::{
+        absence::Absence,
         cleanup::Cleanup,
         isolation::{CUT_OFF, Isolation},
         recovery::Recovery,
@@ -61,6 +62,7 @@ pub struct Incarnation {
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
     pub watchdog: Arc<Watchdog>,
+    pub absence: Absence,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
     pub timekeeper: Arc<Timekeeper>,
@@ -114,6 +116,7 @@ impl Incarnation {
         let prover = Prover::new(cx, &health);
         let peers = Peers::new(cx, this.clone());
         let watchdog = Watchdog::new(cx, &peers);
+        let absence = Absence::new(cx, &peers);
         let router = Router::new(cx, &peers);
         let recovery = Recovery::new(
             cx,
@@ -175,6 +178,7 @@ impl Incarnation {
             prover,
             peers,
             watchdog,
+            absence,
             router,
             recovery,
             timekeeper,
@@ -204,7 +208,8 @@ impl Incarnation {
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
-        host.duty(self.watchdog.clone().run(handicap.stall));
+        let shards = self.shards.clone();
+        host.duty(self.watchdog.clone().run(handicap.stall, move || !shards.is_empty()));
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards).go_round());
         host.duty(UnownedShards::new(&cx, &self.shards).keep_opening());
@@ -239,11 +244,13 @@ impl Incarnation {
             self.host.sleep_until(due).await;
             let now = self.host.now();
             self.peers.check_links(round, now, now - due);
+            self.absence.count(now);
             self.participant.holds.lapse(now, &self.peers);
             self.turns.lapse(now);
             // These are in no hurry, and take longer.
             if round % 5 == 0 {
                 isolation.check(now);
+                self.absence.tell();
                 self.past.lapse(now);
             }
             if round % 10 == 0 {

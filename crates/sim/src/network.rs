@@ -52,6 +52,7 @@ struct State {
     pipes: Vec<(usize, usize, Weak<Mutex<Pipe>>)>,
     cuts: Set<(usize, usize)>,
     refusing: Set<usize>,
+    rejected: Set<(usize, usize)>,
     filtered: Set<usize>,
     lags: Map<usize, Duration>,
 }
@@ -105,6 +106,12 @@ impl Wires {
     pub fn set_refusing(&self, node: usize, refuses: bool) {
         let refusing = &mut self.state.lock().refusing;
         let _ = if refuses { refusing.insert(node) } else { refusing.remove(&node) };
+    }
+
+    /// Refuses one machine's attempts to connect to another, as a firewall that answers does.
+    pub fn set_rejected(&self, from: usize, to: usize, is_rejected: bool) {
+        let rejected = &mut self.state.lock().rejected;
+        let _ = if is_rejected { rejected.insert((from, to)) } else { rejected.remove(&(from, to)) };
     }
 
     /// Drops attempts to connect to a node, as a firewall does. Those that it makes itself still succeed.
@@ -166,8 +173,8 @@ impl Network for Port {
                 world.sleep(millis(500)).await;
             }
             let state = wires.state.lock();
-            let (backlog, refuses) =
-                (state.listeners[address].backlog.clone(), state.refusing.contains(&callee));
+            let backlog = state.listeners[address].backlog.clone();
+            let refuses = state.refusing.contains(&callee) || state.rejected.contains(&(self.node, callee));
             drop(state);
             let (ours, theirs) = wires.pair(self.node, callee);
             if refuses || backlog.send(theirs).is_err() {

@@ -147,6 +147,8 @@ pub fn heal(cluster: &Cluster) {
         cluster.set_isolated(node, false);
         cluster.wires.set_lag(node, Duration::ZERO);
         cluster.wires.set_filtered(node, false);
+        cluster.machines().for_each(|peer| cluster.wires.set_rejected(node, peer, false));
+        cluster.bucket.set_conflicting(node, false);
         cluster.process(node, |process| process.set_clock_speed(100));
         cluster.wake(node);
     }

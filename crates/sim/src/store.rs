@@ -66,6 +66,7 @@ pub const KINDS: [&str; 8] =
 struct Conditions {
     weather: Weather,
     unreachable_from: Set<usize>,
+    conflicting: Set<usize>,
     /// How long a request keeps the bucket from the next, and when the last that has come will be done.
     effort: Duration,
     busy_until: Instant,
@@ -110,6 +111,12 @@ impl SimulatedBucket {
     pub fn set_reachable(&self, node: usize, reachable: bool) {
         let unreachable = &mut self.conditions.lock().unreachable_from;
         let _ = if reachable { unreachable.remove(&node) } else { unreachable.insert(node) };
+    }
+
+    /// Answers each of a node's creates with 409, and stores none of them.
+    pub fn set_conflicting(&self, node: usize, conflicts: bool) {
+        let conflicting = &mut self.conditions.lock().conflicting;
+        let _ = if conflicts { conflicting.insert(node) } else { conflicting.remove(&node) };
     }
 
     /// The keys that contain `part`.
@@ -337,7 +344,8 @@ impl Store for Access {
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
         self.bucket.executor.witness(&body);
         let body_bytes = body.len();
-        let effect = match self.bucket.executor.dice.chance(self.bucket.conditions.lock().weather.conflict) {
+        let conflicts = self.bucket.executor.dice.chance(self.bucket.conditions.lock().weather.conflict);
+        let effect = match conflicts || self.bucket.conditions.lock().conflicting.contains(&self.node) {
             true => Box::pin(async { Ok(false) }),
             false => self.bucket.objects.create(key, body),
         };

@@ -30,9 +30,9 @@ use host::Host;
 use parking_lot::{Mutex, MutexGuard};
 pub use repeats::Flight;
 pub use report::{Allowance, ClassReport, Limit, Report};
-pub use request::{Class, Request, Verb};
+pub use request::{Class, Request, SMALL_BYTES, Verb};
 pub use state::State;
-pub use timing::{LONGEST_WAIT, backoff};
+pub use timing::{LONGEST_WAIT, Sounding, backoff};
 use tokio::sync::oneshot;
 
 pub struct Scheduler {

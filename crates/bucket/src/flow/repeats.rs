@@ -143,6 +143,10 @@ impl Repeats {
                 || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
         } else if alike.newest_prompt > flight.last_sent || self.is_outrun(flight) {
             is_lost
+        } else if let Some(sounding) = timing.sounding(request.verb, now)
+            && now - flight.last_sent < sounding.explains(request.bytes)
+        {
+            false
         } else {
             // We cannot see a transfer move, and on a narrow link each copy slows the rest. So these probes back off.
             let is_passed_over =

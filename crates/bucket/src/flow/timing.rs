@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use host::Instant;
 
 use super::{
-    Request,
+    Request, Verb,
     admission::Path,
     request::{Direction, SMALL_BYTES},
 };
@@ -26,6 +26,21 @@ const CROWDED_RATE: f64 = 8e6;
 /// Listing or deleting this many keys takes about one more round trip.
 const KEYS_PER_ROUND_TRIP: u32 = 2000;
 
+/// What [sounding](crate::sounding) the link has shown.
+#[derive(Clone, Copy)]
+pub struct Sounding {
+    /// Seconds a byte, or `None` if a step was lost.
+    pub pace: Option<f64>,
+    pub at: Instant,
+}
+
+impl Sounding {
+    /// The longest wait for `bytes` that the link explains, which is twice what they should take.
+    pub fn explains(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(2.0 * self.pace.unwrap_or(0.0) * bytes as f64)
+    }
+}
+
 pub struct Timing {
     latencies: VecDeque<Duration>,
     samples: u64,
@@ -40,13 +55,25 @@ pub struct Timing {
     sampled_at: Instant,
     /// Seconds a byte for one transfer, by direction. It rises at once, and falls over a few transfers.
     paces: [f64; 2],
+    /// Of downloads and of uploads.
+    soundings: [Option<Sounding>; 2],
 }
 
 impl Default for Timing {
     fn default() -> Self {
-        let (latencies, samples, baseline, sampled_at) = Default::default();
+        let (latencies, samples, baseline, sampled_at, soundings) = Default::default();
         let (estimate, means, paces) = (USUAL_ROUND_TRIP, [USUAL_ROUND_TRIP / 2; 2], [1.0 / CROWDED_RATE; 2]);
-        Self { latencies, samples, estimate, round_trip: estimate, means, baseline, sampled_at, paces }
+        Self {
+            latencies,
+            samples,
+            estimate,
+            round_trip: estimate,
+            means,
+            baseline,
+            sampled_at,
+            paces,
+            soundings,
+        }
     }
 }
 
@@ -88,6 +115,15 @@ impl Timing {
         let sample = added.as_secs_f64() / request.bytes.max(SMALL_BYTES) as f64;
         let pace = &mut self.paces[request.kind().direction as usize];
         *pace = sample.max(if has_ended { *pace * 0.75 + sample * 0.25 } else { *pace });
+    }
+
+    pub fn note_sounding(&mut self, verb: Verb, sounding: Sounding) {
+        self.soundings[usize::from(verb.has_body())] = Some(sounding);
+    }
+
+    /// A sounding counts until the next has had time to end.
+    pub fn sounding(&self, verb: Verb, now: Instant) -> Option<Sounding> {
+        self.soundings[usize::from(verb.has_body())].filter(|it| now - it.at < 2 * LONGEST_WAIT)
     }
 
     /// A transfer is allowed twice the time that recent ones took.

@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use host::Instant;
 use protocol::{IncarnationId, Roster};
 
-use crate::{rpc::peers::Peers, shared::Context};
+use crate::{
+    rpc::{link::HANG_UP_AFTER, peers::Peers},
+    shared::Context,
+};
 
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
 
@@ -34,13 +37,16 @@ impl<'a> Isolation<'a> {
     pub fn check(&mut self, now: Instant) {
         let roster = self.cx.members.roster();
         let (with_us, beyond) = self.sides(&roster, now);
-        // Equal sides are told apart by who has the highest id.
-        if (beyond.len(), beyond.iter().max()) <= (with_us.len(), with_us.iter().max()) {
-            self.in_majority_at = now;
+        // Equal sides are told apart by who has the highest id, unless only ours can see that there are two.
+        let wins_tie =
+            beyond.iter().max() < with_us.iter().max() && !beyond.iter().all(|&it| self.is_one_way(it, now));
+        if beyond.len() < with_us.len() || beyond.len() == with_us.len() && wins_tie {
+            self.in_majority_at = self.in_majority_at.max(now);
         }
         let patience = PATIENCE_PER_NODE * roster.live.len().min(200) as u32;
-        if self.is_cut_off && with_us.len() > beyond.len() {
-            self.is_cut_off = false;
+        if self.is_cut_off && (with_us.len() > beyond.len() || self.reaches_most(&roster, now)) {
+            // The rest of our side may be cordoned too, and needs a moment to come back.
+            (self.is_cut_off, self.in_majority_at) = (false, now + STILL_BEATING);
             self.cx.shared.front.reopen();
             self.peers.uncordon();
         } else if !self.is_cut_off && now - self.in_majority_at > patience {
@@ -59,14 +65,29 @@ impl<'a> Isolation<'a> {
             roster.live.iter().filter(|(node, member)| **node != self.cx.me && !member.cordoned)
         {
             let silent_for = self.peers.silent_for(node, now);
-            // A greeting crosses a link only once, so it can arrive in time on one that is too slow for any call.
-            let is_unproven = self.is_cut_off && self.peers.round_trip(node) >= STILL_BEATING;
-            if silent_for < STILL_BEATING && self.peers.is_connected(node) && !is_unproven {
+            if self.reaches(node, now) {
                 with_us.push(node);
             } else if assumes_worst || silent_for > (now - member.beat_at) + STILL_BEATING {
                 beyond.push(node);
             }
         }
         (with_us, beyond)
+    }
+
+    fn reaches(&self, node: IncarnationId, now: Instant) -> bool {
+        // A greeting crosses a link only once, so it can arrive in time on one that is too slow for any call.
+        let is_unproven = self.is_cut_off && self.peers.round_trip(node) >= STILL_BEATING;
+        self.peers.silent_for(node, now) < STILL_BEATING && self.peers.is_connected(node) && !is_unproven
+    }
+
+    /// Cordoned nodes count here, or a side whose nodes had all given way could never come back.
+    fn reaches_most(&self, roster: &Roster, now: Instant) -> bool {
+        let reached = roster.live.keys().filter(|&&node| node == self.cx.me || self.reaches(node, now));
+        2 * reached.count() > roster.live.len()
+    }
+
+    /// Whether a node's calls to us are still answered, long after ours to it have stopped.
+    fn is_one_way(&self, node: IncarnationId, now: Instant) -> bool {
+        self.peers.silent_for(node, now) > 2 * HANG_UP_AFTER && self.peers.is_pinged_by(node)
     }
 }

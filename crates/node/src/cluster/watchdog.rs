@@ -9,6 +9,7 @@
 //!
 //! A node cannot tell its own trouble from the bucket's, which is why it never judges itself. If the
 //! bucket is slow for everyone, or one key is, no peer does better, and the node serves on as well as it can.
+//! An overloaded bucket does not delay all alike, so every peer hears of a stall, and nobody judges while many have one.
 //!
 //! The report goes over the peer links, because the heartbeat would travel by the very path that is slow.
 //! A node that reaches neither the bucket nor its peers loses its lease when its heartbeat expires.
@@ -40,6 +41,8 @@ const TRIALS: usize = (STALL.as_millis() / SLOW.as_millis()) as usize;
 const MARGIN: u32 = 4;
 /// More than one peer is asked, because it may be stalled itself.
 const JUDGES: usize = 3;
+/// If this many other nodes have stalled too, and they are over a third, the fault is the bucket's.
+const MANY: usize = 3;
 
 pub struct Watchdog {
     host: Host,
@@ -51,6 +54,8 @@ pub struct Watchdog {
     last_stall: Mutex<Option<(Stall, Instant)>>,
     /// When we first and last did better than each peer that is reporting a stall.
     outdone_at: Mutex<Map<IncarnationId, (Instant, Instant)>>,
+    /// When each peer last reported a stall of its requests to the bucket.
+    stalled_at: Mutex<Map<IncarnationId, Instant>>,
 }
 
 impl Watchdog {
@@ -63,6 +68,7 @@ impl Watchdog {
             peers: peers.clone(),
             last_stall: Mutex::default(),
             outdone_at: Mutex::default(),
+            stalled_at: Mutex::default(),
         })
     }
 
@@ -73,13 +79,28 @@ impl Watchdog {
     }
 
     /// Gets over the stall that we `inherited`, if any, and then watches for the next.
-    pub async fn run(self: Arc<Self>, inherited: Option<Stall>) {
+    pub async fn run(self: Arc<Self>, inherited: Option<Stall>, has_shards: impl Fn() -> bool + Sync) {
         if let Some(stall) = inherited {
-            self.get_over(&stall).await;
+            // A cordoned node claims shards when no other can, and must be replaced again once one could.
+            let watch_if_needed = async {
+                while !has_shards() {
+                    self.host.sleep(SLOW).await;
+                }
+                self.watch().await
+            };
+            tokio::select! {
+                biased;
+                () = self.get_over(&stall) => {}
+                () = watch_if_needed => {}
+            }
             tracing::info!(trial = %stall.trial, "we are prompt again");
             self.peers.uncordon();
         }
-        tokio::join!(biased; self.watch_bucket(), self.watch_links());
+        self.watch().await
+    }
+
+    async fn watch(&self) {
+        tokio::join!(biased; self.watch_bucket(), self.watch_links(), self.bucket.keep_sounding());
     }
 
     async fn watch_bucket(&self) {
@@ -141,6 +162,9 @@ impl Watchdog {
         let can_judge = |node: &_| !roster.is_cordoned(*node) && self.peers.is_connected(*node);
         let judges = Vec::from_iter(roster.live.keys().copied().filter(can_judge));
         let first = draw % judges.len().max(1);
+        if let Trial::Bucket(_) = stall.trial {
+            judges.iter().for_each(|&peer| self.peers.tell(peer, Notice::AlsoStalled(self.me)));
+        }
         for &judge in judges.iter().cycle().skip(first).take(JUDGES.min(judges.len())) {
             self.peers.tell(judge, Notice::Stalled(Box::new(stall.clone())));
         }
@@ -154,11 +178,28 @@ impl Watchdog {
         }
     }
 
+    pub fn note_stalled(&self, node: IncarnationId) {
+        let (now, mut stalled_at) = (self.host.now(), self.stalled_at.lock());
+        if stalled_at.insert(node, now).is_none() {
+            stalled_at.retain(|_, at| now - *at < 2 * STALL);
+        }
+    }
+
+    /// Whether many of our peers other than `node` have lately stalled. Then we are only lucky, and each
+    /// replacement would add its takeovers to the overload.
+    fn have_many_stalled(&self, node: IncarnationId) -> bool {
+        let is_another =
+            |(peer, at): &(&IncarnationId, &Instant)| **peer != node && self.host.now() - **at < 2 * STALL;
+        let stalled = self.stalled_at.lock().iter().filter(is_another).count();
+        stalled >= MANY && 3 * stalled > self.members.roster().live.len().saturating_sub(2)
+    }
+
     /// Replaces a stalled peer if we are well ourselves, and do much better at its trial.
     pub async fn judge(self: Arc<Self>, Stall { node, trial, delay }: Stall) {
         let (limit, now) = (delay / MARGIN, self.host.now());
         self.outdone_at.lock().retain(|_, (_, last)| now - *last < STALL);
-        if !self.does_better(&trial, limit).await {
+        let is_lucky = matches!(trial, Trial::Bucket(_)) && self.have_many_stalled(node);
+        if is_lucky || !self.does_better(&trial, limit).await {
             return;
         }
         // When the bucket recovers for everyone, a slow trial from before would lose to ours from after.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use front::Cancel;
 use host::{Instant, Map, TICK};
 use parking_lot::Mutex;
+use protocol::IncarnationId;
 
 use super::link::HANG_UP_AFTER;
 
@@ -16,6 +17,8 @@ pub struct Incoming(Mutex<State>);
 
 #[derive(Default)]
 struct State {
+    caller: Option<IncarnationId>,
+    pings: u64,
     calls: Map<u64, Cancel>,
     /// Counted in checks and not by the clock, so that a pause of our own is not held against the peer.
     silent_for: Duration,
@@ -44,12 +47,30 @@ impl Incoming {
         self.0.lock().silent_for = Duration::ZERO;
     }
 
+    pub fn introduce(&self, caller: IncarnationId) {
+        self.0.lock().caller = Some(caller);
+    }
+
+    pub fn caller(&self) -> Option<IncarnationId> {
+        self.0.lock().caller
+    }
+
+    pub fn pinged(&self) {
+        self.0.lock().pings += 1;
+    }
+
+    /// Whether our answers reach the peer, which sends each ping only after the answer to the last.
+    pub fn is_pinging(&self) -> bool {
+        let state = self.0.lock();
+        state.pings > 2 && state.silent_for < HANG_UP_AFTER / 2
+    }
+
     /// Cancels the calls that nobody wants any more. A peer pings us for as long as it waits for any.
     ///
     /// A deadline is acted on one check late, so that a caller that is alive is the first to notice it, and
     /// can tell its client why the statement stopped.
     pub fn check(&self, now: Instant) {
-        let State { calls, silent_for } = &mut *self.0.lock();
+        let State { calls, silent_for, .. } = &mut *self.0.lock();
         *silent_for += TICK;
         let has_expired = |cancel: &Cancel| cancel.deadline().is_some_and(|deadline| now - deadline > TICK);
         let unwanted = calls.values().filter(|cancel| *silent_for > HANG_UP_AFTER || has_expired(cancel));

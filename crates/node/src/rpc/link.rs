@@ -21,6 +21,7 @@ use super::{
     large::{Assembly, Large},
     message::{Request, Response},
     peers::{CallError, Peers},
+    witness::Finding,
 };
 
 /// Two ticks, so that a peer is never blamed for one check that came late.
@@ -76,6 +77,9 @@ struct State {
     /// See [`Peers::is_rejoining`].
     rejoining_until: Instant,
     load: u32,
+    has_answered: bool,
+    /// Since when its port has refused, with nothing to show whether it is dead.
+    doubted_since: Option<Instant>,
 }
 
 impl State {
@@ -107,6 +111,8 @@ impl Link {
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
             load: 0,
+            has_answered: false,
+            doubted_since: None,
         };
         Self { state: Mutex::new(state), connected: Notify::new(), hang_up: Notify::new() }
     }
@@ -142,6 +148,10 @@ impl Link {
 
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.state.lock().doubted_since.is_some()
     }
 
     pub fn is_direct(&self) -> bool {
@@ -254,11 +264,47 @@ impl Link {
         loop {
             let dialed = tokio::select! {
                 biased;
-                dialed = dial(peers, peer, address, &mut next_dial) => dialed?,
+                dialed = self.dial(peers, peer, address, &mut next_dial) => dialed?,
                 gone = self.use_relays(peers, peer, address) => return gone,
             };
             let Some(stream) = dialed else { return Ok(()) };
             self.hold(peers, peer, address, stream, Path::Direct).await?;
+        }
+    }
+
+    /// Tries until it succeeds, and `None` if the peer is given up first. `next_dial` outlives a connection,
+    /// so that one which ends at once is not dialed any faster than one which fails.
+    async fn dial(
+        &self,
+        peers: &Peers,
+        peer: IncarnationId,
+        address: &str,
+        next_dial: &mut Instant,
+    ) -> Result<Option<Box<dyn Stream>>, Gone> {
+        loop {
+            peers.host.sleep_until(*next_dial).await;
+            if !peers.members.roster().live.contains_key(&peer) {
+                return Ok(None);
+            }
+            *next_dial = peers.host.now() + LEAST_PATIENCE;
+            match peers.host.timeout(HANG_UP_AFTER, peers.shared.network.connect(address)).await {
+                Some(Ok(stream)) => return Ok(Some(stream)),
+                Some(Err(ConnectError::Refused)) => {}
+                Some(Err(ConnectError::Unreachable)) | None => continue,
+            }
+            let (has_answered, doubted_since) = {
+                let state = self.state.lock();
+                (state.has_answered, state.doubted_since)
+            };
+            let doubted_since = match peers.explain_refusal(peer, has_answered, doubted_since).await {
+                Finding::Dead => return Err("its port refuses"),
+                Finding::Doubtful(since) => Some(since),
+                Finding::Alive => {
+                    *next_dial = *next_dial + 4 * LEAST_PATIENCE;
+                    None
+                }
+            };
+            self.state.lock().doubted_since = doubted_since;
         }
     }
 
@@ -316,6 +362,7 @@ impl Link {
                 let mut state = self.state.lock();
                 state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
                 (state.pinged_at, state.awaited_since) = (None, None);
+                (state.has_answered, state.doubted_since) = (true, None);
             }
             self.connected.notify_waiters();
             let mut assembly = Assembly::default();
@@ -368,28 +415,6 @@ impl Link {
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
         let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
         Ok(())
-    }
-}
-
-/// Tries until it succeeds, and `None` if the peer is given up first. `next_dial` outlives a connection,
-/// so that one which ends at once is not dialed any faster than one which fails.
-async fn dial(
-    peers: &Peers,
-    peer: IncarnationId,
-    address: &str,
-    next_dial: &mut Instant,
-) -> Result<Option<Box<dyn Stream>>, Gone> {
-    loop {
-        peers.host.sleep_until(*next_dial).await;
-        if !peers.members.roster().live.contains_key(&peer) {
-            return Ok(None);
-        }
-        *next_dial = peers.host.now() + LEAST_PATIENCE;
-        match peers.host.timeout(HANG_UP_AFTER, peers.shared.network.connect(address)).await {
-            Some(Ok(stream)) => return Ok(Some(stream)),
-            Some(Err(ConnectError::Refused)) => return Err("its port refuses"),
-            Some(Err(ConnectError::Unreachable)) | None => {}
-        }
     }
 }
 

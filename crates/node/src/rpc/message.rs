@@ -255,6 +255,13 @@ pub enum Notice {
     Decided(TxnId, Decision),
     Propose(Proposal),
     Stalled(Box<Stall>),
+    /// This node is reporting a stall of its requests to the bucket, to other judges.
+    AlsoStalled(IncarnationId),
+    /// The node has hardly answered the witness for a long time.
+    Absent {
+        node: IncarnationId,
+        witness: IncarnationId,
+    },
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
 }

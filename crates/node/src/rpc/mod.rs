@@ -17,3 +17,4 @@ pub mod relay;
 pub mod secure;
 pub mod server;
 pub mod status;
+mod witness;

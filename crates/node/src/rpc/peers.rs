@@ -7,6 +7,7 @@ use std::{
 };
 
 use front::Cancel;
+use futures::FutureExt;
 use host::{Host, Instant, POLL_EVERY};
 use parking_lot::{Mutex, RwLock};
 use protocol::{Decisions, IncarnationId, Log, Members};
@@ -16,6 +17,7 @@ use super::{
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
     message::{Handler, Notice, Reply, Request, Response},
+    witness::CALLS_WITHIN,
 };
 use crate::shared::{Context, Shared};
 
@@ -171,6 +173,21 @@ impl Peers {
         incoming
     }
 
+    fn any_call_from(&self, node: IncarnationId, is_wanted: fn(&Incoming) -> bool) -> bool {
+        let callers = self.callers.lock();
+        callers.iter().filter_map(Weak::upgrade).any(|it| it.caller() == Some(node) && is_wanted(&it))
+    }
+
+    /// Whether a peer has a connection of its own to us.
+    pub(super) fn is_called_by(&self, node: IncarnationId) -> bool {
+        self.any_call_from(node, |_| true)
+    }
+
+    /// Whether that connection is in use, and works both ways.
+    pub fn is_pinged_by(&self, node: IncarnationId) -> bool {
+        self.any_call_from(node, Incoming::is_pinging)
+    }
+
     /// Starts keeping a link to a peer before anyone needs it.
     pub fn dial(self: &Arc<Self>, node: IncarnationId) {
         self.link(node);
@@ -201,6 +218,17 @@ impl Peers {
         while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
             self.host.sleep(POLL_EVERY).await;
         }
+        // Our clients could only be refused until we know who is dead.
+        while self.host.now() < deadline + CALLS_WITHIN
+            && !self.are_given_up()
+            && self.links.read().values().any(|it| it.is_doubted())
+        {
+            self.host.sleep(POLL_EVERY).await;
+        }
+    }
+
+    pub(super) fn are_given_up(&self) -> bool {
+        self.log.ended().now_or_never().is_some()
     }
 
     /// How long a patient frame may wait on a busy link: 3 ms at the default window.

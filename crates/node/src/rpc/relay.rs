@@ -9,7 +9,7 @@ use host::Stream;
 use protocol::IncarnationId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 
-use super::{channel::Inbox, peers::Peers};
+use super::{channel::Inbox, link::HANG_UP_AFTER, peers::Peers};
 
 /// In place of a channel's preamble, and followed by the incarnation to be reached.
 pub const OPENING: [u8; 8] = *b"BKBRELAY";
@@ -30,8 +30,11 @@ impl Peers {
     /// Serves a caller that has sent [`OPENING`], until either end hangs up.
     pub(super) async fn relay(&self, mut caller: Box<dyn Stream>) -> io::Result<()> {
         let peer = IncarnationId(caller.read_u64().await?);
-        let address = self.direct_address(peer).ok_or(io::ErrorKind::HostUnreachable)?;
-        let callee = self.shared.network.connect(&address).await.or(Err(io::ErrorKind::HostUnreachable))?;
+        // We may not have reached a node that has just joined, and the caller must not take it for dead.
+        let address = self.members.roster().live.get(&peer).map(|member| member.address.clone());
+        let address = address.filter(|_| !self.is_silent(peer)).ok_or(io::ErrorKind::HostUnreachable)?;
+        let callee = self.host.timeout(HANG_UP_AFTER, self.shared.network.connect(&address)).await;
+        let callee = callee.and_then(Result::ok).ok_or(io::ErrorKind::HostUnreachable)?;
         let (mut from_caller, mut to_caller) = split(caller);
         let (mut from_callee, mut to_callee) = split(callee);
         tokio::select! {

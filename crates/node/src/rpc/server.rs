@@ -74,7 +74,7 @@ impl Server {
                 return Ok(());
             }
             let mut inbox = Inbox::new(opening.chain(&mut reader), &self.shared.clock);
-            let (mut assembly, mut caller) = (Assembly::default(), None);
+            let mut assembly = Assembly::default();
             loop {
                 match inbox.next(|| incoming.heard()).await? {
                     Frame::Call(id, request, time_left) => {
@@ -97,9 +97,12 @@ impl Server {
                     }
                     Frame::Cancel(id) => incoming.cancel(id),
                     Frame::Notice(notice) => self.handler.notice(notice),
-                    Frame::Ping => here(caller.is_some_and(|node| self.peers.is_connected(node))),
+                    Frame::Ping => {
+                        incoming.pinged();
+                        here(incoming.caller().is_some_and(|node| self.peers.is_connected(node)))
+                    }
                     Frame::Hello(card, expected) if expected == self.me => {
-                        caller = Some(card.node);
+                        incoming.introduce(card.node);
                         self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}

@@ -90,6 +90,10 @@ impl Shards {
         self.slots.read().values().filter_map(open).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.slots.read().is_empty()
+    }
+
     pub fn get(&self, id: &ShardId) -> Option<Arc<Shard>> {
         if let Slot::Open(shard) = self.slots.read().get(id)? { Some(shard.clone()) } else { None }
     }

@@ -14,7 +14,8 @@ use std::{
 use bucket::Bucket;
 use futures::{StreamExt, future::join_all, stream};
 use host::{Host, Instant};
-use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, ShardId};
+use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, ShardId, SnapshotId};
+use tokio::sync::oneshot;
 
 use super::{
     open::Shards,
@@ -197,6 +198,8 @@ impl Placement {
     ) -> Result<(), Refusal> {
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
+        // If a snapshot is stuck already, we would stop serving in vain.
+        drop(self.health.within_deadline(shard.archive.lock()).await?);
         // Most of a large upload can be done while we still serve.
         if shard.state.lock().dirty_bytes > 1 << 20 {
             self.snapshotter.snapshot(shard, false).await?;
@@ -214,7 +217,7 @@ impl Placement {
         let settled = async {
             let ticket = shard.state.lock().history.tip().read(&self.log);
             self.prover.settle(ticket, false).await?;
-            let snapshot = self.snapshotter.snapshot(shard, false).await?;
+            let snapshot = self.snapshot_in_time(shard).await?;
             // Nobody will read this epoch's log. Another thread may be slow to mark an entry durable.
             let state = shard.state.lock();
             let is_complete = state.covered == Some(state.history.newest());
@@ -240,6 +243,14 @@ impl Placement {
             Request::Owner { shard: shard.id.clone(), task: Task::Exists, creates: false, resolve: true };
         let _ = self.peers.call(to, adopt).await;
         Ok(())
+    }
+
+    /// Nobody serves the shard meanwhile, so the wait has a limit. The snapshot goes on after it, like any other.
+    async fn snapshot_in_time(&self, shard: &Arc<Shard>) -> Result<SnapshotId, Refusal> {
+        let (snapshotter, shard, (done, published)) =
+            (self.snapshotter.clone(), shard.clone(), oneshot::channel());
+        self.host.duty(async move { drop(done.send(snapshotter.snapshot(&shard, false).await)) });
+        self.health.within_deadline(published).await?.map_err(|_| Cause::Fenced)?
     }
 
     /// Takes no more shards, and gives away those that are in use, busiest first.

@@ -42,6 +42,8 @@ const SNAPSHOTS_AT_ONCE: usize = 32;
 const FEWEST_AT_ONCE: usize = 2;
 /// A snapshot is late, which is such a sign, once it has had a second and another for each this many bytes.
 const PROMPT_BYTES: f64 = 8e6;
+/// A snapshot that has been late for this long says no more about the link, and gives its turn to others.
+const STUCK: Duration = Duration::from_secs(15);
 /// When to look again at a snapshot that failed.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
 /// How long to wait for memory that a commit or a snapshot is about to free.
@@ -197,7 +199,12 @@ impl Snapshotter {
             self.host.duty(async move {
                 let mut allowed = Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES);
                 let mut snapshot = pin!(this.snapshot(&shard, true));
+                let stuck_at = this.host.now() + allowed + STUCK;
                 while this.host.timeout(allowed, &mut snapshot).await.is_none() {
+                    if this.host.now() > stuck_at {
+                        drop((turn, more_turns));
+                        return drop(snapshot.await);
+                    }
                     *this.crowded_at.lock() = this.host.now();
                     allowed = TICK;
                 }

@@ -25,11 +25,18 @@ const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With these two periods, an idle node makes about one request a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
+/// Our clock may race, so a heartbeat expires only if the bucket dates it this long before our own. A living node's is
+/// at most [`BEAT_EVERY`] older, and S3 counts whole seconds.
+const OUTDATED_BY: Duration = Duration::from_secs(6);
+/// The bucket's clock may be wrong too, so after this long we do not ask it.
+const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 
 struct Watched {
     member: Member,
     /// The newest heartbeat that a listing has shown.
     stored: Option<Beat>,
+    /// The date that it had then. A delayed copy of an older heartbeat must not renew it.
+    date: Option<i64>,
     /// The newest that we know of, which the node may have told us directly.
     newest: Beat,
     /// How long its heartbeat has been unchanged, counting only the time when we could reach the bucket
@@ -49,6 +56,7 @@ impl Watched {
         Self {
             member,
             stored: None,
+            date: None,
             newest,
             still_for: Duration::ZERO,
             met_at: 0,
@@ -248,8 +256,8 @@ impl Members {
     async fn watch(self: Arc<Self>) {
         loop {
             let given_up = self.roster().gone.clone();
-            let stillest =
-                self.state.lock().watched.values().filter(|it| !it.gone).map(|it| it.still_for).max();
+            let is_running = |it: &&Watched| !it.gone && it.still_for < LEASE_TERM;
+            let stillest = self.state.lock().watched.values().filter(is_running).map(|it| it.still_for).max();
             let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
             self.host.sleep(until_expiry.clamp(TICK, WATCH_EVERY)).await;
             self.refresh().await;
@@ -265,7 +273,7 @@ impl Members {
     }
 
     /// Brings the roster up to date with a listing that began after this call.
-    async fn refresh(&self) {
+    pub async fn refresh(&self) {
         let asked_after = self.state.lock().listings_begun;
         let mut completed = self.listing.lock().await;
         if *completed > asked_after {
@@ -296,6 +304,7 @@ impl Members {
             self.log.end("our peers have removed us");
         }
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
+        let our_date = seen.get(&me).and_then(|marks| marks.date);
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
@@ -306,10 +315,14 @@ impl Members {
             } else {
                 (watched.stored, watched.still_for, watched.member.beat_at) =
                     (Some(beat), Duration::ZERO, now);
+                watched.date = marks.date;
             }
+            let gap =
+                watched.date.zip(our_date).map(|(theirs, ours)| Duration::from_micros(theirs.abs_diff(ours)));
+            let term = if gap.is_some_and(|gap| gap < OUTDATED_BY) { LONGEST_TERM } else { LEASE_TERM };
             if marks.gone {
                 self.give_up(node, watched, "the bucket says so");
-            } else if watched.still_for >= LEASE_TERM {
+            } else if watched.still_for >= term {
                 self.give_up(node, watched, "its heartbeat has expired");
             }
         }
@@ -339,18 +352,21 @@ impl Members {
 struct Marks {
     /// The node's location and its heartbeat.
     beat: Option<(Location, Beat)>,
+    /// When the heartbeat was stored, by the bucket's clock.
+    date: Option<i64>,
     gone: bool,
 }
 
 fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
     let mut seen: BTreeMap<IncarnationId, Marks> = BTreeMap::new();
-    for Listed { key, size, .. } in listed {
+    for Listed { key, size, modified, .. } in listed {
         let Some((of, location)) = keys::parse_mark(&key) else { continue };
         let marks = seen.entry(of).or_default();
         match location {
             // Any later one is somebody's copy of it, with more at the end of its name.
             Some((node, address)) => {
                 marks.beat.get_or_insert((Location { node, address: address.into() }, Beat::of_size(size)));
+                marks.date = marks.date.or(modified);
             }
             None => marks.gone = true,
         }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Long enough to show that service comes back in time, and that it stays.
-const FAULT_LASTS: Duration = secs(45);
+pub const FAULT_LASTS: Duration = secs(45);
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -53,16 +53,7 @@ pub fn nine(setup: &mut Setup) {
 /// It is replaced once, and takes nothing back until it is prompt again.
 pub async fn one_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
     let [owner, ..] = cluster.cast()?;
-    let first = cluster.incarnation(owner)?;
-    let stays_away = async {
-        let is_back =
-            async || cluster.status(owner).is_some_and(|it| it.incarnation != first && it.trouble.is_none());
-        match cluster.until(FAULT_LASTS, is_back).await {
-            true => Err(Halt::Wrong("a node that is still slow takes shards again".into())),
-            false => Ok(()),
-        }
-    };
-    try_join!(impair_an_owner(cluster, Effect::Delay(millis(3500))), stays_away)?;
+    try_join!(impair_an_owner(cluster, Effect::Delay(millis(3500))), cluster.stays_away(owner))?;
     let is_back = async || cluster.status(owner).is_some_and(|it| it.trouble.is_none());
     cluster.until(ANSWERED_WITHIN, is_back).await.then_some(()).ok_or(Halt::Wrong("it stays cordoned".into()))
 }
@@ -257,6 +248,9 @@ pub async fn the_bucket_is_erratic_for_everyone(cluster: &Cluster) -> Step {
     cluster.keep_leases(fault.map(|_| Ok(()))).await
 }
 
+/// They are too few for their stalls to show that the fault is the bucket's, so each judge must remember its own.
+pub use the_bucket_is_erratic_for_everyone as the_bucket_is_erratic_for_four_nodes;
+
 /// Nothing shows that it is moving, for a minute. The other nodes' links are wide.
 pub async fn a_large_upload_crawls(cluster: &Cluster) -> Step {
     create_blobs(cluster).await?;
@@ -439,16 +433,31 @@ pub async fn the_owner_of_the_roles_is_paused(cluster: &Cluster) -> Step {
 impl Cluster {
     /// Fails if a node has lost its lease during `story`, when no other node would have done better.
     pub(crate) async fn keep_leases(&self, story: impl Future<Output = Step>) -> Step {
-        let incarnations = || Vec::from_iter(self.machines().map(|node| self.incarnation(node).ok()));
+        self.keep_leases_of(&Vec::from_iter(self.machines()), story).await
+    }
+
+    pub(super) async fn keep_leases_of(&self, nodes: &[usize], story: impl Future<Output = Step>) -> Step {
+        let incarnations = || Vec::from_iter(nodes.iter().map(|&node| self.incarnation(node).ok()));
         let before = incarnations();
         story.await?;
         let after = incarnations();
         let problem = || Halt::Wrong(format!("a healthy node lost its lease: {before:?} became {after:?}"));
         (before == after).then_some(()).ok_or_else(problem)
     }
+
+    /// Fails if a node is replaced, and then lifts its cordon while its fault lasts.
+    pub(super) async fn stays_away(&self, node: usize) -> Step {
+        let first = self.incarnation(node)?;
+        let is_back =
+            async || self.status(node).is_some_and(|it| it.incarnation != first && it.trouble.is_none());
+        match self.until(FAULT_LASTS, is_back).await {
+            true => Err(Halt::Wrong("a node that is still slow takes shards again".into())),
+            false => Ok(()),
+        }
+    }
 }
 
-async fn create_blobs(cluster: &Cluster) -> Step {
+pub async fn create_blobs(cluster: &Cluster) -> Step {
     for database in cluster.databases() {
         commit(cluster, 0, &format!("CREATE TABLE IF NOT EXISTS d{database}.blobs (body TEXT)")).await?;
     }
@@ -456,7 +465,7 @@ async fn create_blobs(cluster: &Cluster) -> Step {
 }
 
 /// Retries until it commits, which must be in time.
-async fn commit(cluster: &Cluster, node: usize, sql: &str) -> Step {
+pub async fn commit(cluster: &Cluster, node: usize, sql: &str) -> Step {
     let retries = async {
         while async { cluster.log_in(node).await?.query(sql).await }.await.is_err() {
             cluster.sleep(millis(200)).await;

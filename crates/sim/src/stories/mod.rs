@@ -36,6 +36,8 @@ mod staging;
 mod strays;
 mod takeovers;
 mod tenants;
+mod transfers;
+mod verdicts;
 
 use std::time::Duration;
 
@@ -106,6 +108,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_uploads_fail in gray::prepare,
     gray::one_key_is_slow_for_everyone in gray::prepare,
     gray::the_bucket_is_erratic_for_everyone in gray::nine,
+    gray::the_bucket_is_erratic_for_four_nodes in gray::four,
     gray::a_large_upload_crawls in gray::with_room_for_megabytes,
     gray::an_upload_is_lost_after_a_stall in gray::with_room_for_megabytes,
     gray::a_download_is_lost_after_a_stall in gray::with_room_for_megabytes,
@@ -115,6 +118,18 @@ pub const STORIES: &[Story] = &stories![
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
     losses::the_bucket_loses_one_object in losses::prepare,
     strays::strangers_leave_keys_in_every_folder in trio,
+    transfers::loads_share_a_narrow_link in gray::with_room_for_megabytes,
+    transfers::one_nodes_large_uploads_are_lost in gray::with_room_for_megabytes,
+    transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
+    verdicts::an_owner_stutters in gray::prepare,
+    verdicts::an_owners_creates_all_conflict in gray::prepare,
+    verdicts::a_cordoned_node_is_left_with_the_databases in verdicts::eager_pair_and_spare,
+    verdicts::a_handover_cannot_store_its_snapshot in verdicts::eager_pair_and_spare,
+    verdicts::a_split_heals_except_around_the_last_owner in gray::prepare,
+    verdicts::one_of_two_nodes_cannot_dial_the_other in verdicts::pair,
+    verdicts::one_nodes_calls_are_refused in gray::prepare,
+    verdicts::one_nodes_clock_races in gray::prepare,
+    verdicts::the_bucket_is_slow_for_most_nodes in gray::nine,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_duplicate_is_found_in_a_gap in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,

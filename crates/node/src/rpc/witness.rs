@@ -1,0 +1,64 @@
+//! Whether a peer whose port refuses us is dead.
+//!
+//! It nearly always is, and its databases are waiting. But a firewall can refuse in its name, and a node behind one
+//! would give up every peer, again and again. So we first try to reach it through a *witness*, which takes a few
+//! round trips. With no witness, we give it the time that it would need to call us.
+
+use std::time::Duration;
+
+use host::Instant;
+use protocol::IncarnationId;
+
+use super::{
+    channel::{Frame, Inbox},
+    link::{HANG_UP_AFTER, SILENT_AFTER_PATIENCES},
+    peers::Peers,
+};
+
+/// A living peer finds us in its next listing, and dials us.
+pub const CALLS_WITHIN: Duration = HANG_UP_AFTER;
+
+pub enum Finding {
+    Dead,
+    Alive,
+    /// Nothing has shown either, since then.
+    Doubtful(Instant),
+}
+
+impl Peers {
+    /// `has_answered` says whether we ever reached this incarnation.
+    pub(super) async fn explain_refusal(
+        &self,
+        peer: IncarnationId,
+        has_answered: bool,
+        doubted_since: Option<Instant>,
+    ) -> Finding {
+        let roster = self.members.roster();
+        let id = |node| roster.live.get(&node).map(|member| member.node);
+        // A pair has no witness, and must not be slow at every crash. If we are wrong, it is only this once.
+        if id(peer) == id(self.me) || has_answered && roster.live.len() <= 2 {
+            return Finding::Dead;
+        }
+        let limit = self.usual_patience().mul_f64(SILENT_AFTER_PATIENCES);
+        if let Some(finding) = self.host.timeout(limit, self.ask_witness(peer)).await.flatten() {
+            return finding;
+        }
+        let since = doubted_since.unwrap_or(self.host.now());
+        if self.is_called_by(peer) {
+            return Finding::Alive;
+        } else if self.host.now() - since < CALLS_WITHIN {
+            return Finding::Doubtful(since);
+        }
+        // If its calls to us are refused too, it has given us up by now, and our word must not count.
+        self.host.timeout(limit, self.members.refresh()).await;
+        if self.are_given_up() { Finding::Doubtful(since) } else { Finding::Dead }
+    }
+
+    async fn ask_witness(&self, peer: IncarnationId) -> Option<Finding> {
+        let mut stream = self.dial_by_relay(peer).await?;
+        match Inbox::new(&mut stream, &self.shared.clock).next(|| {}).await {
+            Ok(Frame::Here(node, ..)) if node == peer => Some(Finding::Alive),
+            _ => Some(Finding::Dead),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Who is replaced, and on whose word. In each of these a sick node once kept its databases for as long as its
+//! fault lasted, or healthy nodes lost theirs.
+
+use futures::try_join;
+
+use super::{
+    Step,
+    gray::{FAULT_LASTS, commit},
+};
+use crate::{Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, secs};
+
+pub fn pair(setup: &mut Setup) {
+    super::gray::prepare(setup);
+    (setup.running, setup.shape.nodes) = (2, 2);
+}
+
+pub fn eager_pair_and_spare(setup: &mut Setup) {
+    super::gray::prepare(setup);
+    (setup.running, setup.node.snapshot_after) = (2, secs(1));
+}
+
+/// Each moment that it runs is enough for a heartbeat, and for nothing else.
+pub async fn an_owner_stutters(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        let (_harm, paused_for) = (cluster.harm(Harm::Node(owner)), secs(cluster.dice.pick(&[5, 9, 10])));
+        for _ in 0..5 {
+            cluster.pause(owner);
+            cluster.sleep(paused_for).await;
+            cluster.wake(owner);
+            cluster.sleep(millis(100)).await;
+        }
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// Each of its requests is answered promptly, and none of its creates stores anything.
+pub async fn an_owners_creates_all_conflict(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(owner));
+        cluster.bucket.set_conflicting(owner, true);
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    try_join!(cluster.keep_serving(fault), cluster.stays_away(owner)).map(drop)
+}
+
+/// It was replaced for its uploads, and then claims the databases because no other node is running.
+pub async fn a_cordoned_node_is_left_with_the_databases(cluster: &Cluster) -> Step {
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let (first, other) = (cluster.incarnation(owner)?, 1 - owner);
+    let _harm = cluster.harm(Harm::Node(owner));
+    let uploads = Requests { node: Some(owner), reads: Some(false), about: "/image/", ..Requests::default() };
+    let _lost = cluster.bucket.impairments.add(uploads, Effect::Lose);
+    cluster.workload.start();
+    let is_replaced = async || cluster.incarnation(owner).is_ok_and(|it| it != first);
+    cluster.until(ANSWERED_WITHIN, is_replaced).await.then_some(()).ok_or(Halt::Astray)?;
+    cluster.kill(other);
+    cluster.commit(owner).await?;
+    let healthy_nodes_return = async {
+        cluster.machines().for_each(|node| cluster.start(node));
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    cluster.keep_serving(healthy_nodes_return).await
+}
+
+/// No successor could store a snapshot either, but the owner can go on serving from its log.
+pub async fn a_handover_cannot_store_its_snapshot(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let uploads = Requests { reads: Some(false), about: "/image/", ..Requests::default() };
+    let fault = async {
+        let _lost = cluster.bucket.impairments.add(uploads, Effect::Lose);
+        cluster.start(2);
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
+/// Every link fails, so two nodes give way. Then those two find each other.
+pub async fn a_split_heals_except_around_the_last_owner(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    cluster.machines().for_each(|node| cluster.set_isolated(node, true));
+    cluster.sleep(secs(25)).await;
+    let is_serving = |node: &usize| cluster.status(*node).is_some_and(|it| it.trouble.is_none());
+    let [last] = Vec::from_iter(cluster.machines().filter(is_serving))[..] else { return Err(Halt::Astray) };
+    let [one, other] = [(last + 1) % 3, (last + 2) % 3];
+    cluster.wires.set_cut(one, other, false);
+    cluster.wires.set_cut(other, one, false);
+    let write = "CREATE TABLE IF NOT EXISTS d0.healed (n BIGINT)";
+    try_join!(commit(cluster, one, write), commit(cluster, other, write)).map(drop)
+}
+
+/// Only the one that cannot dial sees two sides, so it must give way whichever has the higher id.
+pub async fn one_of_two_nodes_cannot_dial_the_other(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let callee = cluster.owner(0).ok_or(Halt::Astray)?;
+    cluster.wires.set_filtered(callee, true);
+    // The connections that are open time out.
+    cluster.set_isolated(callee, true);
+    cluster.sleep(secs(3)).await;
+    cluster.set_isolated(callee, false);
+    cluster.sleep(secs(12)).await;
+    let mut served = Vec::new();
+    for node in cluster.machines() {
+        if cluster.log_in(node).await.is_ok() {
+            served.push(cluster.serves(node, 0).await);
+        }
+    }
+    let problem = || Halt::Wrong(format!("whether the nodes that take clients serve them: {served:?}"));
+    (!served.is_empty() && !served.contains(&false)).then_some(()).ok_or_else(problem)
+}
+
+/// A firewall answers for the ports of its peers, or of one of them. It may refuse their calls as well.
+pub async fn one_nodes_calls_are_refused(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [caller, one, other] = cluster.cast()?;
+    let (callees, both_ways) = cluster.dice.pick(&[(1, false), (2, false), (2, true)]);
+    let fault = async {
+        let _harm = cluster.harm(Harm::Links(caller));
+        for &callee in &[one, other][..callees] {
+            cluster.wires.set_rejected(caller, callee, true);
+            cluster.wires.set_rejected(callee, caller, both_ways);
+            cluster.wires.reset(caller, callee);
+        }
+        cluster.sleep(secs(25)).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(&[one, other], cluster.keep_serving(fault)).await
+}
+
+/// By its clock, a lease is over before the next heartbeat is due.
+pub async fn one_nodes_clock_races(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [racer, one, other] = cluster.cast()?;
+    let fault = async {
+        cluster.process(racer, |process| process.set_clock_speed(cluster.dice.pick(&[500, 1000])));
+        cluster.sleep(secs(20)).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(&[one, other], fault).await
+}
+
+/// As when one of the bucket's servers has too few connections. The nodes that hold one are only lucky.
+pub async fn the_bucket_is_slow_for_most_nodes(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let fault = async {
+        let slow = |node| {
+            let requests = Requests { node: Some(node), ..Requests::default() };
+            cluster.bucket.impairments.add(requests, Effect::Delay(secs(2)))
+        };
+        let _slow = Vec::from_iter(cluster.machines().skip(3).map(slow));
+        cluster.sleep(secs(25)).await;
+        Ok(())
+    };
+    cluster.keep_leases(fault).await
+}
