@@ -1,0 +1,51 @@
+//! Outages and lost leases that have no cure yet. Each test is expected to fail.
+
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use sim::{Cluster, Effect, Halt, Requests, Story};
+
+type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
+
+/// Plays it on the cluster of another story.
+fn holds(cluster_of: &str, play: Play) {
+    let story = Story { name: "an_outage", play, ..Story::named(cluster_of).unwrap() };
+    story.run(0).result.unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+/// No peer does better at that log's keys, so its node is not replaced, though a log elsewhere would be prompt.
+/// This is what keeps databases out after a restart of every node, when a sixth of the bucket is slow.
+#[test]
+#[should_panic(expected = "its log stays on the slow server")]
+fn known_bug_a_log_is_not_moved_off_a_slow_server() {
+    holds("one_nodes_bucket_is_slow", |cluster| {
+        Box::pin(async move {
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            let incarnation = cluster.status(owner).ok_or(Halt::Astray)?.incarnation;
+            let log = Requests { about: format!("/log/{incarnation}/").leak(), ..Requests::default() };
+            let _slow = cluster.bucket.impairments.add(log, Effect::Delay(Duration::from_secs(6)));
+            let serves = async || cluster.serves((owner + 1) % 3, 0).await;
+            cluster.workload.start();
+            cluster.sleep(Duration::from_secs(8)).await;
+            let is_back = cluster.until(Duration::from_secs(30), serves).await;
+            is_back.then_some(()).ok_or(Halt::Wrong("its log stays on the slow server".into()))
+        })
+    });
+}
+
+/// A pair has no third node to ask, and takes the first refusal for a crash.
+#[test]
+#[should_panic(expected = "one refusal cost a healthy node its lease")]
+fn known_bug_a_firewall_that_comes_between_a_pair_costs_one_lease() {
+    holds("one_of_two_nodes_cannot_dial_the_other", |cluster| {
+        Box::pin(async move {
+            let incarnation = || cluster.status(1).map(|status| status.incarnation);
+            let before = incarnation();
+            cluster.wires.set_rejected(0, 1, true);
+            cluster.wires.reset(0, 1);
+            cluster.sleep(Duration::from_secs(5)).await;
+            let problem = Halt::Wrong("one refusal cost a healthy node its lease".into());
+            (incarnation() == before).then_some(()).ok_or(problem)
+        })
+    });
+}
