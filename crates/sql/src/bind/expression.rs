@@ -231,6 +231,7 @@ impl Binder<'_> {
             }
             // The parser lets `^` bind tighter than a sign, and PostgreSQL does not.
             (UnaryOperator::Minus, Expr::BinaryOp { left, op: BinaryOperator::PGExp, right }) => {
+                crate::grammar::check_precedence(operand)?;
                 let (base, power) =
                     (self.nested(1, |binder| binder.prefix(operator, left))?, self.expression(right)?);
                 self.operator(base, "^", power)

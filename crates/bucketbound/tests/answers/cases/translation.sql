@@ -132,3 +132,7 @@ SELECT id FROM fields, LATERAL (SELECT value::int AS n) l ORDER BY id
 SELECT id, CASE WHEN kind = 'number' THEN m END FROM fields, LATERAL (SELECT value::int AS n) l, LATERAL (SELECT n + 1 AS m) k ORDER BY id
 SELECT id, l.* FROM fields LEFT JOIN LATERAL (SELECT upper(value) AS word, 1 AS one) l ON id = 2 ORDER BY id
 SELECT word, count(*) FROM fields CROSS JOIN LATERAL (SELECT bill + 1 AS word) l GROUP BY word
+
+## signs in a chain of powers
+? SELECT -3 ^ -2 ^ 3
+SELECT -3 ^ -2, (-3 ^ -2) ^ 3
