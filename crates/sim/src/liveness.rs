@@ -59,11 +59,11 @@ impl Cluster {
     }
 
     /// A partition is one fault, however many nodes it cuts off.
-    fn longest_wait(&self) -> Duration {
+    fn has_several_faults(&self) -> bool {
         let harms = self.harms.current.lock();
         let failed = self.machines().filter(|&node| harms.contains(&Harm::Node(node))).count();
         let is_split = harms.iter().any(|harm| matches!(harm, Harm::Links(_)));
-        if failed + usize::from(is_split) > 1 { UNDER_SEVERAL_FAULTS } else { ANSWERED_WITHIN }
+        failed + usize::from(is_split) > 1
     }
 
     fn should_serve(&self, node: usize) -> bool {
@@ -138,16 +138,20 @@ impl Client<'_> {
         }
     }
 
+    /// A fault that ends must not make a wait too long that was not. The one that is left has its time from then.
     async fn lose_patience(&self) -> Duration {
         let Self { cluster, node, .. } = *self;
         let mut since = cluster.world.now();
-        while cluster.world.now() - since < cluster.longest_wait() {
+        let mut alone_since = since;
+        loop {
             cluster.sleep(millis(250)).await;
-            since = match cluster.should_serve(node) {
-                true => since.max(*cluster.harms.last_began_at.lock()),
-                false => cluster.world.now(),
-            };
+            let now = cluster.world.now();
+            since =
+                if cluster.should_serve(node) { since.max(*cluster.harms.last_began_at.lock()) } else { now };
+            alone_since = if cluster.has_several_faults() { now } else { alone_since.max(since) };
+            if now - since >= UNDER_SEVERAL_FAULTS || now - alone_since >= ANSWERED_WITHIN {
+                return now - since;
+            }
         }
-        cluster.longest_wait()
     }
 }
