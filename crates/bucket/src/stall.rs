@@ -30,6 +30,10 @@ pub struct Likeness {
 }
 
 impl Likeness {
+    pub fn of_listing(prefix: &str) -> Self {
+        Self { verb: Verb::List, key: prefix.to_owned(), bytes: 0, has_conflicted: false }
+    }
+
     /// The longest that it is worth waiting for a trial of this.
     pub fn longest_wait(&self) -> Duration {
         crate::LONGEST_WAIT + Duration::from_secs_f64(self.bytes.min(LARGEST_TRIAL) as f64 / NARROWEST_LINK)

@@ -99,12 +99,17 @@ impl Incarnation {
         let me = IncarnationId(host.random());
         let log = Log::start(&host, &bucket, &shared.clock, me, &shared.config.tuning.protocol);
         let cordoned = handicap.is_cut_off || handicap.stall.is_some();
+        let began = host.now();
         let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
+        let joined_in = host.now() - began;
         let decisions = Decisions::new(&host, &bucket);
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
         incarnation.start_tasks(cx, handicap);
         incarnation.peers.greet_peers().await;
+        if !cordoned {
+            incarnation.host.duty(incarnation.watchdog.clone().report_slow_start(joined_in));
+        }
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
     }

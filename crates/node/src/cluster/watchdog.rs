@@ -16,11 +16,11 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use bucket::{Bucket, Unanswered};
+use bucket::{Bucket, Likeness, Unanswered};
 use futures::{StreamExt, stream};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use protocol::{IncarnationId, Members};
+use protocol::{IncarnationId, Members, keys};
 
 use crate::{
     rpc::{
@@ -99,6 +99,16 @@ impl Watchdog {
         self.watch().await
     }
 
+    /// Joining takes two requests. If they were slow, our predecessor's shards have waited all that time, and must not
+    /// now wait for a whole stall more.
+    pub async fn report_slow_start(self: Arc<Self>, joined_in: Duration) {
+        if joined_in > STALL / 2 {
+            let (trial, judges) = (Trial::Bucket(Likeness::of_listing(keys::NODES)), self.host.random());
+            self.report(Stall { node: self.me, trial: trial.clone(), delay: joined_in / 2 }, judges);
+            self.follow(trial, None, judges).await;
+        }
+    }
+
     async fn watch(&self) {
         tokio::join!(biased; self.watch_bucket(), self.watch_links(), self.bucket.keep_sounding());
     }
@@ -107,7 +117,7 @@ impl Watchdog {
         loop {
             self.host.sleep(SLOW / 2).await;
             if let Some(suspect) = self.bucket.any_older_than(SLOW) {
-                self.follow(Trial::Bucket(suspect.request.small()), Some(&suspect)).await;
+                self.follow(Trial::Bucket(suspect.request.small()), Some(&suspect), self.host.random()).await;
             }
         }
     }
@@ -116,7 +126,7 @@ impl Watchdog {
         loop {
             self.host.sleep(SLOW).await;
             if self.time(&Trial::Links, SLOW).await.is_none() {
-                self.follow(Trial::Links, None).await;
+                self.follow(Trial::Links, None, self.host.random()).await;
             }
         }
     }
@@ -132,13 +142,13 @@ impl Watchdog {
 
     /// Repeats a trial until it is prompt, and reports a stall if that takes long. It gives up in the end,
     /// because a key that is slow for everyone must not hide a stall that is ours.
-    async fn follow(&self, trial: Trial, suspect: Option<&Unanswered>) {
+    async fn follow(&self, trial: Trial, suspect: Option<&Unanswered>, judges: u64) {
         let time = async |turn: usize| {
             self.host.sleep(SLOW * turn as u32).await;
             self.time(&trial, STALL / 2).await.unwrap_or(STALL / 2)
         };
         let mut times = pin!(stream::iter(0..2 * TRIALS).map(time).buffer_unordered(2 * TRIALS));
-        let (mut report_at, judges) = (self.host.now() + STALL / 2, self.host.random() as usize);
+        let mut report_at = self.host.now() + STALL / 2;
         while let Some(took) = times.next().await {
             let (trial, delay) = match suspect.map(|it| (it, self.bucket.stalled_for(it))) {
                 _ if took > SLOW => (trial.clone(), took),
@@ -154,14 +164,14 @@ impl Watchdog {
     }
 
     /// The same `draw` picks the same peers, each of which has to hear of the stall twice.
-    fn report(&self, stall: Stall, draw: usize) {
+    fn report(&self, stall: Stall, draw: u64) {
         if self.stall().is_none() {
             tracing::warn!(trial = %stall.trial, delay = ?stall.delay, "our work has stalled");
         }
         let roster = self.members.roster();
         let can_judge = |node: &_| !roster.is_cordoned(*node) && self.peers.is_connected(*node);
         let judges = Vec::from_iter(roster.live.keys().copied().filter(can_judge));
-        let first = draw % judges.len().max(1);
+        let first = draw as usize % judges.len().max(1);
         if let Trial::Bucket(_) = stall.trial {
             judges.iter().for_each(|&peer| self.peers.tell(peer, Notice::AlsoStalled(self.me)));
         }

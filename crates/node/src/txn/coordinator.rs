@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use protocol::{Clock, Decisions, IncarnationId, Outcome, TxnId};
 
 use super::{
-    locking::{Locked, Locking, Locks},
+    locking::{Locked, Locking, Locks, Progress, has_done_slow_work},
     sequencing::Sequencing,
 };
 use crate::{
@@ -33,6 +33,9 @@ use crate::{
     shared::Context,
 };
 
+/// A gateway tries again only in a transaction's first second. One that has waited its turn and done slow work would be
+/// refused very late, for an abort that is not its fault, so we run it again ourselves.
+const RERUNS_OF_SLOW_WORK: usize = 3;
 /// Three quarters of the shortest deadline. Ours may be longer, but any participant lets a transaction expire by its own.
 const SLOW_VOTE: Duration = Duration::from_millis(450);
 /// How long a voter is given a longer deadline after one slow vote.
@@ -82,9 +85,19 @@ impl Coordinator {
         if !plan.is_sound() {
             return Err(Refusal::unexpected(Reply::Done));
         }
-        // Finding a sequencer can take a while, so it too happens before the locks.
-        self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
-        self.decide(plan, self.locking.lock_all(plan, waited, cancel).await?).await
+        let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS_OF_SLOW_WORK);
+        loop {
+            // Finding a sequencer can take a while, so it too happens before the locks.
+            self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
+            let locks = self.locking.lock_all(plan, &mut progress, waited, cancel).await?;
+            let decided = self.decide(plan, locks).await;
+            let is_worth_finishing = has_done_slow_work(&progress) && !cancel.initialized();
+            if !(matches!(decided, Err(Refusal::Retry(Cause::Rewound))) && is_worth_finishing)
+                || reruns.next().is_none()
+            {
+                return decided;
+            }
+        }
     }
 
     /// Steps 2 to 4. They cannot be canceled: once a prepare is appended, only a decision can say what happened.

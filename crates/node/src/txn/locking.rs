@@ -105,11 +105,18 @@ impl Drop for Locks<'_> {
 
 /// What earlier attempts have taught us about one part.
 #[derive(Clone, Copy, Default)]
-struct Progress {
+pub struct Progress {
     /// How long it rehearsed if it is slow, and otherwise zero.
     took: Duration,
     must_rehearse: bool,
     leads: bool,
+}
+
+impl Progress {
+    pub fn before_any_attempt(plan: &Plan) -> Vec<Self> {
+        let must_rehearse = plan.parts.iter().any(|part| part.is_large());
+        vec![Self { must_rehearse, ..Self::default() }; plan.parts.len()]
+    }
 }
 
 /// Takes the locks of the plans that this node coordinates.
@@ -136,11 +143,10 @@ impl Locking {
     pub async fn lock_all(
         &self,
         plan: &Plan,
+        progress: &mut [Progress],
         waited: Duration,
         cancel: &Cancel,
     ) -> Result<Locks<'_>, Refusal> {
-        let must_rehearse = plan.parts.iter().any(|part| part.is_large());
-        let mut progress = vec![Progress { must_rehearse, ..Progress::default() }; plan.parts.len()];
         let (began, mut has_rehearsed) = (Instant(self.host.now().0.saturating_sub(waited)), false);
         for attempt in 1..=ATTEMPTS {
             if plan.parts.iter().any(|part| self.is_unreachable(&part.shard)) {
@@ -150,22 +156,22 @@ impl Locking {
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
             if progress.iter().any(|part| part.must_rehearse) {
-                let wait = self.wait(Waiter::First, began, &progress);
-                Box::pin(self.rehearse(plan, &mut progress, wait, &mut locks, cancel)).await?;
+                let wait = self.wait(Waiter::First, began, progress);
+                Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
             }
             has_rehearsed |= !locks.rehearsed.is_empty();
 
-            match self.lock_in_order(plan, &progress, began, &mut locks, cancel).await {
+            match self.lock_in_order(plan, progress, began, &mut locks, cancel).await {
                 Ok(()) => return Ok(locks),
                 Err((loser, Refusal::Unready)) if has_rehearsed => {
-                    note_loser(plan, loser, attempt, &mut progress)?
+                    note_loser(plan, loser, attempt, progress)?
                 }
                 Err((_, Refusal::Unready)) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err((_, Refusal::Retry(Cause::LockBusy))) if !self.is_out_of_time(began, &progress) => {
+                Err((_, Refusal::Retry(Cause::LockBusy))) if !self.is_out_of_time(began, progress) => {
                     let busiest = &self.busiest(plan).shard;
                     // Slow work is not handed on, since the next coordinator would begin it again.
-                    if self.router.route(busiest).node != self.me && !has_done_slow_work(&progress) {
+                    if self.router.route(busiest).node != self.me && !has_done_slow_work(progress) {
                         return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
                     }
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
@@ -174,7 +180,7 @@ impl Locking {
             }
             if cancel.initialized() {
                 return Err(Refusal::Canceled);
-            } else if attempt > ORDERLY_ATTEMPTS && self.is_out_of_time(began, &progress) {
+            } else if attempt > ORDERLY_ATTEMPTS && self.is_out_of_time(began, progress) {
                 break;
             }
         }
@@ -296,7 +302,7 @@ impl Locking {
     }
 }
 
-fn has_done_slow_work(progress: &[Progress]) -> bool {
+pub fn has_done_slow_work(progress: &[Progress]) -> bool {
     progress.iter().any(|part| !part.took.is_zero())
 }
 

@@ -7,7 +7,7 @@ use protocol::{IncarnationId, Member, Roster, ShardId};
 use stores::Latency;
 
 use super::{LONGEST_STALL, Step, chains::within, crowds::pay_through};
-use crate::{Cluster, Halt, Point, Setup, Trap, Verb, aborts, delays, millis, secs};
+use crate::{Cluster, Halt, Harm, Point, Setup, Trap, Verb, aborts, delays, millis, secs};
 
 const PROMISE: Duration = secs(30);
 
@@ -65,6 +65,25 @@ pub async fn a_recovery_owner_is_stuck(cluster: &Cluster) -> Step {
 
 pub async fn the_recovery_owner_of_a_sleeper_is_stuck(cluster: &Cluster) -> Step {
     outlast_a_stuck_recovery_owner(cluster, |owner| cluster.pause(owner)).await
+}
+
+/// A lease and a stall in a row take over 20 s. The wait does not become too long because the first fault has ended.
+pub async fn a_sleeper_wakes_while_its_recovery_owner_is_stuck(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let recovery_owner = cluster.recovery_owner_of(owner)?;
+    let points = format!("/truncation/{}/", cluster.incarnation(owner)?);
+    let faults = async {
+        let [asleep, _stuck] = [owner, recovery_owner].map(|node| cluster.harm(Harm::Node(node)));
+        let _point = cluster.traps.stall(Point::before(Verb::Create, points).by(recovery_owner));
+        cluster.pause(owner);
+        cluster.sleep(secs(19)).await;
+        cluster.wake(owner);
+        drop(asleep);
+        cluster.sleep(secs(13)).await;
+        Ok(())
+    };
+    cluster.keep_serving(faults).await
 }
 
 pub async fn a_recovery_owner_is_stuck_on_a_distant_bucket(cluster: &Cluster) -> Step {

@@ -103,6 +103,23 @@ pub async fn an_owner_is_slow_while_two_nodes_vanish(cluster: &Cluster) -> Step 
     was_replaced.then_some(()).ok_or(Halt::Wrong("the slow node keeps its lease".into()))
 }
 
+/// If it has its predecessor's port, nothing shows that one to be dead until it has joined, which takes most of a lease.
+pub async fn a_node_restarts_on_a_slow_path(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let id = cluster.status(owner).and_then(|it| node::NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(owner));
+        let requests = Requests { node: Some(owner), ..Requests::default() };
+        let _slow = cluster.bucket.impairments.add(requests, Effect::Delay(millis(5800)));
+        cluster.kill(owner);
+        cluster.start_as(owner, id);
+        cluster.sleep(secs(25)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// The bucket fails a fifth of everyone's requests, so the judge seldom has several good trials in a row.
 pub async fn the_only_judge_meets_many_errors(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

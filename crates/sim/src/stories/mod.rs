@@ -99,6 +99,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_links_carry_only_greetings in gray::prepare,
     gray::an_owner_is_slow_while_two_nodes_vanish in gray::four,
     gray::the_only_judge_meets_many_errors in gray::pair,
+    gray::a_node_restarts_on_a_slow_path in gray::prepare,
     gray::an_isolated_owner_cannot_list_its_peers in gray::prepare,
     gray::nobody_can_dial_an_owner in gray::prepare,
     gray::one_nodes_bucket_is_a_little_slow in gray::prepare,
@@ -220,6 +221,7 @@ pub const STORIES: &[Story] = &stories![
     errands::one_key_of_a_dead_log_hangs in errands::eight,
     errands::a_recovery_owner_is_stuck in errands::eight,
     errands::the_recovery_owner_of_a_sleeper_is_stuck in errands::eight,
+    errands::a_sleeper_wakes_while_its_recovery_owner_is_stuck in gray::four,
     errands::a_sequencer_shuts_down_during_a_recovery in crowds::prepare_twenty,
     errands::a_sequencer_is_slow_to_say_that_it_leaves in crowds::prepare_twenty,
     errands::a_sequencer_cannot_read_decisions in crowds::prepare_twenty,
@@ -286,6 +288,7 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_slow_report_holds_no_lock in watched_trio,
     tenants::a_slow_part_holds_no_other_lock in watched_trio,
     tenants::two_slow_parts_commit in watched_trio,
+    tenants::a_slow_payment_is_run_again_after_an_abort in watched_trio,
     tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);

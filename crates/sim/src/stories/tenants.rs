@@ -151,6 +151,24 @@ pub async fn two_slow_parts_commit(cluster: &Cluster) -> Step {
     committed.map(drop).map_err(|failure| Halt::Wrong(format!("two slow parts ended with {failure}")))
 }
 
+/// It is aborted long after its gateway would have stopped trying again.
+pub async fn a_slow_payment_is_run_again_after_an_abort(cluster: &Cluster) -> Step {
+    let tables = create_tables(cluster).await?;
+    let set_all = |time| cluster.machines().for_each(|node| set_long_work(cluster, node, time));
+    set_all(secs(3));
+    let decisions = cluster.hold_decisions()?;
+    let release = async {
+        let _ = cluster.reach(&decisions).await;
+        cluster.sleep(secs(2)).await;
+        drop(decisions);
+    };
+    let both = tables.map(|table| format!("INSERT INTO {table} VALUES ({SLOW_ONE})")).join("; ");
+    let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let (committed, ()) = join!(connection.query(&both), release);
+    set_all(Duration::ZERO);
+    committed.map(drop).map_err(|failure| Halt::Wrong(format!("a slow payment ended with {failure}")))
+}
+
 /// A request is sent again only in its first second, so several successors must fit into that.
 pub fn make_takeovers_instant(setup: &mut Setup) {
     super::watched_trio(setup);
