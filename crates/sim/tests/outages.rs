@@ -23,7 +23,7 @@ fn known_bug_a_log_is_not_moved_off_a_slow_server() {
             let owner = cluster.owner(0).ok_or(Halt::Astray)?;
             let incarnation = cluster.status(owner).ok_or(Halt::Astray)?.incarnation;
             let log = Requests { about: format!("/log/{incarnation}/").leak(), ..Requests::default() };
-            let _slow = cluster.bucket.impairments.add(log, Effect::Delay(Duration::from_secs(6)));
+            let _slow = cluster.bucket.impairments.add(log, Effect::Delay(Duration::from_secs(11)));
             let serves = async || cluster.serves((owner + 1) % 3, 0).await;
             cluster.workload.start();
             cluster.sleep(Duration::from_secs(8)).await;
