@@ -80,10 +80,10 @@ SELECT count(*) FROM pg_namespace n WHERE '?' = n.nspname OR nspname = ANY (ARRA
 !DROP TYPE IF EXISTS @colour, @code CASCADE
 !DROP DOMAIN IF EXISTS @code, @amount CASCADE
 !DROP FUNCTION IF EXISTS @old(), @made()
-!CREATE TABLE @made (time @code, position @colour, due @amount DEFAULT @fee(10), n bigint DEFAULT nextval('@numbers'))
-!CREATE TABLE @made (n int, LIKE @spare)
+!CREATE TABLE IF NOT EXISTS @made (time @code, position @colour, due @amount DEFAULT @fee(10), n bigint DEFAULT nextval('@numbers'))
+!CREATE TABLE IF NOT EXISTS @made (n int, LIKE @spare)
 !CREATE TABLE @made AS SELECT @fee(id) FROM @~
-!CREATE TABLE @made (id int REFERENCES @orders CHECK (id < @fee(10)))
+!CREATE TABLE IF NOT EXISTS @made (id int REFERENCES @orders CHECK (id < @fee(10)))
 !CREATE VIEW @shown AS SELECT @fee(cents), 1::@amount FROM @orders
 !ALTER TABLE @spare ADD note @code
 ALTER SEQUENCE @spare_numbers OWNED BY @spare.id
