@@ -12,7 +12,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, fail};
 
-use crate::{Statement, catalog::Catalog, namespace::SYSTEM_SCHEMAS, scan};
+use crate::{
+    Statement,
+    catalog::{Catalog, Name},
+    namespace::SYSTEM_SCHEMAS,
+    scan,
+};
 
 /// What a client calls the database that it connected to, when it speaks of it as a schema.
 pub const PUBLIC: &str = "public";
@@ -122,7 +127,12 @@ impl Naming {
         if self.is_at_home() || catalog.schemas.iter().all(|schema| schema.name == PUBLIC) {
             return Ok(());
         }
-        let named = scan::qualifiers(template)?;
+        let holds = |name: &Name| {
+            catalog.find(name, &[]).is_some()
+                || catalog.find_type(name, &[]).is_some()
+                || !catalog.callables(name, &[]).is_empty()
+        };
+        let named = scan::qualifiers(template, |name| name.schema.as_deref() != Some(PUBLIC) && holds(name))?;
         named
             .iter()
             .filter(|name| catalog.find_schema(name).is_some())

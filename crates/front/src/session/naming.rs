@@ -65,6 +65,7 @@ impl<B: Backend> Session<'_, B> {
             && self.backend.exists(&user).boxed().await?
         {
             naming.leads = Leads::Elsewhere;
+            naming.session.iter_mut().for_each(|session| session.path.insert(0, user.to_string()));
         }
         Ok(())
     }

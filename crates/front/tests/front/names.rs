@@ -52,6 +52,7 @@ async fn the_database_of_a_roles_name_is_not_passed_over() {
         ("SET search_path = \"$user\", theirs; SELECT a FROM t", "7"),
         ("CREATE DATABASE merchant", ""),
         ("DELETE FROM t", REFUSED),
+        ("SELECT current_schema()", "merchant"),
         ("SELECT a FROM theirs.t", "7"),
     ];
     check(&pooled, &steps).await;
@@ -98,6 +99,8 @@ async fn a_name_for_one_database_is_not_found_in_another() {
     check(&log_in(&server, "postgres", "secret", "mine").await.unwrap(), &steps).await;
     let steps = [
         ("DELETE FROM theirs.t u USING (mine.t a CROSS JOIN theirs.t b)", REFUSED),
+        ("DELETE FROM theirs.t mine USING (mine.t a CROSS JOIN theirs.t b)", REFUSED),
+        ("SELECT mine.a FROM theirs.t mine", "7"),
         ("SELECT count(*) FROM theirs.mine.t", "0"),
         ("ALTER SEQUENCE theirs.s OWNED BY t.a", REFUSED),
         ("ALTER TYPE theirs.e SET SCHEMA public", REFUSED),

@@ -99,7 +99,7 @@ impl Definer<'_> {
     /// A function's query is kept as it was written, and a qualifier in it is read as one of this database's schemas.
     /// So its author must mean that too.
     fn check_qualifiers(&self, query: &str, function: &str, parameters: &[Parameter]) -> Result<()> {
-        let mut qualifiers = crate::scan::qualifiers(query)?;
+        let mut qualifiers = crate::scan::qualifiers(query, |name| self.find(name).is_some())?;
         qualifiers.retain(|name| name != function && parameters.iter().all(|it| it.name != *name));
         super::each_name(&mut syntax::query(query)?, |_, text| {
             qualifiers.extend(syntax::name_in(text).ok().and_then(|name| name.schema));

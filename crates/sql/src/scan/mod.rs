@@ -43,7 +43,7 @@ use self::{
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
 };
-use crate::{Arguments, Effect, PUBLIC, grammar, syntax};
+use crate::{Arguments, Effect, PUBLIC, catalog::Name, grammar, syntax};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -214,21 +214,29 @@ pub(crate) fn constants(text: &str) -> Vec<String> {
     tokens.iter().filter_map(constant).collect()
 }
 
-/// The first parts of the dotted names in a statement, if nothing in it has such a name. They cannot stand for
-/// a table or an alias, so they are schemas. `public` is always taken for one.
-pub(crate) fn qualifiers(text: &str) -> Result<BTreeSet<String>> {
+/// The first parts of the dotted names in a statement that must be schemas: `public`, those that nothing else in it
+/// is called, and those that a schema of that name `holds` the second part of.
+pub(crate) fn qualifiers(text: &str, holds: impl Fn(&Name) -> bool) -> Result<BTreeSet<String>> {
+    let mut certain = BTreeSet::from([PUBLIC.to_owned()]);
     let (mut tokens, mut qualifiers, mut others) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
     Lexer::new(text).next_statement(&mut tokens)?;
     account::spend(tokens.len())?;
     let is_dot = |at: usize| tokens.get(at).is_some_and(|token| token.kind == Kind::Dot);
     for (at, token) in tokens.iter().enumerate().filter(|(_, token)| token.is_name()) {
         match (at > 0 && is_dot(at - 1), is_dot(at + 1)) {
-            (false, true) => qualifiers.insert(cursor::name(text, token).into_owned()),
+            (false, true) => {
+                let schema = cursor::name(text, token).into_owned();
+                let second = tokens.get(at + 2).filter(|it| it.is_name());
+                let name = second
+                    .map(|it| Name { schema: Some(schema.clone()), name: cursor::name(text, it).into() });
+                certain.extend(name.filter(&holds).and_then(|name| name.schema));
+                qualifiers.insert(schema)
+            }
             (_, false) => others.insert(cursor::name(text, token)),
             (true, true) => continue,
         };
     }
-    qualifiers.retain(|name| name == PUBLIC || !others.contains(name.as_str()));
+    qualifiers.retain(|name| certain.contains(name) || !others.contains(name.as_str()));
     Ok(qualifiers)
 }
 
