@@ -69,6 +69,15 @@ pub struct LockState {
     pub waits_for: Vec<Hold>,
 }
 
+impl Inquiry {
+    /// Whether it is about a session on a node that has none of these names.
+    pub fn goes_beyond<'a>(&self, nodes: impl Iterator<Item = &'a str>) -> bool {
+        let Self::Locks { holds, .. } = self else { return false };
+        let nodes = BTreeSet::from_iter(nodes.map(node_hash));
+        holds.iter().any(|hold| !nodes.contains(&hold.node))
+    }
+}
+
 /// Stands for a node's name in a merchant's database, where the name itself has no business.
 pub fn node_hash(name: &str) -> u64 {
     name.bytes().fold(0, |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))

@@ -32,6 +32,9 @@ const RETRY_FOR: Duration = Duration::from_millis(1000);
 /// hear of a stall that is over by now, and one more try still ends within 5 s.
 const RETRY_LATE_VOTES_FOR: Duration = Duration::from_secs(2);
 
+/// Many times what a listing of the nodes takes.
+const LISTING_PATIENCE: Duration = Duration::from_secs(2);
+
 #[derive(Clone)]
 pub struct Client {
     pub node: Arc<Incarnations>,
@@ -435,6 +438,12 @@ impl Backend for Client {
 
     async fn ask_peers(&mut self, inquiry: &Inquiry) -> Vec<Option<Report>> {
         let incarnation = &self.node.current();
+        // A node that we do not know may have just joined, and its sessions' locks are not free.
+        if inquiry.goes_beyond(incarnation.members.roster().live.values().map(|member| &*member.address))
+            && self.node.shared.host.timeout(LISTING_PATIENCE, incarnation.members.refresh()).await.is_none()
+        {
+            return vec![None];
+        }
         let roster = incarnation.members.roster();
         let ask = async |&node| match incarnation
             .peers

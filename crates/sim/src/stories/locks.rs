@@ -6,13 +6,13 @@ use futures::{
     future::{join_all, try_join_all},
     join,
 };
-use lab::client::Failure;
+use lab::{client::Failure, history::database_name};
 
 use super::{
     Step,
     tenants::{ENDLESS, SLOW_ONE, create_tables},
 };
-use crate::{Cluster, Halt, millis, secs};
+use crate::{Cluster, Halt, Point, Verb, millis, secs};
 
 /// A write to a database whose lock is free takes less than this.
 const PROMPT: Duration = millis(400);
@@ -173,4 +173,24 @@ pub(super) async fn keep_writing(cluster: &Cluster, table: &str, duration: Durat
         }
     }
     Ok(())
+}
+
+/// The waiter's node has not heard of the holder's yet, which is no sign that it has gone.
+pub async fn an_advisory_lock_is_held_on_a_node_that_has_just_joined(cluster: &Cluster) -> Step {
+    let ([_, waiter, newcomer], database) = (cluster.cast()?, database_name(0));
+    let mut second = cluster.log_in_to(waiter, &database).await.map_err(|_| Halt::Astray)?;
+    cluster.kill(newcomer);
+    cluster.sleep(secs(3)).await;
+    let _listing = cluster.traps.stall(Point::before(Verb::List, "nodes/").by(waiter));
+    cluster.set_isolated(waiter, true);
+    cluster.join(newcomer).await;
+    let mut first = cluster.log_in_to(newcomer, &database).await.map_err(|_| Halt::Astray)?;
+    first.query("SELECT pg_advisory_lock(1)").await.map_err(|_| Halt::Astray)?;
+    cluster.set_isolated(newcomer, true);
+    cluster.set_isolated(waiter, false);
+    let taken = second.query("SELECT pg_try_advisory_lock(1)").await.map_err(|_| Halt::Astray)?;
+    match taken[0].rows[0].boolean(0) {
+        Some(true) => Err(Halt::Wrong("a lock was taken from a session whose node is a member".into())),
+        _ => Ok(()),
+    }
 }

@@ -268,6 +268,7 @@ pub const STORIES: &[Story] = &stories![
     sequences::a_redefinition_outlasts_a_rewound_reservation in trio,
     sequences::a_replay_draws_less_than_currval_has_told in trio,
     sequences::a_sequences_past_outlives_its_owner in copies::keeping_everything,
+    locks::an_advisory_lock_is_held_on_a_node_that_has_just_joined in trio,
     pins::a_transaction_ends_while_its_owner_cannot_be_told in trio,
     pins::an_idle_transaction_keeps_its_pin_through_a_cut in trio,
     locks::an_endless_write_takes_no_lock in watched_trio,
