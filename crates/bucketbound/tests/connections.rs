@@ -82,3 +82,22 @@ async fn what_was_sent_for_one_schema_is_not_stored_under_another() -> Result<()
     assert!(insist(&mut migrator, "TABLE m1.t").await?[0].rows.is_empty());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn types_that_were_described_in_one_database_serve_in_another() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let create = "CREATE DATABASE m1; CREATE TABLE m1.t AS SELECT 0::int8 AS n; \
+                  CREATE DATABASE m2; CREATE TABLE m2.t AS SELECT 0::int4 AS n";
+    insist(&mut connect(&cluster, 0).await?, create).await?;
+    let mut line = open(&cluster, 0).await?;
+    ask(&mut line, "Q BEGIN | P add UPDATE t SET n = n + $1 | DS add | S", 2, "Z").await?;
+    let payment = "B - add -5 | E - | S | Q SET LOCAL search_path = m2 | B - add 5 | E - | S";
+    let replies = ask(&mut line, payment, 3, "Z").await?;
+    assert_eq!(replies, "2 C(UPDATE 1) Z(T) C(SET) Z(T) 2 C(UPDATE 1) Z(T)");
+
+    ask(&mut line, "Q PREPARE take AS UPDATE t SET n = n - $1", 1, "Z").await?;
+    let replies = ask(&mut line, "Q SET LOCAL search_path = m1; EXECUTE take (1)", 1, "Z").await?;
+    assert_eq!(replies, "C(SET) C(UPDATE 1) Z(T)");
+    Ok(())
+}

@@ -5,6 +5,7 @@
 
 use std::{pin::pin, sync::Arc};
 
+use futures::FutureExt;
 use sql::{
     Arguments, Description, Effect, Format, Statement,
     scan::{Control, Placement, Query, Scanned},
@@ -106,6 +107,7 @@ impl<B: Backend> Session<'_, B> {
                         Box::pin(self.type_before_binding(&prepared, database, runs_now)).await?;
                     }
                 }
+                self.confirm_guess_for(&prepared, database.as_ref()).await;
                 (database, arguments(&bind, &prepared, &query.literals))
             }
             _ => (None, arguments(&bind, &prepared, &Arguments::default())),
@@ -241,6 +243,7 @@ impl<B: Backend> Session<'_, B> {
                 if self.pending.changes_schema && database.is_some() {
                     self.run_pending().await?;
                 }
+                self.confirm_guess_for(prepared, database.as_ref()).await;
                 let mut description = self.describe_prepared(database, prepared, query).await?;
                 description.columns.take_if(|_| query.cursor.is_some());
                 return Ok(description);
@@ -270,7 +273,8 @@ impl<B: Backend> Session<'_, B> {
         if database.is_some() && !query.reads_only_catalog() {
             self.last_database.clone_from(&database);
         }
-        let described = self.describe_statement(database, statement).await?;
+        let described = self.describe_statement(database.clone(), statement).await?;
+        database.into_iter().for_each(|database| _ = prepared.first_database.set(database));
         prepared.fix_types(
             described.parameters[..].into(),
             described.columns.as_deref(),
@@ -282,16 +286,28 @@ impl<B: Backend> Session<'_, B> {
     /// A statement whose first run has failed got no types from it, and by its next run its table may have
     /// been altered. An unnamed one is not worth a round trip, since drivers do not run it twice.
     pub(super) async fn type_after_failure(&mut self, prepared: Arc<Prepared>) {
+        if !prepared.is_typed() && prepared.declared.contains(&0) && !self.statements.is_unnamed(&prepared) {
+            // A transaction that has failed can describe nothing.
+            self.describe_as_committed(&prepared).await;
+        }
+    }
+
+    /// A run checks a guess by inferring the types again, which is no test of it in another database than it came
+    /// from. So before it goes there, it is confirmed where it came from.
+    pub(super) async fn confirm_guess_for(&mut self, prepared: &Prepared, database: Option<&Arc<str>>) {
+        if prepared.has_guessed_types() && prepared.first_database.get() != database {
+            self.describe_as_committed(prepared).boxed().await;
+        }
+    }
+
+    /// In its first database, and outside the transaction. A mistake in it is left for its next run.
+    async fn describe_as_committed(&mut self, prepared: &Prepared) {
         if let (Some(Scanned::Query(query)), Some(database)) =
             (&prepared.statement, prepared.first_database.get())
-            && !prepared.is_typed()
-            && prepared.declared.contains(&0)
-            && !self.statements.is_unnamed(&prepared)
         {
-            // A transaction that has failed can describe nothing, so this goes by what is committed.
-            let failed = (self.block.interactive.take(), std::mem::take(&mut self.block.status));
-            self.describe_prepared(Some(database.clone()), &prepared, query).await.ok();
-            (self.block.interactive, self.block.status) = failed;
+            let block = (self.block.interactive.take(), std::mem::take(&mut self.block.status));
+            self.describe_prepared(Some(database.clone()), prepared, query).await.ok();
+            (self.block.interactive, self.block.status) = block;
         }
     }
 

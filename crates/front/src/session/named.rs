@@ -46,6 +46,7 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         let prepared = self.named_query(name)?;
         let Some(Scanned::Query(query)) = &prepared.statement else { return Err(not_a_query()) };
+        self.confirm_guess_for(&prepared, self.route(query)?.as_ref()).await;
         let types = self.settle_types(&prepared).await?;
         if !types.is_empty() && types.len() != constants.len() {
             fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");

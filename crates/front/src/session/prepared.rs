@@ -42,7 +42,7 @@ pub struct Prepared {
     types: OnceLock<Types>,
     /// The time zone in which it was prepared.
     zone: Box<str>,
-    /// Where it was first bound, if it had no types by then.
+    /// Where it was first bound or described, and so where its types come from.
     pub first_database: OnceLock<Arc<str>>,
     /// For `pg_stat_activity`.
     pub shown: Box<str>,
