@@ -31,6 +31,8 @@ pub struct Answer {
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
     pub(crate) drew: Option<Box<crate::CurrentValues>>,
+    /// The counters of sequences that it read in an interactive transaction.
+    pub(crate) read: Option<Box<crate::Positions>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }
@@ -203,6 +205,7 @@ impl Answer {
             notice: None,
             fetched: None,
             drew: None,
+            read: None,
             rows: Bytes::new(),
         }
     }
@@ -224,6 +227,7 @@ impl Answer {
             notice: None,
             fetched: None,
             drew: None,
+            read: None,
             rows,
         }
     }

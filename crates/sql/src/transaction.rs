@@ -187,6 +187,7 @@ impl<'a> Transaction<'a> {
         if plan.copied.is_none() && statement.leaves_types_to_infer() {
             answer.parameters = parameter_types(plan, statement).collect();
         }
+        answer.read = self.connection.context().counters.read.take();
         if plan.writes {
             Counters::store(self.connection)?;
             answer.drew = self.connection.context().counters.drew.take();

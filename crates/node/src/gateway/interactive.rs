@@ -14,7 +14,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
 use protocol::ShardId;
-use sql::{Description, Drawn, Reservation, Shortage, Statement};
+use sql::{Description, Drawn, Positions, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -42,6 +42,8 @@ struct Touched {
     /// Each savepoint at which another number of steps stood than at the one before, and that number. Savepoints are
     /// never released here, so they must cost nothing for a shard that was left alone between them.
     depths: Vec<(usize, usize)>,
+    /// Where its reservations have left the counters of other sequences.
+    moved: Positions,
     /// The depth of the last rollback, and how many steps there were after it.
     rolled_back: Option<(usize, usize)>,
     pin: Token,
@@ -77,7 +79,7 @@ impl Touched {
         if self.rolled_back == Some((depth, self.steps.len())) {
             return;
         }
-        self.standing.truncate(depth);
+        self.standing.drain(depth..).for_each(|step| self.steps[step].statement.undo_grants());
         self.footing = Footing::Pinned;
         let undone = self.drawn.split_off(self.drawn.partition_point(|drawn| drawn.statement < depth));
         let remaining: BTreeSet<_> = self.drawn.iter().map(|drawn| drawn.life).collect();
@@ -132,6 +134,7 @@ impl Interactive {
                 standing: Vec::new(),
                 drawn: Vec::new(),
                 depths: Vec::new(),
+                moved: Positions::default(),
                 rolled_back: None,
                 pin: self.client.token(),
                 footing: Footing::Tip,
@@ -175,7 +178,10 @@ impl Interactive {
     ) -> Result<Results, Refusal> {
         let index = self.touch(&shard);
         self.make_room(index, &statements)?;
-        statements.iter_mut().for_each(|statement| statement.draw_only_grants(self.token.0));
+        for statement in &mut statements {
+            statement.draw_only_grants(self.token.0);
+            statement.read_sequences_at(&self.touched[index].moved);
+        }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let results = loop {
             match self.answer(index, &statements, early_counts, cancel).await {
@@ -190,7 +196,7 @@ impl Interactive {
                     }
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
-                    self.reserve(index, &shortage, &mut statements[at..], cancel).await?;
+                    self.reserve(index, &shortage, &mut statements, at, cancel).await?;
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, &statements)) {
@@ -210,6 +216,9 @@ impl Interactive {
         touched
             .drawn
             .extend(results.drawn.iter().map(|drawn| drawn.at(depth.saturating_add(drawn.statement))));
+        for (statement, answer) in statements.iter_mut().zip(&results.answers) {
+            statement.keep_readings(answer, &touched.moved);
+        }
         for (statement, results) in
             statements.into_iter().zip(digests(&results.answers, results.error.as_ref()))
         {
@@ -372,10 +381,11 @@ impl Interactive {
     /// Sequence values are taken in a transaction of their own, so that nobody else ever gets them,
     /// and a replay draws the same ones.
     async fn reserve(
-        &self,
+        &mut self,
         index: usize,
         shortage: &Shortage,
         statements: &mut [Statement],
+        stopped_at: usize,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
         let mut part = self.part(index, &[shortage.reservation(self.client.token().0)]);
@@ -384,7 +394,15 @@ impl Interactive {
         let part = Arc::new(part);
         let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
         match self.client.ask_cancellably(&part, task, cancel).await? {
-            Reply::Reserved(reserved) => Ok(shortage.grant(statements, &reserved).ok_or(Cause::Conflict)?),
+            Reply::Reserved(reserved) => {
+                shortage.grant(&mut statements[stopped_at..], &reserved).ok_or(Cause::Conflict)?;
+                let Touched { moved, steps, .. } = &mut self.touched[index];
+                if moved.note(shortage, &reserved) {
+                    steps.iter_mut().for_each(|step| step.statement.repeat_readings(moved));
+                    statements[..=stopped_at].iter_mut().for_each(|it| it.read_sequence_before(shortage));
+                }
+                Ok(())
+            }
             Reply::Results(results) => match results.into_inner().error {
                 Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
                     Err(Refusal::Failed(Box::new(error)))

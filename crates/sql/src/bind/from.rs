@@ -365,11 +365,11 @@ impl Binder<'_> {
                 return refuse("reading a sequence in a definition");
             }
             Relation::Sequence(sequence) => {
-                let (last, rest) = counter(&sequence.id.to_string());
+                let ([last, called], rest) = counter(&sequence.id.to_string());
                 let columns = [
                     ("last_value", last, Type::Int8),
                     ("log_cnt", "0".into(), Type::Int8),
-                    ("is_called", "own.called".into(), Type::Bool),
+                    ("is_called", called, Type::Bool),
                 ];
                 self.derived(&Query::new(
                     columns.map(|(name, sql, ty)| Field::new(name, Typed::new(sql, ty))).into(),

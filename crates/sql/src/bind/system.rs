@@ -37,12 +37,13 @@ pub fn fields(columns: &[SystemColumn]) -> Vec<Field> {
     columns.iter().map(field).collect()
 }
 
-/// What a query of one sequence's counter selects for its last value, and the rest of that query.
-pub fn counter(sequence: &str) -> (String, String) {
-    let last =
-        format!("{}('pg_last_value', own.last, ceiling.last, ceiling.made_in, own.id)", names::BUILTIN);
+/// What a query of one sequence's counter selects for `last_value` and `is_called`, and the rest of that query.
+pub fn counter(sequence: &str) -> ([String; 2], String) {
+    const ROW: &str = "own.id, own.last, own.called, own.life, own.made_in, ceiling.last, ceiling.made_in";
+    let columns =
+        ["pg_last_value", "pg_is_called"].map(|name| format!("{}('{name}', {ROW})", names::BUILTIN));
     let tables = format!("{SEQUENCES} own LEFT JOIN {SEQUENCES} ceiling ON ceiling.id = -own.id");
-    (last, format!(" FROM {tables} WHERE own.id = {sequence}"))
+    (columns, format!(" FROM {tables} WHERE own.id = {sequence}"))
 }
 
 impl Binder<'_> {
@@ -62,8 +63,8 @@ impl Binder<'_> {
     }
 
     fn last_value(&mut self, sequence: &Typed) -> Typed {
-        let (last, rest) = counter(&sequence.sql);
-        self.stable(format!("(SELECT {last}{rest} AND own.called)"), Type::Int8)
+        let ([last, called], rest) = counter(&sequence.sql);
+        self.stable(format!("(SELECT {last}{rest} AND {called})"), Type::Int8)
     }
 
     fn stable(&mut self, sql: String, ty: Type) -> Typed {

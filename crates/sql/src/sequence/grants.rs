@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, mem::discriminant};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Counter, call};
+use super::{Counter, call, readings::Positions};
 use crate::{Answer, DatabaseId, Statement, catalog::Id};
 
 /// Where a counter stands: its last value, and whether that has been given out.
@@ -22,10 +22,12 @@ pub(super) type Position = (i64, bool);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shortage {
     sequence: Id,
-    life: i64,
+    pub(super) life: i64,
     /// How many calls it is for, in the statement that stopped and in each of those after it.
     calls: Vec<u32>,
     want: Want,
+    /// Where the run saw the counter, if it read it as a table.
+    pub(super) read: Option<Position>,
     /// That of the statement. The reservation runs on the newest version, which may be of another database.
     pub(crate) confined_to: Option<DatabaseId>,
 }
@@ -61,16 +63,30 @@ impl Shortage {
 
     /// A query that gives a row if the image has a ceiling over all that was `reserved`.
     pub fn cover(&self, reserved: &Answer) -> Option<Statement> {
-        let [next, increment, count, series] =
-            numbers(reserved).filter(|[_, increment, ..]| *increment > 0)?;
-        let last = next.wrapping_add(increment.wrapping_mul(count.wrapping_sub(1)));
+        let [.., series] = numbers(reserved).filter(|[_, increment, ..]| *increment > 0)?;
+        let (last, _) = self.moved_to(reserved)?;
         Some(call("SELECT WHERE bucketbound_covers($1, $2, $3)", &[self.sequence.into(), series, last]))
+    }
+
+    /// Where the reservation has left the counter, if it moved that.
+    pub(super) fn moved_to(&self, reserved: &Answer) -> Option<Position> {
+        match self.want {
+            Want::Values => {
+                let [next, increment, count, _] = numbers(reserved)?;
+                Some((next.wrapping_add(increment.wrapping_mul(count.wrapping_sub(1))), true))
+            }
+            Want::Setting(position) => Some(position),
+            Want::Position(_) => None,
+        }
     }
 
     /// Shares out what [`Shortage::reservation`] returned. `statements` begin with the one that stopped.
     /// `None` if `reserved` is the answer to something else, such as a counter that has been restarted since.
     pub fn grant(&self, statements: &mut [Statement], reserved: &Answer) -> Option<()> {
         let (first, later) = statements.split_first_mut()?;
+        for grants in later.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
+            grants.known.0.extend(self.moved_to(reserved).map(|position| (self.life, position)));
+        }
         let grant = |left, given| Grant { sequence: self.sequence, life: self.life, left, given };
         let only = match (self.want, numbers(reserved)) {
             (Want::Values, Some([mut next, increment, count, _])) => {
@@ -84,14 +100,18 @@ impl Shortage {
                 for (statement, &calls) in statements.iter_mut().zip(&self.calls) {
                     let share = calls.min(left);
                     let values = (share > 0).then(|| grant(share, Given::Values { next, increment }));
-                    statement.grants.as_mut()?.given.extend(values);
+                    let grants = statement.grants.as_mut()?;
+                    grants.given.extend(values);
+                    if i64::from(left) < count {
+                        grants.known.0.insert(self.life, (next.wrapping_sub(increment), true));
+                    }
                     (next, left) = (next.wrapping_add(increment.wrapping_mul(share.into())), left - share);
                 }
                 return Some(());
             }
             (Want::Setting(_), _) if reserved.count == 1 => grant(*self.calls.first()?, Given::Settings),
             (Want::Position(seen), Some([last, _, called, _])) => {
-                grant(0, Given::Position { seen, real: (last, called == 1) })
+                grant(0, Given::Position { seen: Some(seen), real: (last, called == 1) })
             }
             _ => return None,
         };
@@ -112,6 +132,10 @@ pub(crate) struct Grants {
     /// Names the interactive transaction.
     pub transaction: u64,
     given: Vec<Grant>,
+    /// What it is to [read](super::readings) in place of these counters.
+    pub(super) known: Positions,
+    /// What its first run read.
+    pub(super) read: Positions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,12 +151,22 @@ struct Grant {
 enum Given {
     Values { next: i64, increment: i64 },
     Settings,
-    Position { seen: Position, real: Position },
+    Position { seen: Option<Position>, real: Position },
 }
 
 impl Grants {
     pub fn none(transaction: u64) -> Self {
-        Self { transaction, given: Vec::new() }
+        Self { transaction, given: Vec::new(), known: Positions::default(), read: Positions::default() }
+    }
+
+    /// Its statement has been rolled back. A counter that it redefined is gone, so a replay may as well begin that
+    /// where the first run did, though the transaction goes on to draw from the old one.
+    pub fn undo(&mut self) {
+        for grant in &mut self.given {
+            if let Given::Position { seen, .. } = &mut grant.given {
+                *seen = None;
+            }
+        }
     }
 
     /// A grant from another life of the counter is void, since this one gives the same values to others.
@@ -161,7 +195,9 @@ impl Grants {
     pub(super) fn position(&mut self, counter: &Counter) -> Option<Position> {
         let here = (counter.last, counter.called);
         self.of(counter).find_map(|grant| match grant.given {
-            Given::Position { seen, real } => Some(if here == seen { real } else { here }),
+            Given::Position { seen, real } => {
+                Some(if seen.is_none_or(|seen| here == seen) { real } else { here })
+            }
             _ => None,
         })
     }
@@ -181,6 +217,8 @@ pub struct Lack {
     looks_ahead: bool,
     /// Where this run's grants have left each counter, by its life. The stored counters do not show that.
     granted: BTreeMap<i64, Position>,
+    /// The counters that this run has read as tables.
+    pub(super) read: Positions,
 }
 
 impl Lack {
@@ -200,7 +238,8 @@ impl Lack {
         let granted = self.granted.remove(&counter.life);
         let Some(shortage) = &mut self.shortage else {
             let (sequence, life) = (counter.sequence, counter.life);
-            self.shortage = Some(Shortage { sequence, life, calls: vec![1], want, confined_to: None });
+            self.shortage =
+                Some(Shortage { sequence, life, calls: vec![1], want, read: None, confined_to: None });
             self.looks_ahead = granted.is_some() && matches!(want, Want::Values);
             return granted;
         };
@@ -218,8 +257,11 @@ impl Lack {
     /// Ends the statement at this index. If the run should stop, returns the shortage and the index of its
     /// first statement.
     pub fn end_statement(&mut self, index: usize, ends_run: bool) -> Option<(usize, Shortage)> {
+        if let Some(shortage) = &mut self.shortage {
+            shortage.read = self.read.0.get(&shortage.life).copied();
+        }
         if ends_run {
-            self.granted.clear();
+            (self.granted, self.read) = Default::default();
         }
         let shortage = self.shortage.as_mut()?;
         if self.looks_ahead && !self.is_complete && !ends_run {

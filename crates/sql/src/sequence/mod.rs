@@ -16,6 +16,7 @@
 
 mod current;
 mod grants;
+pub mod readings;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -182,6 +183,7 @@ pub struct Counters {
     lack: Lack,
     /// For the statement's answer.
     pub drew: Option<Box<CurrentValues>>,
+    pub read: Option<Box<readings::Positions>>,
     /// The sequences whose `currval` it has asked for, and `None` for `lastval`.
     asked: BTreeSet<Option<Id>>,
 }
@@ -190,7 +192,7 @@ impl Counters {
     pub fn begin(&mut self, statement: &Statement) {
         self.stamp = statement.seed as i64 ^ statement.now;
         self.grants = statement.grants.as_deref().cloned();
-        self.drew = None;
+        (self.drew, self.read) = (None, None);
         self.asked.clear();
         self.outrun.clear();
     }
@@ -299,7 +301,7 @@ impl Counters {
 
     /// Whether values up to a ceiling of this era may have been granted, though the counter does not show them.
     /// The past must not depend on the present era, so it goes by what its own version records.
-    pub fn may_have_lost(&self, era: u64) -> bool {
+    fn may_have_lost(&self, era: u64) -> bool {
         if self.is_past { era == OUTRUN } else { era != self.era }
     }
 

@@ -13,13 +13,16 @@ use super::{
 };
 use crate::{
     catalog::{Id, Part, Relation},
-    sequence,
+    sequence::{self, readings},
     sqlite::{
         context::{self, Context},
         layout,
     },
     syntax,
 };
+
+/// What [`readings::position`] takes.
+const COUNTER: &[Type] = &[Oid, Int8, Bool, Int8, Int8, Int8, Int8];
 
 type Body = fn(&mut Context, &[Value]) -> Result<Value>;
 
@@ -304,13 +307,8 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
         Ok(format!("[{}]", names.join(",")).into())
     })
     .of_relation(),
-    // Takes a counter, its ceiling, the ceiling's era and the sequence.
-    define("pg_last_value", &[Int8, Int8, Int8, Oid], Int8, |context, it| {
-        context.check_sequence(id(&it[3..]))?;
-        let may_have_been_granted = !it[1].is_null() && context.counters.may_have_lost(it[2].int() as u64);
-        Ok(if may_have_been_granted { it[0].int().max(it[1].int()) } else { it[0].int() }.into())
-    })
-    .takes_nulls(),
+    define("pg_last_value", COUNTER, Int8, |context, it| Ok(readings::position(context, it)?.0.into())).takes_nulls(),
+    define("pg_is_called", COUNTER, Bool, |context, it| Ok(readings::position(context, it)?.1.into())).takes_nulls(),
     define("acldefault", &[Char, Oid], Type::Array(&Text), |context, it| {
         let (everyone, owner) = match it[0].text() {
             "r" => ("", "arwdDxt"),

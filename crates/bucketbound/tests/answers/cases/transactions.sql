@@ -86,3 +86,31 @@ INSERT INTO events VALUES (1), (2)
 INSERT INTO events VALUES (3) RETURNING at > now()
 COMMIT
 SELECT id, rank() OVER (ORDER BY at) FROM events ORDER BY id
+
+## A transaction reads a sequence that it draws from (connected to it)
+CREATE TABLE invoices (id serial PRIMARY KEY, total int); CREATE TABLE lines (invoice int)
+BEGIN
+SELECT last_value, is_called FROM invoices_id_seq
+SELECT last_value FROM pg_sequences
+INSERT INTO invoices (total) VALUES (1)
+SELECT last_value, is_called FROM invoices_id_seq
+INSERT INTO invoices (total) VALUES (2) RETURNING id
+INSERT INTO lines SELECT last_value FROM invoices_id_seq RETURNING invoice
+COMMIT
+BEGIN
+TABLE lines; SELECT last_value FROM invoices_id_seq; SELECT nextval('invoices_id_seq'); SELECT last_value FROM pg_sequences;
+  SELECT nextval('invoices_id_seq'); SELECT last_value FROM pg_sequences; SELECT nextval('invoices_id_seq')
+SAVEPOINT s
+SELECT setval('invoices_id_seq', 50, false)
+ROLLBACK TO s
+SELECT last_value, is_called FROM invoices_id_seq
+COMMIT
+BEGIN
+SAVEPOINT s
+ALTER SEQUENCE invoices_id_seq INCREMENT 10
+SELECT nextval('invoices_id_seq')
+SELECT last_value FROM invoices_id_seq
+ROLLBACK TO s
+INSERT INTO invoices (total) VALUES (3) RETURNING id
+COMMIT
+SELECT * FROM invoices ORDER BY id
