@@ -99,5 +99,34 @@ async fn types_that_were_described_in_one_database_serve_in_another() -> Result<
     ask(&mut line, "Q PREPARE take AS UPDATE t SET n = n - $1", 1, "Z").await?;
     let replies = ask(&mut line, "Q SET LOCAL search_path = m1; EXECUTE take (1)", 1, "Z").await?;
     assert_eq!(replies, "C(SET) C(UPDATE 1) Z(T)");
+
+    // These types come from a definition that is not committed.
+    ask(
+        &mut line,
+        "Q ALTER TABLE t ALTER n TYPE numeric | P put INSERT INTO t VALUES ($1) | DS put | S",
+        2,
+        "Z",
+    )
+    .await?;
+    let replies = ask(&mut line, &payment.replace("add", "put"), 3, "Z").await?;
+    assert_eq!(replies, "2 C(INSERT 0 1) Z(T) C(SET) Z(T) 2 C(INSERT 0 1) Z(T)");
     Ok(())
+}
+
+/// The types come from a definition that is not committed, and the statement never runs there, so nothing checks them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the second database refused the types")]
+async fn known_bug_types_from_a_transactions_own_definition_fail_in_another_database() {
+    let replies = async {
+        let dir = tempfile::tempdir()?;
+        let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+        let create =
+            "CREATE DATABASE m1; CREATE TABLE m1.t (n int4); CREATE DATABASE m2; CREATE TABLE m2.t (n int4)";
+        insist(&mut connect(&cluster, 0).await?, create).await?;
+        let mut line = open(&cluster, 0).await?;
+        let widen = "Q BEGIN; ALTER TABLE t ALTER n TYPE int8 | P add INSERT INTO t VALUES ($1) | DS add | S";
+        ask(&mut line, widen, 2, "Z").await?;
+        ask(&mut line, "Q SET LOCAL search_path = m2 | B - add 5 | E - | S", 2, "Z").await
+    };
+    assert!(!replies.await.unwrap().contains("E(0A000)"), "the second database refused the types");
 }

@@ -107,10 +107,10 @@ impl<B: Backend> Session<'_, B> {
                         Box::pin(self.type_before_binding(&prepared, database, runs_now)).await?;
                     }
                 }
-                self.confirm_guess_for(&prepared, database.as_ref()).await;
-                (database, arguments(&bind, &prepared, &query.literals))
+                let types = self.argument_types_in(&prepared, database.as_ref()).await;
+                (database, arguments(&bind, types, &query.literals))
             }
-            _ => (None, arguments(&bind, &prepared, &Arguments::default())),
+            _ => (None, arguments(&bind, prepared.argument_types(), &Arguments::default())),
         };
         let settings = self.settings.current.for_statements.clone();
         let binding = Binding { arguments, settings, is_overtaken: false };
@@ -295,9 +295,26 @@ impl<B: Backend> Session<'_, B> {
     /// A run checks a guess by inferring the types again, which is no test of it in another database than it came
     /// from. So before it goes there, it is confirmed where it came from.
     pub(super) async fn confirm_guess_for(&mut self, prepared: &Prepared, database: Option<&Arc<str>>) {
-        if prepared.has_guessed_types() && prepared.first_database.get() != database {
+        if prepared.is_guessed_elsewhere(database) {
             self.describe_as_committed(prepared).boxed().await;
         }
+    }
+
+    /// What a run in this database declares its arguments as. A guess that has been written with in its own database
+    /// needs no confirming, since this transaction's commit checks it there.
+    pub(super) async fn argument_types_in<'p>(
+        &mut self,
+        prepared: &'p Prepared,
+        database: Option<&Arc<str>>,
+    ) -> &'p [u32] {
+        if prepared.is_guessed_elsewhere(database)
+            && (self.pending.checks_write(prepared)
+                || self.block.guesses.iter().rev().any(|written| std::ptr::eq(written.as_ptr(), prepared)))
+        {
+            return prepared.parameter_types();
+        }
+        self.confirm_guess_for(prepared, database).await;
+        prepared.argument_types()
     }
 
     /// In its first database, and outside the transaction. A mistake in it is left for its next run.
@@ -363,7 +380,8 @@ impl<B: Backend> Session<'_, B> {
         let describe =
             if std::mem::take(&mut portal.owes_description) { Describe::Asked } else { Describe::No };
         let (database, formats) = (portal.database.clone(), portal.formats.clone());
-        let learns_types = !prepared.is_typed() || prepared.has_guessed_types();
+        let learns_types = !prepared.is_typed()
+            || prepared.has_guessed_types() && !prepared.is_guessed_elsewhere(database.as_ref());
         let untyped = (learns_types && matches!(statement, Scanned::Query(_))).then(|| prepared.clone());
         let fetch = Some(Fetch { portal: portal.id, limit, untyped });
         let reply = Reply::Rows { describe, formats: formats.clone(), fetch };
@@ -436,10 +454,10 @@ fn check_count(bind: &Bind, prepared: &Prepared) -> Result<()> {
     Ok(())
 }
 
-fn arguments(bind: &Bind, prepared: &Prepared, literals: &Arguments) -> Arguments {
+fn arguments(bind: &Bind, types: &[u32], literals: &Arguments) -> Arguments {
     let mut arguments =
         Arguments::with_capacity(bind.value_bytes() + 5 * bind.count + literals.size_in_bytes());
-    for ((format, value), &oid) in bind.values().zip(prepared.argument_types()) {
+    for ((format, value), &oid) in bind.values().zip(types) {
         arguments.push_parameter(oid, format, value);
     }
     arguments.append(literals);

@@ -152,6 +152,15 @@ impl Pending {
         (1..self.len()).rfind(follows_savepoint).unwrap_or(0)
     }
 
+    /// Whether one of them is a write that will check this statement's guessed types.
+    pub fn checks_write(&self, prepared: &Prepared) -> bool {
+        let checks = |gap: &Gap| {
+            matches!(&gap.reply, Reply::Rows { fetch: Some(Fetch { untyped: Some(own), .. }), .. }
+                if std::ptr::eq(&**own, prepared))
+        };
+        prepared.may_write() && self.gaps.iter().rev().any(checks)
+    }
+
     pub fn sets_sequence(&self) -> bool {
         self.batch.statements.iter().any(|routed| routed.statement.sets_sequence())
     }

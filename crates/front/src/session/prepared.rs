@@ -94,6 +94,10 @@ impl Prepared {
         self.types.get().is_some_and(|types| types.is_guess.load(Relaxed))
     }
 
+    pub fn is_guessed_elsewhere(&self, database: Option<&Arc<str>>) -> bool {
+        self.has_guessed_types() && self.first_database.get() != database
+    }
+
     /// Only the first call sets them. What a later one reports has been checked against them.
     pub fn fix_types(&self, parameters: Box<[u32]>, columns: Option<&[Column]>, may_be_outdated: bool) {
         self.types.get_or_init(|| Types {
