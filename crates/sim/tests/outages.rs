@@ -49,3 +49,26 @@ fn known_bug_a_firewall_that_comes_between_a_pair_costs_one_lease() {
         })
     });
 }
+
+/// An overload that starves a third of the nodes at a time has replaced the first before it reaches the rest.
+#[test]
+#[should_panic(expected = "an overloaded bucket cost a healthy node its lease")]
+fn known_bug_an_overload_that_moves_from_node_to_node_costs_leases() {
+    holds("the_bucket_is_slow_for_most_nodes", |cluster| {
+        Box::pin(async move {
+            let incarnation = |node| cluster.status(node).map(|status| status.incarnation);
+            let before = Vec::from_iter(cluster.machines().map(incarnation));
+            cluster.workload.start();
+            for first in cluster.machines().step_by(3) {
+                let starve = |node| {
+                    let requests = Requests { node: Some(node), ..Requests::default() };
+                    cluster.bucket.impairments.add(requests, Effect::Delay(Duration::from_secs(2)))
+                };
+                let _starved = Vec::from_iter((first..first + 3).map(starve));
+                cluster.sleep(Duration::from_secs(15)).await;
+            }
+            let problem = Halt::Wrong("an overloaded bucket cost a healthy node its lease".into());
+            cluster.machines().map(incarnation).eq(before).then_some(()).ok_or(problem)
+        })
+    });
+}
