@@ -87,9 +87,10 @@ impl Timekeeper {
 
     /// Exchanges clocks with every node that can still commit, and learns those of the rest from their logs.
     async fn meet_everyone(&self) -> Result<(), Refusal> {
-        let ends = self.host.now() + AWAIT_PEERS;
         // One that cannot list the heartbeats does not know who its peers are.
-        while self.members.is_blind() || !self.exchange_clocks().await {
+        self.health.within_deadline(self.members.notice_newcomers()).await?;
+        let ends = self.host.now() + AWAIT_PEERS;
+        while !self.exchange_clocks().await {
             if self.host.now() >= ends {
                 return Err(Cause::Unreachable.into());
             }

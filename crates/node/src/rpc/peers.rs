@@ -211,10 +211,11 @@ impl Peers {
         Some(self.links.write().entry(node).or_insert_with(start).clone())
     }
 
-    /// Waits a little for each peer to answer or refuse, so that our first routes are good.
+    /// Waits a little for each peer to answer or refuse, so that our first routes are good. One that does neither will
+    /// have seen our heartbeat by then, if it tells the time.
     pub async fn greet_peers(self: &Arc<Self>) {
         let settled = |node: &IncarnationId| *node == self.me || self.is_connected(*node);
-        let deadline = self.host.now() + Duration::from_secs(1);
+        let deadline = self.host.now() + Members::UNNOTICED_FOR;
         while self.host.now() < deadline && !self.members.roster().live.keys().all(settled) {
             self.host.sleep(POLL_EVERY).await;
         }

@@ -80,6 +80,8 @@ struct State {
     is_leaving: bool,
     listings_begun: u64,
     listed_at: Option<Instant>,
+    /// When the last completed listing began.
+    listed_as_of: Option<Instant>,
     /// When the listing that is under way began.
     listing_since: Option<Instant>,
     /// When our last heartbeat was answered, which is about when our peers could first see it.
@@ -100,6 +102,10 @@ pub struct Members {
 }
 
 impl Members {
+    /// How long a new node that cannot greet some peer takes no clients. So a listing this recent shows every node
+    /// that has had one, and has not greeted us. Our usual listings are more recent than that.
+    pub const UNNOTICED_FOR: Duration = Duration::from_secs(2);
+
     /// Joins the cluster, and returns once other nodes can see us. We must not claim a shard before then,
     /// or they would take us for gone.
     pub async fn join(
@@ -166,6 +172,14 @@ impl Members {
             self.refresh().await;
         }
         !self.roster().live.contains_key(&node)
+    }
+
+    /// Returns once the roster has every node that has answered a client.
+    pub async fn notice_newcomers(&self) {
+        let listed_as_of = self.state.lock().listed_as_of;
+        if listed_as_of.is_none_or(|then| self.host.now() - then > Self::UNNOTICED_FOR) {
+            self.refresh().await;
+        }
     }
 
     /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
@@ -285,11 +299,13 @@ impl Members {
             state.listings_begun += 1;
             state.listings_begun
         };
+        let began = self.host.now();
         let listed = self.bucket.list(keys::NODES, None).await;
         if let Some(newest) = listed.iter().filter_map(|mark| mark.modified).max() {
             self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
         }
         self.observe(number, read_marks(listed));
+        self.state.lock().listed_as_of = Some(began);
         *completed = number;
     }
 

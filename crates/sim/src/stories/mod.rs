@@ -246,6 +246,7 @@ pub const STORIES: &[Story] = &stories![
     moments::moments_are_read_while_payments_cross in moments::prepare,
     moments::now_divides_the_writes_of_a_pool in moments::prepare,
     moments::the_time_is_asked_as_the_fastest_node_fails in moments::prepare,
+    moments::the_time_is_asked_as_a_fast_node_joins_unheard in moments::prepare_handover,
     moments::a_node_is_cut_off_from_everything in moments::prepare,
     moments::the_past_waits_as_seldom_as_it_can in moments::prepare_to_count,
     moments::a_clock_is_a_year_ahead in moments::prepare,

@@ -3,7 +3,10 @@
 
 use std::{cell::Cell, time::Duration};
 
-use futures::{future::try_join_all, join, try_join};
+use futures::{
+    future::{select_ok, try_join_all},
+    join, try_join,
+};
 use lab::{
     client::{Answer, Failure},
     history::database_name,
@@ -289,6 +292,27 @@ pub async fn the_time_is_asked_as_the_fastest_node_fails(cluster: &Cluster) -> S
     };
     check(cluster.until(secs(30), is_told).await, || "nobody told the time for 30 s".into())?;
     cluster.reread(peer, &told?, 0, 1).await
+}
+
+/// The new node commits ahead of the old one's clock, and the old one may not yet have listed its heartbeat.
+pub async fn the_time_is_asked_as_a_fast_node_joins_unheard(cluster: &Cluster) -> Step {
+    let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(cluster.dice.pick(&[0, 300, 600, 900, 1200].map(millis))).await;
+    cluster.bucket.set_reachable(0, cluster.dice.chance(0.5));
+    cluster.set_isolated(1, true);
+    cluster.join(1).await;
+    cluster.set_ahead(1, LEAD);
+    let before = cluster.world.wall_micros() + LEAD.as_micros() as i64;
+    // Only a name whose home is the new node can be created.
+    let create = async |number| cluster.sql(1, &format!("CREATE DATABASE new{number}")).await;
+    select_ok((0..8).map(|number| Box::pin(create(number)))).await.map_err(|_| Halt::Astray)?;
+    if let Ok(answers) = session.query("SELECT now()").await {
+        let told = answers[0].rows[0].text(0).expect("it is not null");
+        check(*told > *Zone::UTC.spell_moment(before), || format!("{told} lacks the new database"))?;
+    }
+    cluster.bucket.set_reachable(0, true);
+    cluster.set_isolated(1, false);
+    Ok(())
 }
 
 /// Its clock has stopped, so any time that it told would lack what the others have committed since.
