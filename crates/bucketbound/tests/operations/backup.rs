@@ -209,3 +209,24 @@ async fn a_damaged_database_is_left_out_unless_that_would_lose_its_last_good_cop
     assert!(printed(&target, &["verify"]).await?.contains("Sound databases: 3."));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn any_number_of_databases_that_have_lost_objects_are_left_out() -> Result<()> {
+    let (dir, restored_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let (sql, target) = (&mut connect(&source, 0).await?, target_of(&source, restored_dir.path()).await?);
+    insist(sql, "CREATE DATABASE sound").await?;
+    let names = Vec::from_iter((0..5).map(|number| format!("large{number}")));
+    for name in &names {
+        create_large(sql, name).await?;
+        printed(&source, &["export", name]).await?;
+    }
+    let bucket = Bucket::new(Host::real(), Arc::new(source.store()?));
+    let keys = bucket.list("", None).await.into_iter().map(|it| it.key);
+    bucket.delete(keys.filter(|key| key.contains("/pages/") && key.contains("/db/large")).collect()).await;
+
+    let said = complaint(&source, &["backup", "--to", TARGET]).await?;
+    assert!(names.iter().all(|name| said.contains(&format!("{name} is left out"))), "{said}");
+    assert!(printed(&target, &["verify"]).await?.contains("Sound databases: 1."));
+    Ok(())
+}

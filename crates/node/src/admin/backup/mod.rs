@@ -62,19 +62,13 @@ impl Backup {
         if last.is_served {
             return Err(BackupError::Served);
         }
-        let (mut attempts, mut missed) = (1.., Vec::new());
+        let mut attempts = 1..;
         let (record, left_out) = loop {
-            match self.copy_a_moment(&last, &missed, &progress).await {
+            match self.copy_a_moment(&last, &progress).await {
                 // A rival that has committed deletes what we were building on.
                 Err(_) if self.target.has_record_after(&last).await => return Err(BackupError::Overtaken),
-                // Either is what an expired moment looks like. If an object is really lost, we will find it so again.
-                Err(error @ (BackupError::Expired(_) | BackupError::Damage(PageError::Missing(_))))
-                    if attempts.next() < Some(MOMENTS) =>
-                {
+                Err(error @ BackupError::Expired(_)) if attempts.next() < Some(MOMENTS) => {
                     tracing::warn!(%error, "going on with a later moment");
-                    if let BackupError::Damage(PageError::Missing(key)) = error {
-                        missed.push(key);
-                    }
                 }
                 copied => break copied?,
             }
@@ -89,23 +83,20 @@ impl Backup {
         })
     }
 
-    /// Returns the record that would commit it, and what that leaves out. Earlier moments lacked the `missed` objects.
+    /// Returns the record that would commit it, and what that leaves out.
     async fn copy_a_moment(
         &self,
         last: &Record,
-        missed: &[String],
         progress: &impl Fn(u64, u64),
     ) -> Result<(Record, BTreeMap<ShardId, String>), BackupError> {
         let (moment, retention, names) = self.source.survey().await?;
         let (total, done) = (names.len() as u64, AtomicU64::new(0));
-        let is_damage = |error: &BackupError| match error {
-            BackupError::Damage(PageError::Missing(key)) => missed.contains(key),
-            error => matches!(error, BackupError::Damage(_) | BackupError::Unreadable(_)),
-        };
         let copy = async |shard: ShardId| {
-            let (copied, damage) = match self.copy(&shard, moment, last).await {
+            let (copied, damage) = match self.insist(&shard, moment, last).await {
                 // Without the roles, the others could not be served as they were.
-                Err(error) if is_damage(&error) && *shard.0 != *ROLES_DATABASE => {
+                Err(error @ (BackupError::Damage(_) | BackupError::Unreadable(_)))
+                    if *shard.0 != *ROLES_DATABASE =>
+                {
                     (self.leave_out(&shard, last, &error).await?, Some(error.to_string()))
                 }
                 copied => (copied?, None),
@@ -135,6 +126,24 @@ impl Backup {
             None => self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some),
             Some(before) if before.changed_at == Timestamp::default() => Ok(None),
             Some(_) => Err(BackupError::LastGoodCopy(shard.clone(), damage.to_string())),
+        }
+    }
+
+    /// An object is lost only if we miss it twice. Had it gone with its moment, the owner would refuse the second try.
+    async fn insist(
+        &self,
+        shard: &ShardId,
+        moment: Timestamp,
+        last: &Record,
+    ) -> Result<Option<Copied>, BackupError> {
+        let mut missed = Vec::new();
+        loop {
+            match self.copy(shard, moment, last).await {
+                Err(BackupError::Damage(PageError::Missing(key))) if !missed.contains(&key) => {
+                    missed.push(key)
+                }
+                copied => return copied,
+            }
         }
     }
 
