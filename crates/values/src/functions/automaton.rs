@@ -16,6 +16,24 @@ use crate::Result;
 /// Where the match is, and then each group.
 pub type Groups = Vec<Option<Range<usize>>>;
 
+/// What one of the automaton's groups is to the pattern as it was written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Plain,
+    Repeated,
+    /// Ours, around a part that has groups which may take no part in a match. PostgreSQL places that part first.
+    Hidden,
+}
+
+/// Where a path may pass the beginning or the end of a group.
+#[derive(Clone, Copy)]
+enum Rule {
+    Anywhere,
+    At(Option<usize>),
+    After(usize),
+    NotAt(usize),
+}
+
 /// Which match is wanted.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Choice {
@@ -52,15 +70,15 @@ pub struct Search<'a> {
     tasks: Vec<Task>,
     /// Those of the path that is being followed.
     slots: Vec<Option<usize>>,
-    /// Unless this is empty, a path must pass the last of these slots later than it says, and the others just there.
-    to_outdo: Vec<Option<usize>>,
+    /// One for each of the first slots.
+    rules: Vec<Rule>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(nfa: &'a NFA, text: &'a str) -> Result<Self> {
         account::afford(nfa.states().len() * size_of::<u64>())?;
         let reached = vec![0; nfa.states().len()];
-        Ok(Self { nfa, text, reached, round: 0, tasks: Vec::new(), slots: Vec::new(), to_outdo: Vec::new() })
+        Ok(Self { nfa, text, reached, round: 0, tasks: Vec::new(), slots: Vec::new(), rules: Vec::new() })
     }
 
     pub fn text(&self) -> &'a str {
@@ -119,31 +137,38 @@ impl<'a> Search<'a> {
         Ok(best.map(|slots| slots.chunks(2).map(|ends| Some(ends[0]?..ends[1]?)).collect()))
     }
 
-    /// Whether the same match can be made with some group beginning or ending later, and all before that as they are.
-    pub fn can_go_further(&mut self, groups: &Groups) -> Result<bool> {
-        let ends = |group: &Option<Range<usize>>| {
-            [group.as_ref().map(|it| it.start), group.as_ref().map(|it| it.end)]
-        };
-        let (slots, whole) =
-            (Vec::from_iter(groups.iter().flat_map(ends)), groups[0].as_ref().expect("it matched"));
-        for slot in (2..slots.len()).filter(|&slot| slots[slot].is_some_and(|at| at < whole.end)) {
-            self.to_outdo = slots[..=slot].to_vec();
-            let other = self.find(Choice::EndingAt(whole.end), whole.start);
-            self.to_outdo.clear();
-            let is_as_long =
-                |other: Groups| (0..=slot / 2).all(|at| other[at].is_some() == groups[at].is_some());
-            if other?.is_some_and(is_as_long) {
-                return Ok(true);
+    /// Whether the same match can be made with some group beginning or ending later, or with another last round of
+    /// one that repeats, and all before that as they are.
+    pub fn can_go_further(&mut self, groups: &Groups, roles: &[Role]) -> Result<bool> {
+        let whole = groups[0].as_ref().expect("it matched");
+        let ends = groups
+            .iter()
+            .flat_map(|group| [group.as_ref().map(|it| it.start), group.as_ref().map(|it| it.end)]);
+        let mut rules = vec![Rule::Anywhere; 2];
+        for (slot, at) in ends.enumerate().skip(2) {
+            let repeats = roles[slot / 2] == Role::Repeated;
+            if let Some(at) = at.filter(|&at| at < whole.end && !(repeats && slot % 2 == 1)) {
+                self.rules =
+                    [&rules[..], &[if repeats { Rule::NotAt(at) } else { Rule::After(at) }]].concat();
+                let other = self.find(Choice::EndingAt(whole.end), whole.start);
+                self.rules.clear();
+                let is_as_long =
+                    |other: Groups| (0..=slot / 2).all(|at| other[at].is_some() == groups[at].is_some());
+                if other?.is_some_and(is_as_long) {
+                    return Ok(true);
+                }
             }
+            rules.push(if repeats { Rule::Anywhere } else { Rule::At(at) });
         }
         Ok(false)
     }
 
     fn may_pass(&self, slot: usize, at: usize) -> bool {
-        match self.to_outdo.get(slot).filter(|_| slot >= 2) {
-            None => true,
-            Some(&earlier) if slot + 1 == self.to_outdo.len() => Some(at) > earlier,
-            Some(&same) => Some(at) == same,
+        match self.rules.get(slot) {
+            None | Some(Rule::Anywhere) => true,
+            Some(&Rule::At(only)) => Some(at) == only,
+            Some(&Rule::After(earlier)) => at > earlier,
+            Some(&Rule::NotAt(barred)) => at != barred,
         }
     }
 

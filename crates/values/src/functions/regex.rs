@@ -9,7 +9,7 @@ use std::{cell::RefCell, cmp::Reverse, collections::VecDeque, mem::take, rc::Rc,
 
 use regex_automata::nfa::thompson::NFA;
 
-use super::automaton::{Choice, Groups, Search};
+use super::automaton::{Choice, Groups, Role, Search};
 use crate::{Result, SqlError, SqlState, fail};
 
 const MAX_COMPILED_BYTES: usize = 1 << 20;
@@ -32,6 +32,8 @@ pub struct Pattern {
     /// Whether it has a quantifier such as `*?` or `(a*)+`, whose choice PostgreSQL makes in its own way.
     lazy: bool,
     nfa: NFA,
+    /// For each of its groups, beginning with the whole match.
+    roles: Vec<Role>,
     /// The same with its alternatives in the opposite order, if it has both those and groups.
     mirrored: Option<NFA>,
 }
@@ -62,7 +64,7 @@ impl Pattern {
         let steps = compiling_steps(source, ignore_case).ok_or_else(too_complex)?;
         account::spend(steps)?;
         account::reserve(steps * BYTES_PER_COMPILING_STEP)?;
-        let (translated, lazy) = translate(source).ok_or_else(|| refusal(source))?;
+        let (translated, roles, lazy) = translate(source).ok_or_else(|| refusal(source))?;
         // PostgreSQL pairs a letter only with its own upper and lower case, which for these are not one letter's.
         if ignore_case && source.contains(['İ', 'ı', 'ſ', 'ς']) {
             return Err(refusal(source));
@@ -84,7 +86,7 @@ impl Pattern {
             account::spend(steps)?;
             mirrored = Some(build(&mirror(&translated))?);
         }
-        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa, mirrored });
+        let pattern = Rc::new(Self { source: source.into(), ignore_case, lazy, nfa, roles, mirrored });
         RECENT.with_borrow_mut(|recent| {
             recent.push_front(pattern.clone());
             recent.truncate(CACHED_PATTERNS);
@@ -107,7 +109,7 @@ impl Pattern {
         let longest = search.find(Choice::Longest, whole.start)?;
         if self.lazy
             || longest.is_none_or(|longest| longest[0] != groups[0])
-            || search.can_go_further(&groups)?
+            || search.can_go_further(&groups, &self.roles)?
         {
             return Err(refusal(&self.source));
         }
@@ -119,7 +121,8 @@ impl Pattern {
                 return Err(refusal(&self.source));
             }
         }
-        Ok(Some(groups))
+        let written = self.roles.iter().enumerate().filter(|(_, role)| **role != Role::Hidden);
+        Ok(Some(written.map(|(at, _)| groups.get(at).cloned().flatten()).collect()))
     }
 }
 
@@ -174,26 +177,37 @@ fn compiling_steps(source: &str, ignore_case: bool) -> Option<usize> {
     (steps <= MAX_COMPILING_STEPS).then_some(steps)
 }
 
-/// The pattern in the engine's syntax, and whether it is lazy anywhere.
-fn translate(source: &str) -> Option<(String, bool)> {
+/// The pattern in the engine's syntax, its groups, and whether it is lazy anywhere.
+fn translate(source: &str) -> Option<(String, Vec<Role>, bool)> {
     let mut out = String::new();
     let mut chars = source.chars();
-    let (mut lazy, mut after_atom) = (false, false);
-    // How many groups and quantifiers came before each open bracket, and whether it captures.
-    let (mut open, mut groups, mut quantifiers) = (Vec::new(), 0, 0);
+    let (mut lazy, mut after_atom, mut is_hiding) = (false, false, false);
+    // For each open bracket: its place, how many groups and quantifiers came before it, and whether it captures.
+    let (mut open, mut roles, mut quantifiers) = (Vec::new(), vec![Role::Plain], 0);
+    let is_quantified = |chars: &Chars| chars.as_str().starts_with(['*', '+', '?', '{']);
     while let Some(c) = chars.next() {
+        // An empty alternative makes the others optional.
+        quantifiers += usize::from("*+?{".contains(c) || ("|)".contains(c) && !after_atom));
         match c {
             '(' => {
                 let captures = !chars.as_str().starts_with("?:");
-                groups += usize::from(captures);
-                open.push((groups, quantifiers, captures));
+                open.push((out.len(), roles.len(), quantifiers, captures));
+                roles.extend(captures.then_some(Role::Plain));
             }
-            // Of a group that repeats, the two keep different rounds if its rounds can differ in shape.
-            ')' if let Some(before) = open.pop() => {
-                let varies = groups > before.0 || (before.2 && quantifiers > before.1);
-                lazy |= varies && chars.as_str().starts_with(['*', '+', '{']);
+            ')' if let Some((place, first, earlier, captures)) = open.pop()
+                && roles.len() > first =>
+            {
+                if chars.as_str().starts_with(['*', '+', '{']) {
+                    // The two keep different rounds if the rounds can differ in shape.
+                    lazy |= !captures || roles.len() > first + 1 || quantifiers > earlier;
+                    roles[first] = Role::Repeated;
+                }
+                is_hiding = !captures || is_quantified(&chars);
+                if is_hiding {
+                    out.insert(place, '(');
+                    roles.insert(first, Role::Hidden);
+                }
             }
-            '*' | '+' | '?' | '{' => quantifiers += 1,
             _ => {}
         }
         match c {
@@ -216,8 +230,11 @@ fn translate(source: &str) -> Option<(String, bool)> {
         }
         lazy |= "*+?{".contains(c) && eat(&mut chars, "?");
         after_atom = !"*+?{(|^$".contains(c) && !out.ends_with("\\b");
+        if !is_quantified(&chars) && take(&mut is_hiding) {
+            out.push(')');
+        }
     }
-    Some((out, lazy))
+    Some((out, roles, lazy))
 }
 
 fn eat(chars: &mut Chars, text: &str) -> bool {

@@ -54,3 +54,17 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) INSERT INTO t S
 WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL SELECT n + 2 FROM r WHERE n < 9), few AS (SELECT n FROM r LIMIT 2)
   DELETE FROM t WHERE a IN (SELECT n FROM few) RETURNING (SELECT sum(n) FROM r)
 SELECT * FROM t ORDER BY a
+
+## A group that another way to the same match would leave out, or fill in another round
+? SELECT regexp_match('INV-12', '(?:INV|INV-)(-)?\d+')
+? SELECT regexp_match('abc', 'a?(?:ab)?(b)?c')
+? SELECT regexp_match('ab', '(?:(a)|ab)b?')
+? SELECT regexp_match('aabc', '(a)*b?(?:bc)?(.*)')
+? SELECT regexp_match('ab', '(a|ab|b)*')
+? SELECT regexp_match('bba', '(b|)+a')
+SELECT regexp_match('1.2-rc1', '(\d+)\.(\d+)(?:\.(\d+))?(?:-(.+))?'), regexp_match('a - b', 'a(\s|-)+(b)?')
+SELECT regexp_replace('x&nbsp; y', '(&nbsp;|\s)+', '[\1]', 'g'), regexp_match('ab', 'a(b){0}')
+
+## A view with LIMIT ALL can be shown
+CREATE TABLE t (a int); CREATE VIEW v AS SELECT a FROM t ORDER BY a LIMIT ALL OFFSET 1
+SELECT pg_get_viewdef('v')

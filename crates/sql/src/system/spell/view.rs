@@ -378,7 +378,9 @@ impl Scope<'_> {
                 |count| self.spelling(|speller| speller.expression(count).filter(|it| it.ty.is_integer()));
             count.into_iter().map(|count| Some(spell(count)?.text)).collect::<Option<_>>()
         };
-        Some(clause("\n OFFSET ", count(offset)?) + &clause("\n LIMIT ", count(limit)?))
+        let is_all = matches!(limit, Some(Expr::Value(it)) if it.value == ast::Value::Null);
+        let limit = if is_all { vec!["ALL".into()] } else { count(limit)? };
+        Some(clause("\n OFFSET ", count(offset)?) + &clause("\n LIMIT ", limit))
     }
 }
 
