@@ -62,7 +62,7 @@ pub use fork::Fork;
 pub use image::Image;
 pub use import::imported_as;
 pub use manifest::{SnapshotName, implies_commit, is_upload, parse_numbers};
-pub use page::PAGE_SIZE;
+pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, pin_of_receipt};
 pub use staging::{Staging, is_staged};

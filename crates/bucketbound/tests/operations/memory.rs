@@ -111,3 +111,20 @@ async fn a_node_has_stacks_for_the_longest_chains() -> Result<()> {
     }
     Ok(())
 }
+
+/// A database gets 144 MiB of this node, and 120 MiB of pages take 150.
+#[tokio::test]
+async fn an_open_transaction_pays_for_its_pages_as_the_allocator_rounds_them() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "512MiB"])).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
+    client.query("BEGIN").await?;
+    for _ in 0..120 / 2 {
+        if let Some(code) = code_of(client, &insert(2)).await {
+            assert_eq!(code, "53200");
+            return Ok(());
+        }
+    }
+    panic!("it holds more than its share");
+}

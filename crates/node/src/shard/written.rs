@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use pages::{Image, MAX_WRITTEN_BYTES};
+use pages::{Image, MAX_WRITTEN_BYTES, PAGE_FOOTPRINT, PAGE_SIZE};
 use parking_lot::Mutex;
 use sql::{Pool, Reservation};
 
@@ -36,8 +36,9 @@ impl Written {
         if self.most_bytes > MAX_WRITTEN_BYTES {
             return Err(Refusal::Failed(Box::new(sql::writes_too_much())));
         }
-        self.covered_bytes = MAX_WRITTEN_BYTES.min(self.most_bytes + self.most_bytes / 8);
-        let covered = pool.cover(&mut self.reservation.lock(), tenant, self.covered_bytes);
+        self.covered_bytes = MAX_WRITTEN_BYTES.min(self.most_bytes + self.most_bytes / 32);
+        let memory = self.covered_bytes / PAGE_SIZE * PAGE_FOOTPRINT;
+        let covered = pool.cover(&mut self.reservation.lock(), tenant, memory);
         covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))
     }
 }
