@@ -12,5 +12,5 @@ a panic in the page store's shared state, even if a statement called it. The sim
 
 **Cost.** The release build now has unwinding tables and landing pads. What that costs in speed has not been measured.
 
-**Tests.** `crashes` in the `engine` suite; `a_panic_in_or_around_sqlite_fails_only_its_run`; `a_panic_aborts_the_process_unless_it_is_a_statements_own`; the story
+**Tests.** `crashes` in the `engine` suite; `a_stored_sequence_whose_owner_is_gone_has_none`; `a_panic_in_or_around_sqlite_fails_only_its_run`; `a_panic_aborts_the_process_unless_it_is_a_statements_own`; the story
 `statements_panic_under_locks_and_in_payments`, whose bug is planted through `Tuning`, where no client or option reaches; and the fuzzer `extremes` in the `hostile` suite.

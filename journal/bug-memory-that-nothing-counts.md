@@ -15,4 +15,4 @@ Written pages were also charged 4,096 bytes each, where they take 5,120. And fin
 **Cost.** A transaction that fills its share of the pool with written pages meets 53200 a fifth sooner.
 
 **Tests.** `copies_of_a_sessions_settings_are_counted`, `a_statement_counts_the_sequence_values_that_it_carries`, `savepoints_cost_nothing_for_a_shard_that_is_left_alone`,
-`what_a_tables_checks_expand_to_is_counted_and_bounded` and `written_pages_are_charged_as_the_allocator_rounds_them`.
+`what_a_tables_checks_expand_to_is_counted_and_bounded`, `a_drop_finds_the_views_over_a_table_at_every_remove` and `written_pages_are_charged_as_the_allocator_rounds_them`.

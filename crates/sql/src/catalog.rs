@@ -600,3 +600,29 @@ impl Index {
             || self.predicate.as_ref().is_some_and(|p| p.columns.contains(&column))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_sequence_whose_owner_is_gone_has_none() {
+        let mut catalog = Catalog::default();
+        let (id, gone) = (catalog.new_id(), catalog.new_id());
+        catalog.sequences.push(Sequence {
+            id,
+            schema: PUBLIC_ID,
+            name: "orphan".into(),
+            ty: Type::Int8,
+            start: 1,
+            increment: 1,
+            min: 1,
+            max: 9,
+            cycle: false,
+            cache: 1,
+            unlogged: false,
+            owner: Some(Part { relation: gone, column: Some(0) }),
+        });
+        assert!(Catalog::decode(&catalog.encode()).unwrap().sequences[0].owner.is_none());
+    }
+}

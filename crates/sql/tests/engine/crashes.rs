@@ -39,6 +39,24 @@ fn rows_with_their_fields_in_different_places_are_not_united() {
     assert_eq!(united("1"), "x\n5\n5");
 }
 
+/// Each view is stored before the one that it reads, and is reached in two ways.
+#[test]
+fn a_drop_finds_the_views_over_a_table_at_every_remove() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE t (a int); CREATE TABLE other (a int); CREATE VIEW spared AS TABLE other");
+    (0..40).for_each(|at| drop(database.run(&format!("CREATE VIEW v{at} AS SELECT 1 AS a"))));
+    for at in 0..38 {
+        let view =
+            format!("CREATE OR REPLACE VIEW v{at} AS SELECT a FROM v{} JOIN v{} USING (a)", at + 1, at + 2);
+        assert_eq!(database.run(&view), "CREATE VIEW");
+    }
+    database.run("CREATE MATERIALIZED VIEW m AS TABLE t; CREATE OR REPLACE VIEW v39 AS TABLE m");
+    assert_eq!(database.run("DROP TABLE t CASCADE"), "DROP TABLE");
+    let left =
+        database.run("SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1");
+    assert_eq!(left, "relname\nother\nspared\nv38");
+}
+
 /// Half of what a node's threads have.
 fn on_half_a_stack(test: impl FnOnce(&mut Database) + Send + 'static) {
     let test = || {

@@ -149,3 +149,14 @@ fn an_orphan_is_not_updated_in_the_transaction_that_adds_its_key() {
     let text = "UPDATE t SET id = 2; ALTER TABLE t ADD FOREIGN KEY (parent) REFERENCES t NOT VALID; UPDATE t SET id = 3";
     assert_eq!(database.run(text), "UPDATE 1\nALTER TABLE\nERROR 0A000");
 }
+
+/// In PostgreSQL the type has collation "C", which knows no letters beyond ASCII.
+#[test]
+#[should_panic(expected = "a name has the default collation")]
+fn known_bug_a_name_knows_letters_beyond_ascii() {
+    assert_ne!(
+        Database::new().run("SELECT upper('é'::name)"),
+        "upper\nÉ",
+        "a name has the default collation"
+    );
+}
