@@ -39,6 +39,9 @@ const PATIENT_BYTES: f64 = 500.0;
 const PROMISE_TERM: Duration = Duration::from_millis(100);
 /// A write of this size is half way between a payment and a load.
 const MIDDLING_BYTES: f64 = 8192.0;
+/// One large write can fill a narrow window by itself, for longer than a small one is patient. So small writes go
+/// ahead as if this much of the large ones were not there, which is the most that one write sends through the log.
+const MOST_OVERFILL: usize = 64 << 10;
 const SERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// The way that a write takes to the bucket.
@@ -156,7 +159,12 @@ impl Backpressure {
             // Twice the window, so that the next upload is ready when one ends.
             Route::Staged => (2.0 * window, dirty(0), self.health.staging_bytes.load(Relaxed)),
         };
+        let overfill = match route {
+            Route::Log => self.log.pending_large_bytes().min(MOST_OVERFILL),
+            Route::Staged => 0,
+        };
         move |bytes| {
+            let used = used.saturating_sub(if (bytes as f64) < MIDDLING_BYTES { overfill } else { 0 });
             // The largest writes stop at two thirds, which leaves the last third of the memory to small ones.
             let weight = 1.0 + 0.5 * bytes as f64 / (bytes as f64 + MIDDLING_BYTES);
             ((window * (1.0 - weight * fullness)) as usize).saturating_sub(used)

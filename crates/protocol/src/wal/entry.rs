@@ -27,6 +27,13 @@ pub struct Entry {
     pub delta: Bytes,
 }
 
+impl Entry {
+    /// The size of its delta if that is far more than a payment's, and otherwise zero.
+    pub(super) fn large_bytes(&self) -> usize {
+        if self.delta.len() >= 8 << 10 { self.delta.len() } else { 0 }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// The writer and position make these bytes unique, so a retried create can recognise its own first

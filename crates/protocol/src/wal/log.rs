@@ -133,6 +133,8 @@ pub struct Log {
     durable_bytes: AtomicUsize,
     /// The size of the deltas that have been appended, and are not yet durable.
     pending_bytes: AtomicUsize,
+    /// The part of that which is in large entries.
+    pending_large_bytes: AtomicUsize,
     read_lease: ReadLease,
     work: Notify,
     grew: Notify,
@@ -156,6 +158,7 @@ impl Log {
             state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
             durable_bytes: AtomicUsize::new(0),
             pending_bytes: AtomicUsize::new(0),
+            pending_large_bytes: AtomicUsize::new(0),
             read_lease: ReadLease::default(),
             work: Notify::new(),
             grew: Notify::new(),
@@ -186,6 +189,7 @@ impl Log {
             let open = &mut state.open;
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
+            self.pending_large_bytes.fetch_add(entry.large_bytes(), Relaxed);
             open.entries.push(entry);
             open.prepares.extend(prepare);
             state.gate_after(base)
@@ -292,6 +296,11 @@ impl Log {
         self.pending_bytes.load(Relaxed)
     }
 
+    /// How many of the pending bytes are in entries far larger than a payment's.
+    pub fn pending_large_bytes(&self) -> usize {
+        self.pending_large_bytes.load(Relaxed)
+    }
+
     /// How many bytes are durable, and stay in memory until they have been compacted.
     pub fn uncompacted_bytes(&self) -> usize {
         self.durable_bytes.load(Relaxed)
@@ -381,6 +390,8 @@ impl Log {
         while let Some(Flight { written, .. }) = state.flights.pop_front_if(is_stored) {
             self.durable_bytes.fetch_add(written.bytes, Relaxed);
             self.pending_bytes.fetch_sub(written.bytes, Relaxed);
+            self.pending_large_bytes
+                .fetch_sub(written.batch.entries.iter().map(Entry::large_bytes).sum(), Relaxed);
             state.durable.push_back(written);
         }
         drop(guard);

@@ -234,6 +234,7 @@ pub const STORIES: &[Story] = &stories![
     staging::a_large_payment_crosses_a_narrow_link in watched_trio,
     staging::a_large_payment_reaches_a_node_that_is_a_little_slow in watched_trio,
     staging::payments_reach_a_database_that_is_being_loaded in watched_trio,
+    staging::small_writes_pass_a_load_in_the_log in trio_of_owners,
     staging::a_crowd_of_loaders_finds_the_link_narrow in watched_trio,
     staging::the_uploads_of_failed_payments_are_collected in staging::with_prompt_snapshots,
     staging::a_successor_collects_what_it_replayed in staging::with_roomy_manifests,

@@ -114,6 +114,26 @@ pub async fn payments_reach_a_database_that_is_being_loaded(cluster: &Cluster) -
     loaded.into_iter().chain([paid]).collect()
 }
 
+/// The load is just small enough for the log, and each of its writes fills the window for over a second.
+pub async fn small_writes_pass_a_load_in_the_log(cluster: &Cluster) -> Step {
+    narrow(cluster, 0).await?;
+    let [owner, ..] = cluster.cast()?;
+    let neighbour =
+        cluster.databases().skip(1).find(|&it| cluster.owner(it) == Some(owner)).ok_or(Halt::Astray)?;
+    let large = Requests { node: Some(owner), about: "/log/", least_bytes: 16 << 10, ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(large, Effect::Delay(millis(1500)));
+    let write = async {
+        let mut refused = 0;
+        for _ in 0..5 {
+            cluster.sleep(millis(150)).await;
+            refused += usize::from(!cluster.serves(owner, neighbour).await);
+        }
+        (refused == 0).then_some(()).ok_or(Halt::Wrong(format!("{refused} of 5 small writes were refused")))
+    };
+    let load = insert(cluster, 0, 40);
+    join!(send(cluster, &load), write).1
+}
+
 /// The windows are still wide, so everything is sent at once and nothing arrives for most of a minute.
 pub async fn a_crowd_of_loaders_finds_the_link_narrow(cluster: &Cluster) -> Step {
     narrow(cluster, 100_000).await?;
