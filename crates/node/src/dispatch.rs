@@ -22,12 +22,10 @@ impl Handler for Incarnation {
                 Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
             }
             Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter } => {
-                if has_slow_voter {
-                    self.decisions.allow_for_slow_voter();
-                }
-                Box::pin(
-                    async move { plain(self.participant.prepare(hold, txn, stamp, goal, reached).await) },
-                )
+                let deadline = has_slow_voter.then(|| self.decisions.allow_for_slow_voter());
+                Box::pin(async move {
+                    plain(self.participant.prepare(hold, txn, stamp, goal, reached, deadline).await)
+                })
             }
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
             Request::Inquire(inquiry) => {

@@ -183,7 +183,12 @@ impl Coordinator {
                     self.sequencing.hear_of_seal(term);
                     Err(Cause::Rewound)
                 }
-                Err(Refusal::Retry(cause)) => Err(cause),
+                Err(Refusal::Retry(cause)) => {
+                    if cause == Cause::BucketSlow {
+                        self.slow_at.lock().insert(node, self.host.now());
+                    }
+                    Err(cause)
+                }
                 _ => Err(Cause::Unreachable),
             }
         };

@@ -150,7 +150,7 @@ impl Participant {
 
     fn would_spread_trouble(&self, shard: &Shard) -> bool {
         // Our vote would come too late, and the abort would rewind healthy shards.
-        let is_late = self.time_to_vote().is_zero();
+        let is_late = self.time_to_vote(Duration::ZERO).is_zero();
         let held_up_by = shard.state.lock().history.held_up_by();
         // Each payment that joined the chain would stall another shard.
         is_late || held_up_by.is_some_and(|outcome| self.decisions.is_stalled(&outcome))
@@ -192,6 +192,7 @@ impl Participant {
         stamp: Timestamp,
         goal: Goal,
         reached: usize,
+        longer_deadline: Option<Duration>,
     ) -> Result<Reply, Refusal> {
         let mut held = self.holds.take(hold).ok_or(Cause::LockBusy)?;
         // A sequencer finds the seals only by writing, and a transaction that is aborted here is never proposed.
@@ -224,7 +225,9 @@ impl Participant {
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 
-        self.await_durable(&ticket.gate).await?;
+        let grace =
+            longer_deadline.unwrap_or_default().saturating_sub(self.decisions.vote_deadline()) * 2 / 3;
+        self.await_durable(&ticket.gate, grace).await?;
         let dependency =
             self.health.within_deadline(protocol::dependency(txn, ticket.depends_on.as_ref())).await?;
         Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, rerun }))
@@ -232,18 +235,19 @@ impl Participant {
 
     /// How much longer our log may lag before we neither take locks nor vote. It runs from when the lag began, or
     /// a prepare that we took at the last moment would stall its other shards for a whole deadline more.
-    fn time_to_vote(&self) -> Duration {
-        self.decisions.tolerable_log_lag().saturating_sub(self.log.lag())
+    fn time_to_vote(&self, grace: Duration) -> Duration {
+        (self.decisions.tolerable_log_lag() + grace).saturating_sub(self.log.lag())
     }
 
-    async fn await_durable(&self, gate: &Gate) -> Result<(), Cause> {
+    /// Our log may lag for `grace` more than usual, since the coordinator expects us to be slow.
+    async fn await_durable(&self, gate: &Gate, grace: Duration) -> Result<(), Cause> {
         loop {
-            match self.host.timeout(self.time_to_vote(), gate.wait()).await {
+            match self.host.timeout(self.time_to_vote(grace), gate.wait()).await {
                 Some(Durability::Durable) => return Ok(()),
                 // A rewind drops an entry that was still waiting for an upload.
                 Some(Durability::NeverSent) if self.health.check().is_ok() => return Err(Cause::Rewound),
                 Some(_) => return Err(Cause::Fenced),
-                None if self.time_to_vote().is_zero() => return Err(Cause::BucketSlow),
+                None if self.time_to_vote(grace).is_zero() => return Err(Cause::BucketSlow),
                 None => {}
             }
         }

@@ -8,7 +8,7 @@ use super::{
     Step,
     chains::within,
     payments::Payment,
-    staging::{narrow, stage_everything},
+    staging::{insert, narrow, stage_everything},
 };
 use crate::{Cluster, Effect, Halt, Point, Requests, Setup, Verb, impairment::Impaired, millis, secs};
 
@@ -87,6 +87,18 @@ pub async fn a_slow_nodes_first_large_payment_is_not_aborted(cluster: &Cluster) 
         cluster.serves(participant, far).await;
     }
     within(millis(1250), pay_for(cluster, coordinator, [near, far], millis(1)).await)
+}
+
+/// Its other requests are prompt, so it would take each of its large log writes for a stall, and give its vote up.
+pub async fn a_voter_bears_with_its_own_large_log_writes(cluster: &Cluster) -> Step {
+    narrow(cluster, 0).await?;
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let large =
+        Requests { node: Some(participant), about: "/log/", least_bytes: 16 << 10, ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(large, Effect::Delay(millis(550)));
+    let sql = format!("{}; INSERT INTO d{near}.blobs VALUES ('')", insert(cluster, far, 30));
+    let paid = cluster.log_in(coordinator).await.map_err(|_| Halt::Astray)?.query(&sql).await;
+    paid.map(drop).map_err(|failure| Halt::Wrong(format!("the payment ended with {failure}")))
 }
 
 /// No node has failed, so the payment's client need not hear of it.

@@ -214,6 +214,7 @@ pub const STORIES: &[Story] = &stories![
     laggards::large_payments_get_over_an_abort_beside_a_slow_node in laggards::prepare,
     laggards::a_slow_nodes_first_large_payment_is_not_aborted in laggards::prepare,
     laggards::a_slow_voter_is_waited_for in laggards::with_one_position_in_flight,
+    laggards::a_voter_bears_with_its_own_large_log_writes in trio_of_owners,
     laggards::a_payment_outlasts_a_pause_of_the_bucket in trio_of_owners,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
