@@ -51,13 +51,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let output = output.unwrap_or_else(|| format!("{}.sqlite", database.replace('/', "_")).into());
     ensure!(!output.exists(), "{} exists already", output.display());
     // The file appears whole or not at all.
-    let draft = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output));
-    let draft = draft.with_context(|| format!("cannot write {}", output.display()))?;
+    let beside_output = || {
+        let file = tempfile::NamedTempFile::new_in(output.parent().unwrap_or(&output));
+        file.with_context(|| format!("cannot write {}", output.display()))
+    };
+    let (pages, draft) = (beside_output()?, beside_output()?);
 
     let (host, shard) = (Host::real(), ShardId(database.as_str().into()));
     let visitor = visitor(&host, &location.open_cluster(&host).await?).await?;
     for attempt in 1.. {
-        match copy(&visitor, &location.inspector(&host).await?, &shard, draft.path()).await {
+        match copy(&visitor, &location.inspector(&host).await?, &shard, pages.path()).await {
             Err(error)
                 if attempt < ATTEMPTS
                     && (error.is::<OutOfReach>()
@@ -72,7 +75,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     let path = draft.path().to_owned();
-    let dropped = host.offload(move || sql::file::make_portable(&path)).await?;
+    let dropped = host.offload(move || sql::file::make_portable(pages.path(), &path)).await?;
     draft.as_file().sync_all()?;
     let bytes = draft.persist_noclobber(&output)?.metadata()?.len();
 

@@ -2,10 +2,13 @@
 
 use std::{path::Path, sync::Arc};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, types::FromSqlError};
 use values::Collation;
 
-use crate::sqlite::{configure, names};
+use crate::{
+    catalog::Catalog,
+    sqlite::{configure, layout, names},
+};
 
 /// SQLite's findings beyond this many add nothing.
 const MOST_FINDINGS: usize = 10;
@@ -33,8 +36,9 @@ pub fn check_integrity(path: &Path) -> Vec<String> {
 
 /// Rids the schema of our collations and functions, without which no other program could read a
 /// table keyed by NUMERIC, or change one with an index on an expression. Such indexes are dropped,
-/// and counted. Such tables are copied into SQLite's own order. Every row stays as it is.
-pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
+/// and counted. Such tables are copied into SQLite's own order. Every row stays as it is,
+/// but for its dropped columns. The result is written afresh to the empty file `to`, since free space holds deleted rows.
+pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     let sqlite = open(path)?;
     let collations: Vec<_> = Collation::all().map(|it| format!(" COLLATE \"{}\"", it.name())).collect();
     let plain =
@@ -62,7 +66,28 @@ pub fn make_portable(path: &Path) -> rusqlite::Result<usize> {
             kept.iter().try_for_each(|(_, sql)| sqlite.execute_batch(sql))?;
         }
     }
+    remove_dropped_columns(&sqlite)?;
+    sqlite.execute("VACUUM INTO CAST(? AS TEXT)", [to.as_os_str().as_encoded_bytes()])?;
     Ok(dropped)
+}
+
+fn remove_dropped_columns(sqlite: &Connection) -> rusqlite::Result<()> {
+    let read = |row: &rusqlite::Row| {
+        let catalog = Catalog::decode(row.get_ref(0)?.as_bytes()?);
+        catalog.map_err(|error| FromSqlError::Other(error.to_string().into()).into())
+    };
+    let catalog = sqlite.query_row(&format!("SELECT catalog FROM {}", layout::CATALOG), (), read)?;
+    for table in &catalog.tables {
+        for (position, _) in table.columns.iter().enumerate().filter(|(_, column)| column.dropped) {
+            let (name, column) = (layout::table(table), layout::column(table, position));
+            // SQLite has no table without columns.
+            sqlite.execute_batch(&match position == 0 && table.live_columns().next().is_none() {
+                true => format!("UPDATE {name} SET {column} = NULL"),
+                false => format!("ALTER TABLE {name} DROP COLUMN {column}"),
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// Names and definitions. No stored name holds a quote.

@@ -112,6 +112,31 @@ async fn our_collations_and_functions_are_needed_to_verify_a_database_and_not_to
     Ok(())
 }
 
+#[tokio::test]
+async fn an_export_holds_no_deleted_row_and_no_dropped_column() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let changes = "
+        CREATE DATABASE shop;
+        SET search_path = shop;
+        CREATE TABLE payments (card TEXT PRIMARY KEY, id NUMERIC UNIQUE, payer TEXT);
+        INSERT INTO payments VALUES ('secret 1', 1, 'Ann'), ('secret 2', 2, 'secret'), ('secret 3', 3, 'Bob');
+        DELETE FROM payments WHERE id = 2;
+        ALTER TABLE payments ADD code TEXT DEFAULT 'secret';
+        ALTER TABLE payments DROP card, DROP code;
+        CREATE TABLE bare AS SELECT 'secret' AS one, 'secret' AS other;
+        ALTER TABLE bare DROP one, DROP other";
+    insist(&mut connect(&cluster, 0).await?, changes).await?;
+
+    let sqlite = exported(&cluster, "shop", "shop.sqlite").await?;
+    let columns = "SELECT group_concat(name) FROM pragma_table_info('payments')";
+    assert_eq!(ask::<String>(&sqlite, columns), "id,payer");
+    assert_eq!(ask::<String>(&sqlite, "SELECT group_concat(id || payer) FROM payments"), "1Ann,3Bob");
+    assert_eq!(ask::<i64>(&sqlite, "SELECT count(*) FROM bare"), 1);
+    assert!(!String::from_utf8_lossy(&std::fs::read(cluster.dir().join("shop.sqlite"))?).contains("secret"));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_of_the_bucket_is_not_taken_for_its_running_original() -> Result<()> {
     let (dir, copy_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
