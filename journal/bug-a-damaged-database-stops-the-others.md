@@ -10,7 +10,7 @@ dropped. The snapshot is tried every 10 s, so restoring the object ends this. Wh
 
 A transaction that only drops a database, and finds it unreadable, has its owner give up what it holds. The owner publishes a snapshot of a *condemned* database, which refuses
 every statement but a drop, at every past moment too. The drop then runs as usual, with its grants. If it fails, the database stays condemned until it is dropped again.
-Its earlier history expires at once. This adds one request to the peer format.
+Its earlier objects stay for the retention, though no moment reads them. This adds one request to the peer format.
 
 It needs the last owner fenced. So it does not help while that owner's whole log cannot be recovered, or while the newest lease is lost. Nor does it help a database that opens, and
 whose catalog cannot be read.

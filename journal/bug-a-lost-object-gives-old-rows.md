@@ -33,6 +33,8 @@ each acknowledgment could tell the two apart, and that is keeping a second copy,
 - A term's last decision, while the payments that only it lists have not been noted or compacted in their logs. They are undone.
 - The newest retention record. The one before it counts again.
 
+That is true of the objects as they are. [A second reading](second-reading-storage.md) says what other formats could show.
+
 One case can be seen, but only by `verify`, which reads everything: one log has noted a payment's commit, the other has not, and the last decision is lost. Whoever recovers
 the second log does not know which the first is.
 

@@ -4,7 +4,8 @@
 //! upload below its floor that it does not need. No later snapshot or change can need such an upload, since each names
 //! only what its predecessor did, or what was uploaded after that one's floor.
 //!
-//! A manifest that has been [pinned](crate::pin) keeps all that it needs, whether it is older than the base or newer.
+//! A manifest that has been [pinned](crate::pin) keeps all that it needs, whether it is older than the base or newer. If
+//! it is gone, it keeps all that it may have needed.
 //!
 //! The rule needs only the base and a listing. So it also finds what deposed owners and abandoned snapshots have left,
 //! and whatever an earlier expiry failed to delete.
@@ -25,7 +26,7 @@ use crate::{
     chain::Stretch,
     changes::Stamp,
     manifest::{self, LANES, Manifest, Root, SnapshotName},
-    pin::{What, pin_of_receipt},
+    pin::{self, What, pin_of_receipt},
     snapshot::Snapshot,
     store::Urgency,
 };
@@ -115,8 +116,16 @@ impl Base {
             let What::Manifest(name) = what else { continue };
             // One that is newer than the base need not descend from it, and may then need what the base does not.
             let is_at_stake = !uploads.is_empty() || manifests.iter().any(|(older, _)| older == name);
-            if is_at_stake && let Some(root) = base.shelf.read_pinned(*name).await? {
+            if !is_at_stake {
+                continue;
+            }
+            if let Some(root) = base.shelf.read_pinned(*name).await? {
                 spared.extend(owned_by(&root, prefix).chain([name.key(prefix)]));
+            } else if store.has_receipt(prefix, *what).await {
+                // It may have been lost, and its forks can be read without it.
+                spared.extend(uploads.iter().filter(|key| may_need(*name, prefix, key)).cloned());
+                // Another stays in its place, to show a later owner that there is something to expire.
+                spared.extend(manifests.first().map(|(_, listed)| listed.key.clone()));
             }
         }
         let first_lane = manifest::lane_prefix(prefix, 0);
@@ -138,6 +147,13 @@ impl Base {
 /// The uploads that a snapshot keeps. A borrowed object gives a key that is not there.
 fn owned_by<'a>(root: &'a Root, prefix: &'a str) -> impl Iterator<Item = String> + 'a {
     root.needs().map(|object| object.key(prefix)).chain(root.pin.iter().map(|pin| pin.receipt(prefix)))
+}
+
+/// Whether a manifest that we cannot read may need this upload. Not a pin of the shard on itself, which would keep itself.
+fn may_need(name: SnapshotName, prefix: &str, key: &str) -> bool {
+    let order = (0..LANES).find_map(|lane| manifest::upload_order(&manifest::lane_prefix(prefix, lane), key));
+    order.is_some_and(|(epoch, _)| epoch <= name.epoch)
+        && !pin_of_receipt(key).is_some_and(|pin| pin.starts_with(&pin::folder(prefix)))
 }
 
 impl Past {

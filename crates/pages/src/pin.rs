@@ -77,7 +77,7 @@ pub struct Pin {
     pub(crate) on: Pinned,
 }
 
-fn folder(lender: &str) -> String {
+pub(crate) fn folder(lender: &str) -> String {
     format!("{}/pins/{lender}", bucket::spread(lender))
 }
 
@@ -89,6 +89,13 @@ fn last_part(key: &str) -> Option<(&str, &str)> {
 impl Pin {
     pub fn on(&self) -> &Pinned {
         &self.on
+    }
+
+    /// Reads a fork's prefix, and the name of the upload that follows it.
+    fn parse<'a>(text: &'a str, lender: &str, what: What) -> Option<(&'a str, Self)> {
+        let (fork, upload) = last_part(text)?;
+        let [epoch, number, nonce] = manifest::parse_numbers(upload)?;
+        Some((fork, Self { epoch, number, nonce, on: Pinned { lender: lender.into(), what } }))
     }
 
     fn upload(&self) -> String {
@@ -109,10 +116,8 @@ impl Pin {
 pub fn pin_of_receipt(key: &str) -> Option<String> {
     // A database's name may end as an upload's does, so each such place is tried.
     key.match_indices(RECEIPT).find_map(|(at, _)| {
-        let (fork, upload) = last_part(key[..at].split_once("/pages/")?.1)?;
         let (lender, what) = last_part(&key[at + RECEIPT.len()..])?;
-        let ([epoch, number, nonce], what) = (manifest::parse_numbers(upload)?, What::parse(what)?);
-        let pin = Pin { epoch, number, nonce, on: Pinned { lender: lender.into(), what } };
+        let (fork, pin) = Pin::parse(key[..at].split_once("/pages/")?.1, lender, What::parse(what)?)?;
         (pin.receipt(fork) == key).then(|| pin.key(fork))
     })
 }
@@ -129,6 +134,19 @@ impl PageStore {
     pub async fn delete_pin(&self, fork: &str, pin: &Pin) {
         self.background().delete(vec![pin.key(fork)]).await;
         self.background().delete(vec![pin.receipt(fork)]).await;
+    }
+
+    /// Whether some fork still owns a pin on this. A repeated PUT can bring back a pin that its fork has deleted.
+    pub(crate) async fn has_receipt(&self, lender: &str, what: What) -> bool {
+        let (bucket, folder) = (self.background(), format!("{}{}/", folder(lender), what.name()));
+        for listed in bucket.list(&folder, None).await {
+            if let Some((fork, pin)) = Pin::parse(&listed.key[folder.len()..], lender, what)
+                && bucket.get(&pin.receipt(fork)).await.is_some()
+            {
+                return true;
+            }
+        }
+        false
     }
 
     /// What forks have pinned of the shard under `prefix`, each once.

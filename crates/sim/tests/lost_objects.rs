@@ -1,58 +1,19 @@
 //! What a client hears after the bucket has lost, or damaged, one particular object.
 
-use std::time::Duration;
+mod one_node;
 
-use sim::{Cluster, Executor, Point, Setup, Verb};
-use stores::Latency;
+use std::collections::BTreeMap;
 
-const SECOND: Duration = Duration::from_secs(1);
+use bytes::Bytes;
+use one_node::{SECOND, ask, on_one_node, restart};
+use sim::{Cluster, Point, Verb};
+
 const BALANCE: &str = "SELECT cents FROM shop.balance";
 const PAYMENT: &str =
     "UPDATE shop.balance SET cents = cents - 30; UPDATE mill.balance SET cents = cents + 30";
 
-/// One node, with the databases `shop` and `mill` and 100 cents in each. It makes snapshots after this long.
-fn on_one_node(snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) {
-    let executor = Executor::new(1);
-    let mut setup = Setup::draw(&executor.dice);
-    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (1, Latency::S3, pages::Tuning::default());
-    setup.node = node::Tuning { threads_may_block: false, snapshot_after, ..node::Tuning::default() };
-    let cluster = Cluster::new(&executor, setup);
-    let ended = executor.block_on(async {
-        cluster.join(0).await;
-        for name in ["shop", "mill"] {
-            let table =
-                format!("CREATE TABLE {name}.balance (cents INT); INSERT INTO {name}.balance VALUES (100)");
-            assert_eq!(ask(&cluster, &format!("CREATE DATABASE {name}; {table}")).await, "");
-        }
-        story(&cluster).await;
-    });
-    let panic = executor.first_panic();
-    executor.clear();
-    assert_eq!((ended, panic), (Some(()), None));
-}
-
 fn without_snapshots(story: impl AsyncFnOnce(&Cluster)) {
     on_one_node(3600 * SECOND, story);
-}
-
-/// The first field of the last answer's rows, or the error, once it is not "run it again".
-async fn ask(cluster: &Cluster, sql: &str) -> String {
-    let mut heard = String::new();
-    let is_final = async || {
-        heard = match async { cluster.log_in(0).await?.query(sql).await }.await {
-            Ok(answers) => answers.last().unwrap().rows.iter().filter_map(|row| row.text(0)).collect(),
-            Err(failure) => failure.to_string(),
-        };
-        !heard.contains("40001")
-    };
-    cluster.until(45 * SECOND, is_final).await;
-    heard
-}
-
-async fn restart(cluster: &Cluster) {
-    cluster.kill(0);
-    cluster.sleep(SECOND).await;
-    cluster.join(0).await;
 }
 
 async fn restart_without(cluster: &Cluster, key: &str) {
@@ -299,5 +260,119 @@ fn known_bug_a_database_whose_last_owners_log_is_unreadable_cannot_be_dropped() 
     without_snapshots(async |cluster| {
         let (decision, _) = damage_a_decision(cluster).await;
         assert!(!ask(cluster, "DROP DATABASE shop").await.contains(&decision), "the drop is refused");
+    });
+}
+
+/// Restarts without the newest manifest of `shop`, and returns its key.
+async fn lose_newest_snapshot(cluster: &Cluster) -> String {
+    cluster.sleep(10 * SECOND).await;
+    let newest = cluster.bucket.keys("/shop/image/").remove(0);
+    restart_without(cluster, &newest).await;
+    newest
+}
+
+#[test]
+fn a_drop_whose_transaction_cannot_commit_gives_up_nothing() {
+    on_one_node(SECOND, async |cluster| {
+        let newest = lose_newest_snapshot(cluster).await;
+        for roles in ["SELECT", "CREATE ROLE clerk"] {
+            assert_eq!(ask(cluster, roles).await, "");
+            let now = ask(cluster, "SELECT now()").await;
+            for statement in [
+                "BEGIN READ ONLY; DROP DATABASE shop; COMMIT",
+                "SET default_transaction_read_only = on; COMMIT; DROP DATABASE shop",
+                &format!("SET bucketbound.as_of = '{now}'; DROP DATABASE shop"),
+                "DROP DATABASE shop; SET statement_timeout = 'never'",
+                "BEGIN; SAVEPOINT s; DROP DATABASE shop; ROLLBACK TO s; COMMIT",
+                "DROP DATABASE shop; DROP ROLE nobody",
+                "BEGIN; DROP ROLE nobody; DROP DATABASE shop; COMMIT",
+            ] {
+                assert_ne!(ask(cluster, statement).await, "");
+                assert!(ask(cluster, BALANCE).await.contains(&newest), "{statement}");
+            }
+        }
+        assert_eq!(ask(cluster, "DROP DATABASE shop; DROP ROLE clerk").await, "");
+    });
+}
+
+#[test]
+fn the_objects_of_a_damaged_database_stay_for_the_retention_after_its_drop() {
+    on_one_node(SECOND, async |cluster| {
+        let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        assert_eq!(ask(cluster, notes).await, "");
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '10 minutes'").await, "");
+        cluster.sleep(900 * SECOND).await;
+        withdraw(cluster).await;
+        lose_newest_snapshot(cluster).await;
+        let pages = cluster.bucket.keys("/pages/");
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        cluster.sleep(300 * SECOND).await;
+        assert!(!pages.is_empty() && cluster.bucket.keys("/pages/") == pages);
+        cluster.sleep(600 * SECOND).await;
+        assert!(cluster.bucket.keys("/pages/").is_empty());
+    });
+}
+
+#[test]
+fn a_copy_keeps_its_pages_though_the_manifest_that_it_pinned_is_lost() {
+    on_one_node(SECOND, async |cluster| {
+        let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        assert_eq!(ask(cluster, notes).await, "");
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(ask(cluster, "CREATE DATABASE branch TEMPLATE shop").await, "");
+        lose_newest_snapshot(cluster).await;
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        cluster.sleep(120 * SECOND).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(DISTINCT md5) FROM branch.notes").await, "5000");
+        assert_eq!(ask(cluster, "DROP DATABASE branch").await, "");
+        cluster.sleep(300 * SECOND).await;
+        assert_eq!(cluster.bucket.keys("/pages/"), [""; 0]);
+    });
+}
+
+/// No commit waits for the witness, and a late repeat of an earlier holder's can take its place.
+#[test]
+#[should_panic(expected = "the lease went unmissed")]
+fn known_bug_a_lost_lease_goes_unmissed_if_its_witness_is_behind() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(SECOND).await;
+        let (earlier, witness) = (cluster.bucket.content(), cluster.bucket.keys("/shop!witness").remove(0));
+        restart(cluster).await;
+        withdraw(cluster).await;
+        cluster.sleep(SECOND).await;
+        put_back(cluster, &witness, &earlier);
+        // Its holder's sealed log would show the loss, if it were recovered first.
+        let _slow = cluster.traps.stall(Point::before(
+            Verb::List,
+            format!("/truncation/{}/", cluster.status(0).unwrap().incarnation),
+        ));
+        restart_without(cluster, &cluster.bucket.keys("/shop/lease/")[0]).await;
+        assert!(ask(cluster, BALANCE).await != "100", "the lease went unmissed");
+    });
+}
+
+fn put_back(cluster: &Cluster, key: &str, earlier: &BTreeMap<String, Bytes>) {
+    let mut content = cluster.bucket.content();
+    content.insert(key.into(), earlier[key].clone());
+    cluster.bucket.restore(&content);
+}
+
+/// Nothing can be logged for a database that has no readable version, so it is given up first.
+#[test]
+#[should_panic(expected = "it was given up without being dropped")]
+fn known_bug_an_interrupted_drop_of_a_damaged_database_cannot_be_taken_back() {
+    on_one_node(SECOND, async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        let whole = cluster.bucket.content();
+        let newest = lose_newest_snapshot(cluster).await;
+        let published = cluster.traps.freeze(Point::after(Verb::Create, "/shop/image/"));
+        let dropping = Box::pin(ask(cluster, "DROP DATABASE shop"));
+        futures::future::select(dropping, Box::pin(published.sprung())).await;
+        drop(published);
+        put_back(cluster, &newest, &whole);
+        restart(cluster).await;
+        assert!(!ask(cluster, BALANCE).await.contains("given up"), "it was given up without being dropped");
     });
 }

@@ -232,8 +232,12 @@ impl Client {
                     missing = error.map(|error| (shard, error)).or(missing);
                 }
                 Err(Refusal::Failed(error)) if error.state == SqlState::CORRUPT && may_condemn => {
-                    let Some(shard) = plan.only_drops() else { return Err(Refusal::Failed(error)) };
+                    let Some((shard, rest)) = plan.only_drops() else { return Err(Refusal::Failed(error)) };
                     may_condemn = false;
+                    // There is no way back from here, so the rest of the transaction must be able to commit.
+                    if Box::pin(self.see_through(&Arc::new(rest), cancel)).await?.error.is_some() {
+                        return Err(Refusal::Failed(error));
+                    }
                     Box::pin(self.ask(shard, Task::OpenToDrop, false, cancel)).await?;
                 }
                 Err(refusal) => return Err(refusal),

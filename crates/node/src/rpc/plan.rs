@@ -129,12 +129,16 @@ impl Plan {
         self.order.iter().all(|&part| part < self.parts.len())
     }
 
-    /// The database that it drops, if it does nothing else but forget the grants.
-    pub fn only_drops(&self) -> Option<&ShardId> {
-        let mut parts = self.parts.iter().filter(|part| *part.shard.0 != *front::ROLES_DATABASE);
-        let (Some(part), None, Goal::Commit) = (parts.next(), parts.next(), self.goal) else { return None };
-        matches!(&part.statements[..], [only] if sql::drops_database(only, &part.shard.0))
-            .then_some(&part.shard)
+    /// The database that it drops, if all else that it does is to the roles. Also a trial of that, which keeps nothing.
+    pub fn only_drops(&self) -> Option<(&ShardId, Self)> {
+        let is_for_roles = |part: &&Arc<Part>| *part.shard.0 == *front::ROLES_DATABASE;
+        let mut others = self.parts.iter().filter(|part| !is_for_roles(part));
+        let (Some(part), None, Goal::Commit) = (others.next(), others.next(), self.goal) else { return None };
+        let parts = Vec::from_iter(self.parts.iter().filter(is_for_roles).cloned());
+        let order = parts.iter().flat_map(|part| &part.statements).map(|_| 0).collect();
+        let is_whole = self.parts.iter().all(|part| part.earlier.is_empty());
+        matches!(&part.statements[..], [only] if is_whole && sql::drops_database(only, &part.shard.0))
+            .then_some((&part.shard, Self { parts, order, goal: Goal::Rollback }))
     }
 
     pub fn may_commit(&self) -> bool {

@@ -12,7 +12,11 @@ use protocol::{
 };
 use tokio::sync::SetOnce;
 
-use super::{snapshots::Snapshotter, state::Shard, storage::Snapshotted};
+use super::{
+    snapshots::Snapshotter,
+    state::{Shard, database_in},
+    storage::Snapshotted,
+};
 use crate::{
     cluster::{recovery::Recovery, routes::Router},
     health::Health,
@@ -221,11 +225,19 @@ impl Shards {
         id: &ShardId,
         mut acquired: Acquired<(Archive, Image)>,
     ) -> Result<Arc<Shard>, Refusal> {
-        // It has always been so, or a reader of the past would be told that there was no such database.
-        let (stamp, delta) = (Timestamp(1), sql::condemned().delta_from(&Image::empty()));
-        acquired.changes.push(Recovered { stamp, logged: delta.clone(), delta });
+        // It has always been so, or a reader of the past would be told that there was no such database. But the
+        // earlier objects are to stay for the retention, so two changes that cancel out give the snapshot today's date.
+        let (condemned, now) = (sql::condemned(), self.shared.clock.stamp());
+        let nameless = condemned.with_identity(0);
+        let renamed = nameless.with_identity(condemned.identity());
+        let mut before = Image::empty();
+        for (stamp, image) in [(Timestamp(1), condemned), (now, nameless), (now, renamed)] {
+            let delta = image.delta_from(&before);
+            acquired.changes.push(Recovered { stamp, logged: delta.clone(), delta });
+            before = image;
+        }
         let shard = self.recover(id, acquired).await?;
-        // No log holds that change, so nothing may build on it before a snapshot does.
+        // No log holds those changes, so nothing may build on them before a snapshot does.
         self.snapshotter.snapshot(&shard, false).await?;
         Ok(shard)
     }
@@ -246,17 +258,21 @@ impl Shards {
         let (archive, mut image) = snapshot.state;
         let (mut past, staging, snapshot_bytes) = (archive.past(), archive.staging(), archive.head_bytes());
         let replay = move || {
+            let mut has_dropped = false;
             for change in changes {
+                let before = database_in(&image);
                 staging.apply(&mut image, &change.delta)?;
+                has_dropped |= before.is_some() && database_in(&image) != before;
                 past.push(change.stamp.0, &change.logged);
             }
-            Ok::<_, Corrupt>((image, past))
+            Ok::<_, Corrupt>((image, past, has_dropped))
         };
         let replayed =
             if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
-        let (image, past) = replayed.map_err(|error| unreadable(id, error))?;
+        let (image, past, has_dropped) = replayed.map_err(|error| unreadable(id, error))?;
         let history = History::new(id.clone(), epoch, version, Timestamp(past.stamp()), image);
         let shard = Arc::new(Shard::new(id.clone(), epoch, &lease, history, past, archive, self.host.now()));
+        shard.state.lock().dropped_by = has_dropped.then_some(version);
 
         let cause = match (lease.handed_over_at, lease.for_load) {
             (Some(_), true) => "it was handed over to even out load",

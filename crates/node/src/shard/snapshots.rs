@@ -306,15 +306,16 @@ impl Snapshotter {
             self.host.sleep(SETTLING).await;
             return Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")));
         };
+        let follows_drop = settled.state.is_empty() || shard.state.lock().awaits_snapshot_of_drop();
         loop {
             let published =
                 match archive.publish(&settled.state, &past, envelope::wrap(&settled.version)).await {
                     Ok(published) => published,
                     Err(error) => return Err(self.runner.blame(shard, error).await),
                 };
-            // Where there is no database, we end with a second manifest that says nothing new. The newest never
+            // Where a database has been dropped, we end with a second manifest that says nothing new. The newest never
             // expires, so it must not hold the last rows. And having two shows that there is something to expire.
-            let is_final = !(settled.state.is_empty() && published.has_news());
+            let is_final = !(follows_drop && published.has_news());
             let id = Snapshotted::id(published.name());
             past.rebase(&published);
             if is_final {

@@ -78,6 +78,8 @@ pub struct State {
     pub changes_of_existence: u64,
     /// No version after this moment has done so.
     pub existence_changed_at: Timestamp,
+    /// No later version has dropped a database, whether or not it put another in its place.
+    pub dropped_by: Option<Version>,
     /// What this shard has added to the node's total of changes that no snapshot holds, as pages and as deltas.
     pub dirty_bytes: usize,
     /// Whether those bytes are counted as a bulk load's.
@@ -92,10 +94,19 @@ pub struct State {
     pub published: Option<Published>,
 }
 
+/// Tells the databases that have had one name apart.
+pub fn database_in(image: &Image) -> Option<u64> {
+    (!image.is_empty()).then(|| image.identity())
+}
+
 impl State {
     /// Without snapshots a shard's changes would fill the node's memory, so the only one that it takes is its own drop.
     pub fn check_damage(&self, image: &Image, delta: &[u8]) -> Result<(), Refusal> {
         self.damage.as_ref().filter(|_| !delta.is_empty() && !image.is_empty()).cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn awaits_snapshot_of_drop(&self) -> bool {
+        self.dropped_by > self.covered
     }
 
     /// The way to every image before the settled one.
@@ -164,6 +175,7 @@ impl Shard {
             logged_bytes: 0,
             changed_since: now,
             changes_of_existence: 0,
+            dropped_by: None,
             dirty_bytes: 0,
             is_loaded: false,
             staged: None,

@@ -7,7 +7,12 @@ use pages::Image;
 use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
 use sql::{NEGLIGIBLE_BYTES, Reservation};
 
-use super::{run::Change, snapshots::Snapshotter, state::Shard, uploads::Uploads};
+use super::{
+    run::Change,
+    snapshots::Snapshotter,
+    state::{Shard, database_in},
+    uploads::Uploads,
+};
 use crate::{
     rpc::{
         plan::Part,
@@ -55,6 +60,7 @@ impl Writer {
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
         let changes_existence = image.is_empty() != base.state.is_empty();
+        let drops = !base.state.is_empty() && database_in(&image) != database_in(&base.state);
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let is_large = self.shared.pages.should_stage(delta.len());
         // A large change that has not been uploaded yet gets a deferred entry, and is uploaded after the lock.
@@ -71,6 +77,9 @@ impl Writer {
             state.damage = None;
             state.changes_of_existence += 1;
             state.existence_changed_at = state.history.tip().stamp;
+        }
+        if drops {
+            state.dropped_by = Some(state.history.newest());
         }
         if is_large {
             state.staged = Some(state.history.newest());

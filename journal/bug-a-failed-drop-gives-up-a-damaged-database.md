@@ -1,0 +1,14 @@
+# A drop that could never commit gave up a damaged database, and its objects went at once
+
+**How it showed.** `DROP DATABASE shop; DROP ROLE nobody` failed, as it should. But `shop`, which lacked one object that could have been restored, had been given up.
+Within a round of expiry all its pages were deleted, whatever the retention.
+
+**Cause.** Any statements on the roles passed for the drop's own forgetting of grants. And the condemned snapshot was dated 1970, so it was at once the base of expiry.
+
+**Fix.** The transaction's part on the roles is first run alone and rolled back, and nothing is given up unless that succeeds. The condemned snapshot has the date of the drop,
+so the earlier objects stay for the retention, as after any drop. Only the drop of a damaged database pays, with one more round trip.
+
+**Still open.** A drop that is interrupted between giving up and committing, by a crash or a timeout, leaves the database condemned. Nothing can be logged for a database that has no readable version.
+
+**Tests.** `a_drop_whose_transaction_cannot_commit_gives_up_nothing`, `the_objects_of_a_damaged_database_stay_for_the_retention_after_its_drop`, and
+`known_bug_an_interrupted_drop_of_a_damaged_database_cannot_be_taken_back`.
