@@ -309,8 +309,8 @@ impl Answer {
     /// A strong digest of all that the client is told, and all that its session takes from it for later statements.
     pub fn digest(&self) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
-        let head =
-            postcard::to_stdvec(&(self.command, self.count, &self.columns, &self.parameters, &self.drew));
+        let drew = self.drew.as_ref().map(|drew| drew.without_ids());
+        let head = postcard::to_stdvec(&(self.command, self.count, &self.columns, &self.parameters, drew));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);

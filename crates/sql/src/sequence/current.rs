@@ -7,12 +7,17 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, Value, fail};
 
 use super::Counters;
-use crate::{Answer, Command, Naming, Reached, catalog::Id, sqlite::context::Context};
+use crate::{
+    Answer, Command, Naming, Reached,
+    catalog::{Catalog, Id, Sequence},
+    sqlite::context::Context,
+};
 
 /// What was last drawn from the sequences of the database that the client connected to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CurrentValues {
-    values: BTreeMap<Id, i64>,
+    /// Each with its sequence's [name](name_of).
+    values: BTreeMap<Id, (u64, i64)>,
     /// The sequence of the latest `nextval`.
     last: Option<Id>,
     /// Something may have been drawn before these.
@@ -22,7 +27,13 @@ pub struct CurrentValues {
 impl CurrentValues {
     /// A map's nodes may be half empty.
     pub fn size_in_bytes(&self) -> usize {
-        2 * self.values.len() * size_of::<(Id, i64)>()
+        2 * self.values.len() * size_of::<(Id, (u64, i64))>()
+    }
+
+    /// What a replay must repeat. A sequence that its own transaction made gets another id there if anyone else has
+    /// defined something meanwhile, and that is no conflict.
+    pub(crate) fn without_ids(&self) -> impl Serialize {
+        (Vec::from_iter(self.values.values()), self.last.and_then(|id| self.values.get(&id)), self.is_partial)
     }
 
     /// For when we cannot tell what was drawn, or which sequence an id now means.
@@ -43,6 +54,17 @@ impl CurrentValues {
             }
         }
     }
+}
+
+/// A hash that shows whether an id still means the sequence that it did. A temporary schema is named by its id.
+fn name_of(catalog: &Catalog, sequence: &Sequence) -> u64 {
+    let schema = catalog.schema_name(sequence.schema).filter(|_| !catalog.is_temporary(sequence.schema));
+    let hash = blake3::Hasher::new()
+        .update(schema.unwrap_or_default().as_bytes())
+        .update(&[0])
+        .update(sequence.name.as_bytes())
+        .finalize();
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 fn is_own_database(naming: &Naming) -> bool {
@@ -67,7 +89,11 @@ pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: boo
     if context.naming.sees_schemas {
         let drew = context.counters.drew.get_or_insert_default();
         drew.is_partial = !is_own_database(&context.naming);
-        drew.values.insert(sequence, value);
+        let name = match drew.values.get(&sequence) {
+            Some(&(name, _)) => name,
+            None => name_of(&context.catalog, context.catalog.sequence(sequence)?),
+        };
+        drew.values.insert(sequence, (name, value));
         drew.last = if is_next { Some(sequence) } else { drew.last };
     }
     check_apart(&context.counters)
@@ -84,15 +110,19 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     context.counters.asked.insert(id);
     check_apart(&context.counters)?;
     match (id.or(drew.last).and_then(|id| drew.values.get(&id)), named) {
-        (Some(&value), _) => Ok(value.into()),
-        _ if drew.is_partial => refusal("with no nextval since the last error or definition"),
-        (None, Some(sequence)) => {
+        (Some(&(name, value)), _) if named.is_none_or(|it| name_of(&context.catalog, it) == name) => {
+            Ok(value.into())
+        }
+        (None, Some(sequence)) if !drew.is_partial => {
             fail!(
                 WRONG_OBJECT_STATE,
                 "currval of sequence \"{}\" is not yet defined in this session",
                 sequence.name
             )
         }
-        (None, None) => fail!(WRONG_OBJECT_STATE, "lastval is not yet defined in this session"),
+        (None, None) if !drew.is_partial => {
+            fail!(WRONG_OBJECT_STATE, "lastval is not yet defined in this session")
+        }
+        _ => refusal("with no nextval since the last error or definition"),
     }
 }
