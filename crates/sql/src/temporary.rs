@@ -45,7 +45,7 @@ impl Catalog {
     pub fn check_reachable(&self, schema: Id, own: Option<Id>) -> Result<()> {
         if own != Some(schema) && self.is_temporary(schema) {
             let message = "cannot access temporary tables of other sessions";
-            let hint = "Share rows through a lasting table. Under bucketbound.as_of a session has no temporary tables.";
+            let hint = "Share rows through a lasting table.";
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
         }
         Ok(())

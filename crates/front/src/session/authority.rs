@@ -47,12 +47,12 @@ impl<B: Backend> Session<'_, B> {
         Ok(routed)
     }
 
-    /// Lets a statement see the session's temporary tables, which have no past.
+    /// Lets a statement see the session's temporary tables. A past moment has those that the session had by then.
     pub(super) fn show_temporary(&self, database: &str, statement: &mut Statement) {
-        if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own && self.as_of().is_none())
-        {
+        if let Some(hold) = self.locks.temporary.filter(|_| *database == *self.own) {
+            let is_older = !self.block.took_temporary_hold && self.as_of().is_none();
             let settings = Arc::make_mut(statement.settings.get_or_insert_default());
-            (settings.temporary, settings.expects_hold) = (Some(hold), !self.block.took_temporary_hold);
+            (settings.temporary, settings.expects_hold) = (Some(hold), is_older);
         }
     }
 

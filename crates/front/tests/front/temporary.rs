@@ -47,15 +47,29 @@ async fn no_statement_reaches_another_sessions_temporary_relations() {
         "CREATE FUNCTION f() RETURNS int LANGUAGE sql SET search_path = ~ AS 'TABLE fees'; SELECT f()",
         "SELECT nextval(#)",
         "SELECT setval(#, 9)",
-        "SELECT pg_sequence_last_value(#)",
     ];
     for statement in statements {
-        let statement = statement.replace('@', "mine.~").replace('~', &schema).replace('#', &sequence);
-        assert_eq!(ask(&other, &statement).await, "0A000", "{statement}");
+        for qualifier in ["mine.~", "~"] {
+            let statement = statement.replace('@', qualifier).replace('~', &schema).replace('#', &sequence);
+            assert_eq!(ask(&other, &statement).await, "0A000", "{statement}");
+        }
     }
+    let last_values = "SELECT pg_sequence_last_value(oid) IS NULL FROM pg_class WHERE relkind = 'S'";
+    assert_eq!([ask(&other, last_values).await, ask(&owner, last_values).await], ["t", "f"]);
+    assert_eq!(ask(&other, "SELECT count(*) FROM information_schema.sequences").await, "0");
     assert_eq!(ask(&other, "SELECT count(*) FROM pg_sequences").await, "0");
     assert_eq!(ask(&other, "CREATE TABLE u (a int); ALTER TABLE u RENAME TO v").await, "");
     assert_eq!(ask(&owner, &format!("TABLE mine.{schema}.shown; SELECT nextval({sequence})")).await, "1,2");
+}
+
+#[tokio::test]
+async fn a_session_may_call_its_temporary_schema_what_the_catalog_does() {
+    let (server, _) = platform().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    merchant.batch_execute("CREATE TEMP TABLE t (id serial)").await.unwrap();
+    let uses = "INSERT INTO ~.t DEFAULT VALUES; SELECT ~.t.id FROM ~.t; SELECT nextval('~.t_id_seq'); \
+                DROP TABLE ~.t; SELECT count(*) FROM t";
+    assert_eq!(ask(&merchant, &uses.replace('~', &ask(&merchant, OWN_SCHEMA).await)).await, "1,2,0");
 }
 
 #[tokio::test]

@@ -90,7 +90,7 @@ impl Names {
         match second {
             // No schema may be called `pg_cluster` or the like, so those are databases on any connection.
             None if sees_schemas
-                && (first == "pg_temp" || !is_systems(first) && !first.starts_with("pg_")) =>
+                && (first.starts_with("pg_temp") || !is_systems(first) && !first.starts_with("pg_")) =>
             {
                 self.public = true;
                 Ok(None)

@@ -64,7 +64,10 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
     let [id, last, called, life, made_in, ceiling, era] = row else {
         unreachable!("only our own SQL calls this")
     };
-    context.check_sequence(id.int() as Id)?;
+    // Another session's counts as unused, so that a list of every sequence's last value does not fail on it.
+    if context.is_others_temporary(context.catalog.sequence(id.int() as Id)?.schema) {
+        return Ok((0, false));
+    }
     let counters = &mut context.counters;
     let may_have_been_granted = !ceiling.is_null() && counters.may_have_lost(era.int() as u64);
     let stored =

@@ -96,7 +96,9 @@ pub const TABLES: &[Table] = &[
                      data_type: own.ty.to_string(), numeric_precision: 8 * i32::from(own.ty.length()), start_value: own.start.to_string(), minimum_value: own.min.to_string(),
                      maximum_value: own.max.to_string(), increment: own.increment.to_string(), cycle_option: yes(own.cycle)]
             };
-            context.catalog.sequences.iter().filter(|own| !context.catalog.is_identity(own)).map(of).collect()
+            let shown =
+                context.catalog.sequences.iter().filter(|own| !context.is_others_temporary(own.schema));
+            shown.filter(|own| !context.catalog.is_identity(own)).map(of).collect()
         },
     },
     Table {
