@@ -6,6 +6,7 @@
 use std::{
     fmt,
     future::poll_fn,
+    io,
     pin::pin,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
@@ -101,21 +102,32 @@ pub struct Server {
 struct Silence {
     first: Instant,
     last: Instant,
+    /// Waiting may end it, as it would not if our certificates or settings were at fault.
+    may_pass: bool,
 }
 
 impl Server {
-    /// Tries each node once, so that a wrong address, password or certificate is reported at once.
+    /// Waits for a cluster that is away. A wrong password or certificate fails at once, and a wrong address is warned of.
     pub async fn reach(target: Target, patience: Duration) -> anyhow::Result<Self> {
         let silences = Mutex::new(vec![None; target.nodes.len()]);
         let server = Self { target, patience, turn: AtomicUsize::new(0), silences };
-        let mut errors = Vec::new();
-        for node in 0..server.target.nodes.len() {
-            match server.connect(node, ALWAYS_THERE, None).await {
-                Ok(_) => return Ok(server),
-                Err(error) => errors.push(error.to_string()),
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let mut errors = Vec::new();
+            for node in 0..server.target.nodes.len() {
+                match server.connect(node, ALWAYS_THERE, None).await {
+                    Ok(_) => return Ok(server),
+                    Err(error) => errors.push(error.to_string()),
+                }
             }
+            let is_away = server.silences.lock().iter().all(|it| it.is_some_and(|it| it.may_pass));
+            anyhow::ensure!(is_away && !server.is_gone(), "cannot connect: {}", errors.join("; "));
+            if pause == FIRST_PAUSE {
+                tracing::warn!("waiting up to {patience:?} for a node: {}", errors.join("; "));
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
-        anyhow::bail!("cannot connect: {}", errors.join("; "))
     }
 
     /// The database in the URL. A role needs the right to read it, to list the others from there.
@@ -154,7 +166,7 @@ impl Server {
             }
             anyhow::Ok(config.dbname(database).connect_raw(stream, tls).await)
         };
-        let silence = match timeout(LOGIN_TIME, log_in).await {
+        let (may_pass, silence) = match timeout(LOGIN_TIME, log_in).await {
             Ok(Ok(Ok((client, mut driver)))) => {
                 self.silences.lock()[node] = None;
                 let mut task = JoinSet::new();
@@ -170,12 +182,13 @@ impl Server {
                 self.silences.lock()[node] = None;
                 return Err(error.into());
             }
-            Ok(Ok(Err(error))) => Error::from(error).to_string(),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => "it does not answer".into(),
+            Ok(Ok(Err(error))) => (!is_mismatch(&error), Error::from(error).to_string()),
+            Ok(Err(error)) => (true, error.to_string()),
+            Err(_) => (true, "it does not answer".into()),
         };
         let now = Instant::now();
-        self.silences.lock()[node].get_or_insert(Silence { first: now, last: now }).last = now;
+        let own = &mut self.silences.lock()[node];
+        *own = Some(Silence { first: own.map_or(now, |it| it.first), last: now, may_pass });
         Err(Error::Unavailable(format!("{host}:{port}: {silence}")))
     }
 
@@ -190,6 +203,14 @@ impl Server {
             }
         }
     }
+}
+
+/// Whether a login failed on TLS or on our settings, rather than because its node went away.
+fn is_mismatch(error: &tokio_postgres::Error) -> bool {
+    let is_cut =
+        |cause: &io::Error| !matches!(cause.kind(), io::ErrorKind::InvalidData | io::ErrorKind::InvalidInput);
+    error.code().is_none()
+        && std::error::Error::source(error).is_some_and(|cause| !cause.downcast_ref().is_some_and(is_cut))
 }
 
 struct Connection {

@@ -123,7 +123,20 @@ async fn a_run_gives_up_on_a_cluster_that_is_gone() -> Result<()> {
     fleet.cluster.node(0).kill().await;
     gate.open();
     run.ended().await.exits(1).says("its state is not known").says("1 current, 0 behind, 23 failed");
-    fleet.migrate("").await.exits(1).says("cannot connect");
+    fleet.migrate("--patience 1s").await.exits(1).says("cannot connect");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_run_waits_for_a_cluster_that_is_away_when_it_starts() -> Result<()> {
+    let fleet = fleet(1).await?;
+    fleet.cluster.node(0).kill().await;
+    let mut run = fleet.spawn(&fleet.cluster.sql_addresses(), "");
+    // Its first words say that it has found no node.
+    tokio::io::AsyncReadExt::read_u8(run.0.stderr.as_mut().expect("it is piped")).await?;
+    fleet.cluster.node(0).restart(lab::cluster::Cache::Empty).await?;
+    run.ended().await.exits(0);
+    assert_eq!(fleet.balances().await?, [BOTH; MERCHANTS]);
     Ok(())
 }
 
