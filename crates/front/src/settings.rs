@@ -265,6 +265,15 @@ impl Settings {
         }
     }
 
+    /// The same, at a known time. A moment such as `yesterday` is given its meaning once, here.
+    pub fn set_at(&mut self, name: &str, value: &str, now: i64) -> Result<()> {
+        let moment = if name == AS_OF { self.read_moment(value, now)? } else { None };
+        self.set_from_text(
+            name,
+            moment.map(|moment| Zone::UTC.spell_moment(moment)).as_deref().unwrap_or(value),
+        )
+    }
+
     pub fn set(&mut self, name: &str, values: &[String]) -> Result<()> {
         if name.len() + values.iter().map(|value| value.len() + 2).sum::<usize>() > MAX_VALUE_BYTES {
             fail!(LIMIT_EXCEEDED, "a setting may hold at most {MAX_VALUE_BYTES} bytes");
@@ -323,7 +332,7 @@ impl Settings {
     }
 
     /// A value for [`AS_OF`], read in the session's time zone. An empty one stands for the present.
-    pub fn read_moment(&self, text: &str, now: i64) -> Result<Option<i64>> {
+    fn read_moment(&self, text: &str, now: i64) -> Result<Option<i64>> {
         if text.is_empty() {
             return Ok(None);
         }

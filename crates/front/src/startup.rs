@@ -188,7 +188,8 @@ async fn seat<'a>(
     seat.line.check_against(&access.role);
     seat.line.ended.get().cloned().map_or(Ok(()), Err)?;
 
-    let settings = initial_settings(front, &access, startup);
+    let settings =
+        initial_settings(front, &access, startup, backend.now().unwrap_or_else(|| front.host.wall_micros()));
     // A grant is never for an earlier database of its name.
     let as_of = settings.as_ref().ok().and_then(|it| it.as_of).filter(|_| access.only_databases().is_none());
     if !is_there(backend, &database, as_of).await? {
@@ -216,7 +217,7 @@ async fn seat<'a>(
     Ok(Client { seat, access, database, settings: settings?, replies: Replies::default() })
 }
 
-fn initial_settings(front: &Front, access: &Access, startup: &Startup) -> values::Result<Settings> {
+fn initial_settings(front: &Front, access: &Access, startup: &Startup, now: i64) -> values::Result<Settings> {
     let database = startup.database();
     let mut settings = Settings::new(startup.user);
     settings.sees_schemas = database != ALWAYS_THERE;
@@ -225,12 +226,12 @@ fn initial_settings(front: &Front, access: &Access, startup: &Startup) -> values
     }
     for (name, value) in access.defaults() {
         // It was checked when it was stored. One that has since become invalid must not lock the role out.
-        settings.set_from_text(&name, &value).ok();
+        settings.set_at(&name, &value, now).ok();
     }
     for (name, value) in &startup.settings {
         let name = name.to_ascii_lowercase();
         access.check_setting(&name, value, database)?;
-        settings.set_from_text(&name, value)?;
+        settings.set_at(&name, value, now)?;
     }
     Ok(settings)
 }

@@ -153,7 +153,13 @@ impl<B: Backend> Session<'_, B> {
 
     async fn read_rows(&mut self, copy: &mut CopyIn, piece: &[u8]) -> Result<()> {
         copy.reader.read(piece).map_err(|error| self.misfit(copy, error))?;
-        if copy.stage.is_none() && copy.stages_at.is_some_and(|bytes| copy.size_in_bytes() >= bytes) {
+        let held = copy.size_in_bytes();
+        // Setting a slice aside takes room of its own, so it must begin before the tenant's share has run out.
+        if copy.stage.is_none()
+            && copy.stages_at.is_some_and(|bytes| {
+                held >= bytes || held > SLICE_BYTES && !self.has_room(held + 2 * SLICE_BYTES)
+            })
+        {
             copy.stage = Some(self.begin_stage(copy.confined_to).await?);
         }
         while let Some(stage) = copy.stage.as_mut().filter(|_| copy.reader.size_in_bytes() > SLICE_BYTES) {

@@ -6,7 +6,7 @@
 use std::{pin::pin, time::Duration};
 
 use sql::{ALWAYS_THERE, DatabaseId, Statement, scan::Placement};
-use values::{Interval, Result, SqlError, SqlState, Zone, fail};
+use values::{Interval, Result, SqlError, SqlState, fail};
 
 use super::{Session, transaction::Status};
 use crate::{
@@ -24,12 +24,9 @@ impl<B: Backend> Session<'_, B> {
         self.settings.current.as_of
     }
 
-    /// A value such as `yesterday` is given its meaning once, here.
     pub(super) fn set_moment(&mut self, value: &str, local: bool) -> Result<()> {
         let (now, _) = self.start_time();
-        let moment = self.settings.current.read_moment(value, now)?;
-        let text = moment.map(|moment| Zone::UTC.spell_moment(moment)).unwrap_or_default();
-        self.settings.change(local, |settings| settings.set_from_text(AS_OF, &text))
+        self.settings.change(local, |settings| settings.set_at(AS_OF, value, now))
     }
 
     /// Refuses a moment that is out of range as soon as it is set. Each read checks again, as the range moves on.

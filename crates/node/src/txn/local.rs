@@ -85,7 +85,8 @@ impl LocalTransactions {
         waited: Duration,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let (ticket, appended, results) = if part.may_write() {
+        let may_write = part.may_write();
+        let (ticket, appended, results) = if may_write {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
             self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, waited))).await?
         } else {
@@ -103,11 +104,11 @@ impl LocalTransactions {
         drop(self.turns.finish_turn(&part, goal));
         // If the part is freed now, its memory is reused while it is still in the processor's cache.
         drop(part);
-        let proof = match !appended && ticket.gate.is_deferred() {
-            // Another transaction's upload can take minutes. We appended nothing, so the wait may be canceled.
-            true => Box::pin(self.health.unless_canceled(cancel, self.prover.settle(ticket, false))).await?,
-            false => self.prover.settle(ticket, appended).await?,
-        };
+        // A read has nothing on its way. Nor need a write that appended nothing wait minutes for another's upload.
+        let may_cancel = !may_write || !appended && ticket.gate.is_deferred();
+        let settled = pin!(self.prover.settle(ticket, appended));
+        let proof =
+            if may_cancel { self.health.unless_canceled(cancel, settled).await? } else { settled.await? };
         if appended {
             shard.advance();
         }

@@ -127,14 +127,16 @@ impl Overlays {
             pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
         }
 
-        let reply = match (self.proof_of(&pin).await?, Counts::of(ran.results)) {
+        let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
+        let reply = match (proof, Counts::of(ran.results)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
             (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
             (proof, results) => {
                 let proof = match proof {
                     Some(proof) => proof,
                     None => {
-                        self.prover.settle(self.prover.ticket(&pin.base, part.terms.reads), false).await?
+                        let ticket = self.prover.ticket(&pin.base, part.terms.reads);
+                        self.health.unless_canceled(cancel, self.prover.settle(ticket, false)).await?
                     }
                 };
                 pin.basis = Basis::Proof(proof);

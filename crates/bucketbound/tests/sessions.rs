@@ -1,0 +1,138 @@
+//! What a session is promised about sequences, the past, timeouts, whole transactions and a lone COPY, against a real node.
+
+mod common;
+
+use anyhow::Result;
+use common::{connect, eventually, insist, options, without_latency};
+use lab::{
+    bucket::{Faults, Outage},
+    client::{Connection, Login},
+    cluster::{Cluster, Options},
+};
+
+/// A cluster with the database `shop`, and a connection to that.
+async fn shop(options: Options) -> Result<(Cluster, Connection)> {
+    let cluster = Cluster::start(options).await?;
+    let create = "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1 AS n";
+    insist(&mut connect(&cluster, 0).await?, create).await?;
+    let client = log_in(&cluster).await?;
+    Ok((cluster, client))
+}
+
+async fn log_in(cluster: &Cluster) -> Result<Connection> {
+    let login = Login { database: "shop".into(), ..Login::default() };
+    Ok(Connection::connect(&cluster.node(0).sql.to_string(), &login).await?)
+}
+
+/// The first field of the last statement's first row.
+async fn value(client: &mut Connection, sql: &str) -> Result<String> {
+    let answers = insist(client, sql).await?;
+    Ok(answers[answers.len() - 1].rows[0].text(0).unwrap_or("NULL").into())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_the_past_a_name_means_the_temporary_table_that_it_meant_then() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut client) = shop(without_latency(dir.path(), 1)).await?;
+    let before = value(&mut client, "SELECT now()").await?;
+    insist(&mut client, "CREATE TEMP TABLE t AS SELECT 2 AS n").await?;
+    let after = value(&mut client, "SELECT now()").await?;
+    insist(&mut client, "UPDATE t SET n = 3").await?;
+    let read = |moment: &str| format!("SET bucketbound.as_of = '{moment}'; TABLE t");
+    assert_eq!(value(&mut client, &read(&after)).await?, "2");
+    assert_eq!(value(&mut client, &read(&before)).await?, "1");
+    assert_eq!(value(&mut log_in(&cluster).await?, &read(&after)).await?, "1");
+    Ok(())
+}
+
+/// COMMIT makes the sequences again, and the first then gets the id that the second had.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_draws_from_its_new_sequences_beside_other_definitions() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut other) = shop(without_latency(dir.path(), 1)).await?;
+    let draw = "BEGIN; CREATE TEMP SEQUENCE a; CREATE TEMP SEQUENCE b START 50; \
+                INSERT INTO t VALUES (nextval('a')), (nextval('b'))";
+    for (round, (last, expected)) in [("1", None), ("currval('a')", Some("40001"))].into_iter().enumerate() {
+        let mut client = log_in(&cluster).await?;
+        insist(&mut client, "CREATE TEMP TABLE scratch (n int)").await?;
+        client.query(&format!("{draw}; INSERT INTO t VALUES ({last})")).await?;
+        insist(&mut other, &format!("CREATE SEQUENCE s{round}")).await?;
+        assert_eq!(client.query("COMMIT").await.err().as_ref().and_then(|it| it.code()), expected);
+        assert_ne!(value(&mut client, "SELECT currval('a')").await.ok().as_deref(), Some("50"));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_login_as_of_now_reads_the_moment_of_that_login() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut writer) = shop(without_latency(dir.path(), 1)).await?;
+    let mut config = tokio_postgres::Config::new();
+    config.user("postgres").dbname("shop").options("-c bucketbound.as_of=now");
+    let stream = tokio::net::TcpStream::connect(cluster.node(0).sql).await?;
+    let (reader, driver) = config.connect_raw(stream, tokio_postgres::NoTls).await?;
+    tokio::spawn(driver);
+    insist(&mut writer, "UPDATE t SET n = 2").await?;
+    assert_eq!(reader.query_one("TABLE t", &[]).await?.get::<_, i32>(0), 1);
+    Ok(())
+}
+
+/// A read that waited for the bucket to fail would get 40001.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_ends_a_read_that_waits_for_a_silent_bucket() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut whole) = shop(without_latency(dir.path(), 1)).await?;
+    let mut stepwise = log_in(&cluster).await?;
+    for client in [&mut whole, &mut stepwise] {
+        insist(client, "TABLE t; SET statement_timeout = '100ms'").await?;
+    }
+    cluster.set_faults_on(0, "", Faults { outage: Some(Outage::Silent), ..Faults::default() }).await?;
+    let (whole, stepwise) = tokio::join!(whole.query("TABLE t"), stepwise.query("BEGIN; TABLE t"));
+    assert_eq!([whole.unwrap_err().code(), stepwise.unwrap_err().code()], [Some("57014"); 2]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_copy_is_set_aside_before_it_outgrows_a_small_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "512MiB"])).await?;
+    insist(&mut client, "CREATE TABLE notes (id int PRIMARY KEY, note text)").await?;
+    let note = "x".repeat(1000);
+    let rows = String::from_iter((0..130_000).map(|id| format!("{id}\t{note}\n")));
+    // A stall of the machine may get it refused with 40001, like any other write.
+    eventually("the rows were copied", async || {
+        match client.copy_in("COPY notes FROM STDIN", rows.as_bytes()).await {
+            Err(failure) if failure.code() == Some("40001") => Ok(false),
+            copied => Ok(copied?[0].count() == Some(130_000)),
+        }
+    })
+    .await
+}
+
+/// It is set aside by the size of its file, which says nothing of what its defaults and indexes add.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "transaction writes over 256 MiB")]
+async fn known_bug_a_lone_copy_that_writes_far_more_than_its_file_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "4GiB"])).await.unwrap();
+    insist(&mut client, "CREATE TABLE notes (id int, terms text DEFAULT repeat('x', 500000))").await.unwrap();
+    client.copy_in("COPY notes (id) FROM STDIN", "1\n".repeat(600).as_bytes()).await.unwrap();
+}
+
+/// A lock function makes the statements before it run, and a conflict with those is not retried.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another transaction changed")]
+async fn known_bug_a_whole_transaction_conflicts_if_it_takes_a_lock_after_a_write() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, mut whole) = shop(without_latency(dir.path(), 1)).await.unwrap();
+    let mut other = log_in(&cluster).await.unwrap();
+    insist(&mut other, "SELECT pg_advisory_lock(2)").await.unwrap();
+    let meanwhile = async {
+        let has_written = async || Ok(value(&mut other, "SELECT pg_try_advisory_xact_lock(1)").await? == "f");
+        eventually("the transaction has written", has_written).await.unwrap();
+        insist(&mut other, "UPDATE t SET n = n + 1").await.unwrap();
+        insist(&mut other, "SELECT pg_advisory_unlock(2)").await.unwrap();
+    };
+    let pay = "UPDATE t SET n = n + 1 RETURNING n; SELECT pg_advisory_xact_lock(1); SELECT pg_advisory_xact_lock(2)";
+    tokio::join!(whole.query(pay), meanwhile).0.unwrap();
+}
