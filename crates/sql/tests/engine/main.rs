@@ -5,6 +5,7 @@ mod crashes;
 mod indexes;
 mod limits;
 mod sequences;
+mod staging;
 #[path = "../support/mod.rs"]
 mod support;
 mod tidy;
