@@ -9,6 +9,6 @@ reach, it gives the peer 2.5 s to call, and then checks that it has not been giv
 Two cases are believed at once: a node's own predecessor, and the only peer of a pair, if it has answered before. A firewall that comes between a pair therefore still costs one lease, once.
 A node that refuses all its peers' calls still passes for dead.
 
-A heartbeat expires only if the bucket also dates it 6 s apart from the observer's own, or else after two minutes.
+A heartbeat expires only if the bucket also dates it 6 s apart from the observer's own, or else after two minutes, or [if the bucket's clock has stopped](bug-a-stopped-bucket-clock-kept-dead-nodes.md).
 
 **The test.** The stories `one_nodes_calls_are_refused` and `one_nodes_clock_races`.

@@ -67,6 +67,8 @@ struct Conditions {
     weather: Weather,
     unreachable_from: Set<usize>,
     conflicting: Set<usize>,
+    /// The date that the bucket's clock has stopped at.
+    stopped_at: Option<i64>,
     /// How long a request keeps the bucket from the next, and when the last that has come will be done.
     effort: Duration,
     busy_until: Instant,
@@ -117,6 +119,11 @@ impl SimulatedBucket {
     pub fn set_conflicting(&self, node: usize, conflicts: bool) {
         let conflicting = &mut self.conditions.lock().conflicting;
         let _ = if conflicts { conflicting.insert(node) } else { conflicting.remove(&node) };
+    }
+
+    /// From now on, no object is listed with a later date than this moment's.
+    pub fn stop_clock(&self) {
+        self.conditions.lock().stopped_at = Some(self.world.wall_micros());
     }
 
     /// The keys that contain `part`.
@@ -200,6 +207,9 @@ impl SimulatedBucket {
             self.world.sleep(dice.up_to(self.latency.most)).await;
             let rest = self.objects.list(prefix, listed.last().map(|last| &*last.key), limit - listed.len());
             listed.extend(rest.await?);
+        }
+        if let Some(last) = self.conditions.lock().stopped_at {
+            listed.iter_mut().for_each(|object| object.modified = object.modified.min(Some(last)));
         }
         Ok(listed)
     }

@@ -58,7 +58,11 @@ impl Absence {
         let roster = self.members.roster();
         let silences = self.silences.lock().clone();
         for (&node, _) in silences.iter().filter(|(_, silence)| **silence >= ABSENT_AFTER) {
-            if let Some(judge) = roster.recovery_owner(node, |judge| !self.peers.is_silent(judge)) {
+            // If the bucket's clock stops, no heartbeat expires, and too few may be left to agree. A clock of ours that
+            // races looks the same, so we trust it only against a silent node, and not once we have been cut off.
+            if self.members.has_expired_undated(node) && !roster.is_cordoned(self.me) {
+                self.members.declare_gone(node, "its heartbeat has expired");
+            } else if let Some(judge) = roster.recovery_owner(node, |judge| !self.peers.is_silent(judge)) {
                 self.peers.tell(judge, Notice::Absent { node, witness: self.me });
             }
         }

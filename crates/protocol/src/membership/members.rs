@@ -86,6 +86,9 @@ struct State {
     listing_since: Option<Instant>,
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
+    /// The bucket's date of our own heartbeat, and how long our listings have shown no other.
+    date: Option<i64>,
+    date_still_for: Duration,
 }
 
 pub struct Members {
@@ -163,6 +166,13 @@ impl Members {
     pub fn is_blind(&self) -> bool {
         let state = self.state.lock();
         state.listing_since.is_some_and(|since| state.renewed_at > since + LONGEST_WAIT)
+    }
+
+    /// Whether a node's heartbeat has stood still for a lease by our own clock, and so has the bucket's clock.
+    pub fn has_expired_undated(&self, node: IncarnationId) -> bool {
+        let state = self.state.lock();
+        state.date_still_for >= LEASE_TERM
+            && state.watched.get(&node).is_some_and(|it| it.still_for >= LEASE_TERM)
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
@@ -321,6 +331,9 @@ impl Members {
         }
         state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
         let our_date = seen.get(&me).and_then(|marks| marks.date);
+        state.date_still_for =
+            if state.date == our_date { state.date_still_for + watched_for } else { Duration::ZERO };
+        state.date = our_date;
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));

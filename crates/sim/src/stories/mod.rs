@@ -130,6 +130,7 @@ pub const STORIES: &[Story] = &stories![
     verdicts::one_of_two_nodes_cannot_dial_the_other in verdicts::pair,
     verdicts::one_nodes_calls_are_refused in gray::prepare,
     verdicts::one_nodes_clock_races in gray::prepare,
+    verdicts::two_nodes_vanish_while_the_buckets_clock_stands in gray::prepare,
     verdicts::the_bucket_is_slow_for_most_nodes in gray::nine,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_duplicate_is_found_in_a_gap in trio,

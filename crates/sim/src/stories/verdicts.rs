@@ -146,6 +146,20 @@ pub async fn one_nodes_clock_races(cluster: &Cluster) -> Step {
     cluster.keep_leases_of(&[one, other], fault).await
 }
 
+/// The bucket dates every heartbeat alike, and the survivor is no majority.
+pub async fn two_nodes_vanish_while_the_buckets_clock_stands(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, other, _] = cluster.cast()?;
+    cluster.bucket.stop_clock();
+    let fault = async {
+        let _harms = [owner, other].map(|node| cluster.harm(Harm::Node(node)));
+        [owner, other].into_iter().for_each(|node| cluster.pause(node));
+        cluster.sleep(secs(35)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// As when one of the bucket's servers has too few connections. The nodes that hold one are only lucky.
 pub async fn the_bucket_is_slow_for_most_nodes(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
