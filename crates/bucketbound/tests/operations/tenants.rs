@@ -213,3 +213,28 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
     assert_eq!(insist(&mut reader, "SELECT FROM own.t WHERE n = 2").await?[0].rows.len(), 0);
     Ok(())
 }
+
+/// Each would keep its turn for half a second, so in a queue the last would wait for five or more.
+#[tokio::test]
+async fn a_role_that_may_only_read_takes_no_turn_from_writers() -> Result<()> {
+    const READ: &str = "SELECT a FROM t";
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 1, &[]).await?;
+    insist(&mut administrator, "INSERT INTO m1.t VALUES ('old')").await?;
+    insist(&mut administrator, "GRANT SELECT ON DATABASE m1 TO m2").await?;
+    let mut readers = try_join_all((0..30).map(|_| log_in(&cluster, 0, "m2", "m1"))).await?;
+    try_join_all(readers.iter_mut().map(|reader| reader.query("BEGIN"))).await?;
+
+    // After this conflict, transactions that begin with the same statement take turns.
+    let mut merchant = log_in(&cluster, 0, "m1", "m1").await?;
+    for step in ["BEGIN", READ] {
+        merchant.query(step).await?;
+    }
+    insist(&mut administrator, "UPDATE m1.t SET a = 'new'").await?;
+    let lost = merchant.query("UPDATE t SET a = 'mine'; COMMIT").await.unwrap_err();
+    assert_eq!(lost.code(), Some("40001"));
+
+    let reads = try_join_all(readers.iter_mut().map(|reader| reader.query(READ)));
+    timeout(9 * SECOND / 2, reads).await.context("the readers are taking turns")??;
+    Ok(())
+}

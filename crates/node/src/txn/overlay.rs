@@ -94,8 +94,9 @@ impl Overlays {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let mut has_turn = false;
-        if let Some(transaction) = part.interactive.filter(|_| footing == Footing::Tip && reveal.when_settled)
-        {
+        // A role that cannot write here would only keep the turn from those who can.
+        let may_contest = footing == Footing::Tip && reveal.when_settled && !part.terms.may_only_read;
+        if let Some(transaction) = part.interactive.filter(|_| may_contest) {
             let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
             has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
         }
