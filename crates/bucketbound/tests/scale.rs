@@ -20,6 +20,30 @@ fn every_database_answers_after_all_nodes_restart() {
     }
 }
 
+/// Fails if a restart of every node, at the full size, keeps some database out for longer than promise 5 allows.
+fn keeps_promise_5_in(round: &str) {
+    let report = common::bucketbound(&format!("scale --json restart --rounds empty,{round}"));
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    let name = format!("{round}: longest that a database left the load unanswered");
+    let outage = report["figures"].as_array().unwrap().iter().find(|figure| figure["name"] == *name).unwrap();
+    let seconds = outage["value"].as_f64().unwrap();
+    assert!(seconds <= 30.0, "a database was out for over 30 s: {seconds}");
+}
+
+#[test]
+#[ignore = "it takes 32 cores and 80 GB of memory for several minutes"]
+#[should_panic(expected = "a database was out for over 30 s")]
+fn known_bug_a_second_restart_of_every_node_outlasts_promise_5() {
+    keeps_promise_5_in("twice");
+}
+
+#[test]
+#[ignore = "it takes 32 cores and 80 GB of memory for several minutes"]
+#[should_panic(expected = "a database was out for over 30 s")]
+fn known_bug_a_restart_of_every_node_on_a_partly_slow_bucket_outlasts_promise_5() {
+    keeps_promise_5_in("slow");
+}
+
 #[test]
 fn cold_databases_keep_their_commits_through_many_epochs() {
     assert_eq!(figures_of("cold --nodes 2 --large 8MB --samples 4").len(), 4);

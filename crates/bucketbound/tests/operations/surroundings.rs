@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{PipeWriter, Write},
     net::SocketAddr,
+    os::{fd::OwnedFd, unix::net::UnixStream},
     path::Path,
     process::{Command, Stdio},
 };
@@ -120,6 +121,22 @@ async fn the_log_goes_to_a_pipe_that_nobody_reads() -> Result<()> {
     let (_reader, writer) = std::io::pipe()?;
     fill(writer.try_clone()?);
     outlives_its_peer("", writer, false).await
+}
+
+/// The line waits in the node's memory for a reader that is behind, and the commit does not wait for the line.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a committed change has no line in the audit log")]
+async fn known_bug_a_node_that_dies_loses_lines_of_the_audit_log() {
+    let (dir, (reader, mut writer)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut guest = Guest::start(&cluster, "", &[], OwnedFd::from(writer)).await.unwrap();
+    guest.ask("CREATE ROLE unrecorded").await.unwrap();
+    guest.process.kill().await.unwrap();
+    let log = std::io::read_to_string(reader).unwrap();
+    assert!(log.contains("unrecorded"), "a committed change has no line in the audit log");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -103,6 +103,24 @@ async fn strangers_and_roles_leave_seats_for_others() {
     }
 }
 
+/// Only the administrator has seats kept for it.
+#[tokio::test]
+#[should_panic(expected = "two merchants have left the platform no seat")]
+async fn known_bug_two_roles_take_the_platforms_seats() {
+    let server = Server::new(Config { max_connections: Some(10), ..config("secret", 0) });
+    let administrator = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let roles = ["a", "b", "platform"].map(|role| format!("CREATE USER {role} PASSWORD 'x';")).concat();
+    assert_eq!(ask(&administrator, &format!("{roles} GRANT ALL ON ALL DATABASES TO platform")).await, "");
+    let mut seated = Vec::new();
+    for role in ["a", "b"] {
+        while let Ok(session) = log_in(&server, role, "x", "postgres").await {
+            seated.push(session);
+        }
+    }
+    let refusal = log_in(&server, "platform", "x", "postgres").await.err();
+    assert!(refusal.is_none_or(|code| code != "53300"), "two merchants have left the platform no seat");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_login_has_a_deadline_however_it_trickles() {
     let mut stream = Server::new(config("secret", 0)).accept().0;
