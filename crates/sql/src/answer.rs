@@ -26,6 +26,8 @@ pub struct Answer {
     /// interactive transaction's snapshot, or from an owner that nothing has confirmed.
     #[serde(skip)]
     pub may_be_outdated: bool,
+    /// Its rows would show a later write of its transaction, if they were made only when they are fetched.
+    pub reads_afresh: bool,
     /// For the client to hear before the answer.
     pub notice: Option<Box<SqlError>>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
@@ -202,6 +204,7 @@ impl Answer {
             columns: None,
             parameters: Box::default(),
             may_be_outdated: false,
+            reads_afresh: false,
             notice: None,
             fetched: None,
             drew: None,
@@ -224,6 +227,7 @@ impl Answer {
             columns: Some(columns),
             parameters: Box::default(),
             may_be_outdated: false,
+            reads_afresh: false,
             notice: None,
             fetched: None,
             drew: None,

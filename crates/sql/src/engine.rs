@@ -10,7 +10,7 @@ use pages::{Image, Miss, OnMiss, PageError};
 use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
+    Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement, bind,
     database::{self, Management},
     schema::FingerprintKey,
     seats::Seats,
@@ -222,7 +222,7 @@ pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
     statement.naming.sees_schemas = true;
     let error = match Management::is(&statement) {
         true => Management::parse(&statement).err(),
-        false => syntax::statement(&statement.template).err(),
+        false => syntax::statement(&statement.template).and_then(|tree| bind::check_grammar(&tree)).err(),
     };
     error.filter(may_be_syntax_error).map_or(Ok(()), Err)
 }

@@ -32,6 +32,8 @@ pub struct Plan {
     pub writes: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
+    /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
+    pub reads_afresh: bool,
     /// Its text holds a constant whose meaning depends on the time zone.
     pub reads_in_zone: bool,
     /// It calls `setval`.

@@ -59,6 +59,8 @@ pub struct Statement {
     pub confined_to: Option<DatabaseId>,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
+    /// Its transaction has written while foreign keys were ignored, and so may have stored orphans.
+    pub follows_unchecked_write: bool,
     /// Its `statement_timeout`. The engine has no clock, so it [tells](crate::RunOptions::progress) its caller.
     pub timeout: Option<Duration>,
     pub result_formats: Formats,
@@ -197,6 +199,7 @@ impl Statement {
             naming: Naming::default(),
             confined_to: None,
             read_only: false,
+            follows_unchecked_write: false,
             timeout: None,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
@@ -207,6 +210,10 @@ impl Statement {
             grants: None,
             piece: Piece::Last,
         }
+    }
+
+    pub fn ignores_foreign_keys(&self) -> bool {
+        self.settings.as_ref().is_some_and(|settings| settings.ignores_foreign_keys)
     }
 
     /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.

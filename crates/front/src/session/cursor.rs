@@ -26,11 +26,28 @@ pub struct Cursor {
     rest: Answer,
     /// The row that it is on, counted from 1. It may also be just before the first, or just after the last.
     position: i64,
+    /// The refusal of its remaining rows, once a write may have changed what PostgreSQL would make of them.
+    overtaken: Option<SqlError>,
 }
 
 impl Cursor {
     pub fn new(id: PortalId, declaration: Declaration, all: Answer) -> Self {
-        Self { id, declaration, is_committed: false, rest: all.clone(), all, position: 0 }
+        Self { id, declaration, is_committed: false, rest: all.clone(), all, position: 0, overtaken: None }
+    }
+
+    /// Takes note of a later write of its transaction. PostgreSQL makes a row only when it is fetched.
+    pub fn note_write(&mut self, write: &Answer) {
+        let changes_rows = matches!(write.command, Command::Update | Command::Delete | Command::Merge);
+        let (cursor, hint) = if self.all.reads_afresh && !self.is_committed {
+            ("whose VOLATILE function reads a table", "Declare the function STABLE, or fetch the rows first.")
+        } else if self.declaration.locks_rows && self.position == 0 && changes_rows && write.count > 0 {
+            // Later on, the write is most likely to a row that has been fetched.
+            ("with FOR UPDATE", "Make the change before DECLARE, or leave out FOR UPDATE.")
+        } else {
+            return;
+        };
+        self.overtaken =
+            Some(SqlError::unsupported(format_args!("a write before FETCH from a cursor {cursor}"), hint));
     }
 
     /// Moves, and returns the rows to show, counted from 1, and whether it met them backwards.
@@ -104,6 +121,7 @@ impl<B: Backend> Session<'_, B> {
             return Err(SqlError::unsupported("FETCH or MOVE on a portal that Bind made", "Send Execute."));
         };
         let (rows, is_backwards) = cursor.advance(motion, returns_rows)?;
+        cursor.overtaken.clone().filter(|_| !rows.is_empty()).map_or(Ok(()), Err)?;
         let Reply::Rows { formats, .. } = &reply else {
             unreachable!("a client's statement has a reply of rows")
         };

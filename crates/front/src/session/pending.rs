@@ -78,6 +78,7 @@ struct Gap {
     at: usize,
     reply: Reply,
     mark: Mark,
+    writes: bool,
 }
 
 /// Statements that go to the backend together.
@@ -210,16 +211,19 @@ impl<B: Backend> Session<'_, B> {
         if pending.is_empty() {
             self.statements.note_changes();
         }
-        if routed.statement.may_write() {
+        let writes = routed.statement.may_write();
+        if writes {
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
+            routed.statement.follows_unchecked_write = self.block.has_written_unchecked;
+            self.block.has_written_unchecked |= routed.statement.ignores_foreign_keys();
         }
         let (mark, pending) = (self.mark(), &mut self.pending);
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark });
+        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes });
         Ok(timeout)
     }
 
@@ -248,6 +252,9 @@ impl<B: Backend> Session<'_, B> {
                     error
                 });
             };
+            if gap.writes {
+                self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
+            }
             self.answer(gap.reply, answer);
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());

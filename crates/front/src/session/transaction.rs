@@ -58,6 +58,8 @@ pub struct Block<T> {
     /// How many of those run on its snapshot, and so may have seen its `now()`.
     pub queries: usize,
     pub has_written: bool,
+    /// It has written while foreign keys were ignored.
+    pub has_written_unchecked: bool,
     /// The hold of the session's temporary tables is its own work, and so may be newer than its snapshot.
     pub took_temporary_hold: bool,
     /// When the EXPLAIN ANALYZE that is running began. The time is no part of its answer, which a replay must repeat.
@@ -95,6 +97,7 @@ impl<T> Default for Block<T> {
             statements: 0,
             queries: 0,
             has_written: false,
+            has_written_unchecked: false,
             took_temporary_hold: false,
             analyzing_since: None,
             interactive: None,

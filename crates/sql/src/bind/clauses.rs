@@ -46,6 +46,10 @@ impl<'e> Clauses<'e> {
                 fail!(SYNTAX_ERROR, "multiple ORDER BY clauses not allowed");
             } else if !inner.members.is_empty() && !outer.members.is_empty() {
                 fail!(SYNTAX_ERROR, "multiple WITH clauses not allowed");
+            } else if (inner.limit.is_some() && outer.limit.is_some())
+                || (inner.offset.is_some() && outer.offset.is_some())
+            {
+                fail!(SYNTAX_ERROR, "multiple LIMIT or OFFSET clauses not allowed");
             }
             let after_limit = inner.is_limited() && (outer.is_limited() || !outer.order.is_empty());
             refuse_any(&[(after_limit, "ORDER BY or LIMIT after a limited query in brackets")])?;

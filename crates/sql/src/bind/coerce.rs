@@ -9,7 +9,7 @@ use values::{
 };
 
 use super::{
-    Binder, SQL_BYTES_PER_STEP, Typed, collation, join, scope::Clause, string, volatile::most_volatile,
+    Binder, SQL_BYTES_PER_STEP, Typed, collation, join, joins, scope::Clause, string, volatile::most_volatile,
 };
 use crate::{
     Argument, Source, catalog,
@@ -411,6 +411,15 @@ impl Binder<'_> {
     pub(super) fn apply(&mut self, function: Function, mut arguments: Vec<Typed>) -> Typed {
         let (ty, typmod) = (function.result, function.typmod);
         let collation = collation::strongest(&arguments).filter(|_| collation::is_collatable(ty));
+        // A label can be renamed. A function that is declared IMMUTABLE takes that on itself.
+        let is_enum = |value: &Typed| matches!(value.ty, Type::Enum(_));
+        if self.stored.is_some()
+            && !self.is_in_function
+            && matches!(ty, Type::Text | Type::Varchar)
+            && arguments.iter().any(is_enum)
+        {
+            self.note(Volatility::Stable);
+        }
         if function.native == Some(Native::Identity) {
             let mut value = arguments.swap_remove(0);
             // Outputs and keys are matched by their SQL, so there even a cast that does nothing must show.
@@ -444,7 +453,7 @@ impl Binder<'_> {
         };
         let volatility = function.volatility.max(most_volatile(&arguments));
         let direct = directs(arguments).map(|arguments| Direct::Call(Arc::new(function), arguments));
-        self.row_calls += usize::from(direct.is_none() && ty != Type::Bool);
+        self.row_calls += usize::from(direct.is_none() && ty != Type::Bool && joins::reads_a_row(&sql));
         Typed { typmod, direct, volatility, alias, collation, ..Typed::new(sql, ty) }
     }
 }

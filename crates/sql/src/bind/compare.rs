@@ -24,6 +24,9 @@ use crate::{
 
 const ORDERS: [&str; 4] = ["<", "<=", ">", ">="];
 
+/// A longer array is not spelt out as a list, which would take far longer to plan than to search.
+const MAX_LISTED: usize = 5000;
+
 impl Binder<'_> {
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
         let function = values::operator(name, Some(left.ty), right.ty)?;
@@ -238,6 +241,7 @@ impl Binder<'_> {
 
     fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {
         let (query, runs_once) = self.expression_subquery(query)?;
+        self.limited_lists += usize::from(query.is_limited);
         let mut query = if runs_once { self.shelved_once(query) } else { self.open(query) };
         if query.outputs.len() != operand.len() {
             let problem = if query.outputs.len() > operand.len() { "many" } else { "few" };
@@ -295,7 +299,9 @@ impl Binder<'_> {
 
         if let (Some(is_category), Some(Native::Comparison)) = (lookup, function.native) {
             // A dump spells a list as an array. SQLite takes only the list in an index.
-            if let Some(Value::Array(elements)) = array.direct.as_ref().and_then(folded) {
+            if let Some(Value::Array(elements)) = array.direct.as_ref().and_then(folded)
+                && (1..=MAX_LISTED).contains(&elements.len())
+            {
                 let elements = elements.into_iter().map(|value| Typed::constant(value, function.args[1]));
                 let test = format!("({} IN {})", operand.collated(), collated_row(&Vec::from_iter(elements)));
                 return Ok(negate(connect(&[boolean(test)], "OR"), !any));

@@ -236,9 +236,7 @@ impl Binder<'_> {
                 )
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
-                if alias.is_none() {
-                    fail!(SYNTAX_ERROR, "subquery in FROM must have an alias");
-                }
+                super::precheck::check_alias(factor)?;
                 let names = if *lateral { before.clone() } else { Namespace::default() };
                 (String::new(), self.subquery_source(subquery, names, joining)?, alias.as_ref())
             }

@@ -1,7 +1,7 @@
 //! The rows that INSERT and COPY propose, and what ON CONFLICT makes of them.
 
 use sqlparser::ast::{self, ConflictTarget, Expr, InsertOverriding, OnConflictAction, SetExpr};
-use values::{Result, SqlError, SqlState, Type, fail};
+use values::{Result, Type, fail};
 
 use super::{
     Binder, Field, Place, Typed,
@@ -265,9 +265,6 @@ impl<'a> Binder<'a> {
         if *action != OnConflictAction::DoNothing && chosen().any(|index| index.kind == IndexKind::Exclusion)
         {
             fail!(WRONG_OBJECT_TYPE, "ON CONFLICT DO UPDATE not supported with exclusion constraints");
-        } else if let Some(index) = chosen().find(|index| index.deferral.deferrable) {
-            let message = "ON CONFLICT does not support deferrable unique constraints as arbiters";
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_constraint(&index.name));
         }
         Ok(arbiters)
     }

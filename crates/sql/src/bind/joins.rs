@@ -63,6 +63,11 @@ fn aliases(sql: &str) -> BTreeSet<&str> {
     words.filter_map(|word| Some(word.split_once('.')?.0)).filter(is_alias).collect()
 }
 
+pub fn reads_a_row(sql: &str) -> bool {
+    account::charge(sql.len() / SQL_BYTES_PER_STEP);
+    !aliases(sql).is_empty()
+}
+
 fn is_of(value: &str, alias: &str) -> bool {
     aliases(value).into_iter().eq([alias])
 }

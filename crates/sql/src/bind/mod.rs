@@ -23,6 +23,7 @@ mod meaning;
 mod merge;
 mod order;
 mod pin;
+mod precheck;
 mod query;
 mod record;
 mod scope;
@@ -48,6 +49,7 @@ use constants::Constants;
 pub use expression::column_name;
 pub use function::special_name;
 pub use meaning::{Meanings, Reach};
+pub use precheck::check_grammar;
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use writer::is_one_family;
@@ -240,6 +242,8 @@ pub struct Binder<'a> {
     volatility: Volatility,
     /// How many calls compute a value from a row, and so may fail on some rows only.
     row_calls: usize,
+    /// How many subqueries of IN have a LIMIT.
+    limited_lists: usize,
     /// The positions of the row at hand that a name has stood for.
     read_inputs: Set<usize>,
     /// Whether the runner will evaluate what is being bound anew for each row.
@@ -315,6 +319,7 @@ impl<'a> Binder<'a> {
             is_in_function: false,
             volatility: Volatility::Immutable,
             row_calls: 0,
+            limited_lists: 0,
             read_inputs: Set::default(),
             is_row_by_row: false,
             kept_rows: 0,
@@ -436,6 +441,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         copied: None,
         writes: runs && plan.writes,
         locks_rows: runs && plan.locks_rows,
+        reads_afresh: false,
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
         takes_oid: plan.takes_oid,
@@ -484,6 +490,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         columns,
         copied,
         locks_rows,
+        reads_afresh: !binder.reads_afresh.is_empty(),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
         takes_oid: binder.takes_oid && !binder.reads_catalog,

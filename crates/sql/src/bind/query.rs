@@ -121,8 +121,12 @@ impl Binder<'_> {
     pub(super) fn query_of(&mut self, query: &Clauses) -> Result<Query> {
         let bind = |binder: &mut Self| {
             let outer = binder.common_tables.len();
-            let members = binder.with_clause(query)?;
+            let limited_lists = binder.limited_lists;
+            let mut members = binder.with_clause(query)?;
             let mut body = binder.query_without_with(query)?;
+            if query.recursive && (query.limit.is_some() || binder.limited_lists > limited_lists) {
+                binder.keep_lazy(outer, &mut members);
+            }
             binder.common_tables.truncate(outer);
             if !members.is_empty() {
                 body = if body.with.is_empty() { body } else { binder.wrap(body) };

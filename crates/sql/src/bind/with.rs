@@ -79,6 +79,18 @@ impl Binder<'_> {
         self.each_member(query, |binder, member| binder.common_table(member, query.recursive, first))
     }
 
+    /// SQLite copies the subquery of an IN, and counts the copy as a second reader, for which it would make all of a
+    /// member's rows first. A recursion may be endless but for its reader's LIMIT. The members start at `first`.
+    pub(super) fn keep_lazy(&self, first: usize, definitions: &mut [String]) {
+        for (member, definition) in self.common_tables[first..].iter().zip(definitions) {
+            if let (Rows::Named(name, _), 0 | 1) = (&member.rows, member.references)
+                && let Some(query) = definition.strip_prefix(&format!("{name} AS ("))
+            {
+                *definition = format!("{name} AS NOT MATERIALIZED ({query}");
+            }
+        }
+    }
+
     pub(super) fn each_member<T>(
         &mut self,
         query: &Clauses,

@@ -126,8 +126,11 @@ impl<'a> Binder<'a> {
             }
             None => {
                 let earlier_reads = self.reads.len();
-                let (definition, volatility) =
+                let (mut definition, volatility) =
                     self.tracking(|binder| binder.common_table(member, recursive, 0))?;
+                if recursive {
+                    self.keep_lazy(index, std::slice::from_mut(&mut definition));
+                }
                 let rows = &mut self.common_tables[index].rows;
                 let &mut Rows::Named(ref name, bytes) = rows else {
                     unreachable!("SQLite has every member that only reads")

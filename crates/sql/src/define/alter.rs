@@ -8,7 +8,7 @@ use super::{
     constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
-    tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule},
+    tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule, Source},
 };
 use crate::{
     Object,
@@ -114,6 +114,7 @@ impl Definer<'_> {
         self.check_nothing_pending(id, "ALTER TABLE")?;
         let (rest, first): (Vec<_>, Vec<_>) =
             in_order(operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
+        self.check_draws_apart(id, operations)?;
         let mut groups = Vec::new();
         for batch in first.chunk_by(|one, next| pass(one) == pass(next)) {
             match pass(batch[0]) {
@@ -141,6 +142,35 @@ impl Definer<'_> {
         rest.into_iter().try_for_each(|operation| self.operate(id, operation, &mut Vec::new()))?;
         self.check_fills(id)?;
         self.check_names(id)
+    }
+
+    /// PostgreSQL fills all of a row's new columns before the next row's, and we fill one column after another.
+    fn check_draws_apart(&self, id: Id, operations: &[Operation]) -> Result<()> {
+        let mut drawn = Vec::new();
+        for operation in operations {
+            let value = match operation {
+                Operation::AddColumn { column, constraints: _, if_not_exists: _ }
+                    if let Some(Source::Default(value)) = &column.source =>
+                {
+                    value
+                }
+                Operation::AlterColumn(
+                    _,
+                    ColumnChange::Retype { using: Some(value), data_type: _, collation: _ },
+                ) => value,
+                _ => continue,
+            };
+            // A name that is not there yet, or is wrong, is left to the operation itself.
+            let named = self.qualified(&**value).and_then(|value| self.relations_named(value.into_owned()));
+            let mut own = named.unwrap_or_default();
+            own.retain(|&named| self.catalog.sequence(named).is_ok());
+            if own.iter().any(|it| drawn.contains(it)) && self.any_row(self.catalog.table(id), "1")? {
+                let hint = "Use one ALTER TABLE for each column.";
+                return Err(SqlError::unsupported("filling several columns from one sequence", hint));
+            }
+            drawn.extend(own);
+        }
+        Ok(())
     }
 
     /// New constraints wait in `groups` until all columns are there.

@@ -104,7 +104,7 @@ impl Changer<'_> {
     /// Notes what a change asks of foreign keys, in PostgreSQL's order: first the actions on the row's children,
     /// and then its own checks.
     pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
-        if self.statement.and_then(|it| it.settings.as_ref()).is_some_and(|it| it.ignores_foreign_keys) {
+        if self.statement.is_some_and(|it| it.ignores_foreign_keys()) {
             return Ok(());
         }
         let loses_key = |old: &&Row| {
@@ -117,7 +117,8 @@ impl Changer<'_> {
             // Values that are equal in the child's type may differ in the parent's.
             let has_moved = if link.is_cast { is_respelt } else { differs };
             let mut moved = new.as_ref().filter(|new| has_moved(table, &link.key.columns, new, old.as_ref()));
-            if let (false, None, Some(old), Some(new)) = (link.key.validated, moved, &old, &new)
+            if let (None, Some(old), Some(new)) = (moved, &old, &new)
+                && (!link.key.validated || self.follows_unchecked_write())
                 && self.rewrites_orphan(table, link, old, new)?
             {
                 moved = Some(new);
@@ -135,14 +136,24 @@ impl Changer<'_> {
         Ok(())
     }
 
+    fn follows_unchecked_write(&self) -> bool {
+        self.statement.is_some_and(|statement| statement.follows_unchecked_write)
+    }
+
     /// PostgreSQL checks even an unchanged key if this transaction has written the row before. That
-    /// matters only to a row that breaks a NOT VALID key.
+    /// matters only to a row that breaks a NOT VALID key, or was stored unchecked.
     fn rewrites_orphan(&self, table: &Writer, link: &Link, old: &Row, new: &Row) -> Result<bool> {
         let (connection, key) = (self.runner.connection, &link.key);
         if !is_whole(new, &key.columns) || self.runner.exists(&link.parent_exists, new)? {
             return Ok(false);
         }
-        // Nothing noted which rows were written before the key was there.
+        // Nothing noted which rows were written while the key was ignored, or before it was there.
+        if self.follows_unchecked_write() {
+            return Err(SqlError::unsupported(
+                "updating a row that breaks a foreign key, in a transaction that has written as a replica,",
+                "Update the row while session_replication_role is replica, or commit first.",
+            ));
+        }
         if is_noted(connection, key.id, &[])? {
             return Err(SqlError::unsupported(
                 "updating a row that breaks a NOT VALID foreign key, in the transaction that added the key",

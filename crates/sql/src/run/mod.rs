@@ -272,5 +272,10 @@ pub fn steps(
         Piece::Early if carried.may_wait => carried.unsettled = changer.unsettled,
         _ => changer.keep_foreign_keys()?,
     }
-    Ok(Answer { columns: plan.columns.clone(), rows: rows.into(), ..Answer::counted(plan.command, count) })
+    Ok(Answer {
+        columns: plan.columns.clone(),
+        rows: rows.into(),
+        reads_afresh: plan.reads_afresh,
+        ..Answer::counted(plan.command, count)
+    })
 }

@@ -342,7 +342,17 @@ impl Changer<'_> {
     ) -> Result<Option<Change<'p>>> {
         let runner = self.runner;
         let probe = |&arbiter: &usize| {
-            runner.first(&table.uniques[arbiter].probe, Inputs::of(&proposed), &table.types).transpose()
+            let unique = &table.uniques[arbiter];
+            // PostgreSQL objects only to a row that no earlier arbiter has stopped.
+            if unique.deferral.deferrable
+                && let Some(index) = self.schema.catalog.find_id(unique.index)
+            {
+                let message = "ON CONFLICT does not support deferrable unique constraints as arbiters";
+                let error =
+                    SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_constraint(index.name());
+                return Some(self.check(table, &proposed).and(Err(error)));
+            }
+            runner.first(&unique.probe, Inputs::of(&proposed), &table.types).transpose()
         };
         let Some(old) = clause.arbiters.iter().find_map(probe).transpose()? else {
             return Ok(Some(Change::Insert(proposed)));

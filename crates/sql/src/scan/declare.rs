@@ -16,6 +16,7 @@ pub struct Declaration {
     /// SCROLL or NO SCROLL, if either.
     pub scrolls: Option<bool>,
     pub outlasts_transaction: bool,
+    pub locks_rows: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +64,7 @@ pub fn declare(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>
         let hint = "Leave out FOR UPDATE: every transaction is serializable.";
         return Err(SqlError::unsupported("FOR UPDATE in a cursor that scrolls or is held", hint));
     }
-    query.cursor = Some(Box::new(Declaration { name, scrolls, outlasts_transaction }));
+    query.cursor = Some(Box::new(Declaration { name, scrolls, outlasts_transaction, locks_rows }));
     Ok(query)
 }
 

@@ -53,6 +53,8 @@ fn what_an_index_could_answer_an_index_does() {
         "SELECT * FROM t WHERE amount BETWEEN 10 AND 20.5",
         "SELECT * FROM t WHERE (day, id) > ('2020-01-01', 5) ORDER BY day, id LIMIT 3",
         "SELECT * FROM t ORDER BY amount DESC LIMIT 3",
+        "SELECT * FROM t WHERE state = 'paid' AND amount = abs(coalesce(NULL, -3))",
+        "SELECT * FROM t WHERE state = 'paid' AND code = 'c' || (SELECT 7)",
         "SELECT * FROM t ORDER BY code LIMIT 3",
         "SELECT * FROM t WHERE day > current_date - 1 AND day < current_date + 9",
         "SELECT * FROM t WHERE day > now() - INTERVAL '1 day' AND TIMESTAMP '2027-02-09' >= day",

@@ -68,3 +68,76 @@ SELECT regexp_replace('x&nbsp; y', '(&nbsp;|\s)+', '[\1]', 'g'), regexp_match('a
 ## A view with LIMIT ALL can be shown
 CREATE TABLE t (a int); CREATE VIEW v AS SELECT a FROM t ORDER BY a LIMIT ALL OFFSET 1
 SELECT pg_get_viewdef('v')
+
+## So does a syntax error that the parser lets through
+CREATE TABLE t (a int)
+INSERT INTO t VALUES (1); COMMIT; SELECT 1 FROM t WHERE a < a < a
+INSERT INTO t VALUES (2); COMMIT; DELETE FROM t USING (SELECT 1)
+INSERT INTO t VALUES (3); COMMIT; EXPLAIN (SELECT a FROM t ORDER BY 1) ORDER BY 1
+INSERT INTO t VALUES (5); COMMIT; CREATE VIEW v AS SELECT * FROM (SELECT 1)
+INSERT INTO t VALUES (6); COMMIT; (SELECT 1 LIMIT 1) LIMIT 1
+INSERT INTO t VALUES (4); COMMIT; SELECT * FROM (SELECT 1) s WHERE (1 < 2) < true
+SELECT * FROM t
+
+## IN reads only as much of a recursion as its LIMIT asks for
+CREATE TABLE t (a int); INSERT INTO t VALUES (1), (7)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT a FROM t WHERE a IN (SELECT n FROM r LIMIT 3)
+SELECT a, a NOT IN (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r LIMIT 3) FROM t
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) DELETE FROM t WHERE a IN (SELECT n FROM r LIMIT 3)
+
+## A cursor gives no row that a write may have changed
+CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)
+CREATE FUNCTION f() RETURNS bigint VOLATILE LANGUAGE sql AS 'SELECT count(*) FROM t'
+BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE; UPDATE t SET v = 5 WHERE id = 1
+? FETCH c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT f() FROM generate_series(1, 2); FETCH c; INSERT INTO t VALUES (3, 3)
+? FETCH c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE; DECLARE d CURSOR FOR SELECT f(); FETCH d
+INSERT INTO t VALUES (3, 3); FETCH c; UPDATE t SET v = 0 WHERE id = 1; FETCH c; DELETE FROM t WHERE id = 2; FETCH c; FETCH d
+COMMIT
+
+## An orphan that a replica stored is not updated unchecked
+CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int REFERENCES p, v int); INSERT INTO p VALUES (2)
+BEGIN; SET LOCAL session_replication_role = replica; INSERT INTO t VALUES (1, 1), (2, 1); UPDATE t SET v = 2
+SET LOCAL session_replication_role = origin; UPDATE t SET v = 3 WHERE id = 2
+? UPDATE t SET v = 4
+ROLLBACK
+
+## A sequence shows what its transaction has drawn
+CREATE SEQUENCE s; CREATE SEQUENCE u; CREATE TABLE t (a bigint)
+BEGIN
+SELECT nextval('s')
+SELECT nextval('s')
+SELECT last_value, is_called FROM s
+SELECT nextval('u'); SELECT last_value FROM u; SELECT nextval('u'); SELECT last_value FROM u; SELECT nextval('u')
+SELECT sequencename, last_value FROM pg_sequences WHERE schemaname = current_schema()
+INSERT INTO t SELECT last_value FROM s
+SELECT setval('s', 40, false)
+SELECT last_value, is_called FROM s
+COMMIT
+SELECT * FROM t
+
+## Several new columns do not draw one after another
+CREATE SEQUENCE s; CREATE SEQUENCE u; CREATE TABLE t (id int)
+ALTER TABLE t ADD a int DEFAULT nextval('s'), ADD b int DEFAULT nextval('s')
+INSERT INTO t (id) VALUES (1), (2)
+ALTER TABLE t ADD c int DEFAULT nextval('s'), ADD d int DEFAULT nextval('u'), ADD e serial
+? ALTER TABLE t ADD f int DEFAULT nextval('s'), ADD g int DEFAULT nextval('s')
+SELECT * FROM t
+
+## The text of a label is not immutable
+CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (e e, s text, CHECK (e::text <> ''))
+CREATE INDEX ON t ((e::text))
+CREATE INDEX ON t (s) WHERE s || e = 'a'
+ALTER TABLE t ADD g text GENERATED ALWAYS AS (e::varchar) STORED
+CREATE FUNCTION label(e) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text'
+CREATE INDEX ON t (label(e)) WHERE e = 'a'
+
+## A deferrable arbiter is an error only for a row that gets to it
+CREATE TABLE t (id int PRIMARY KEY, x int NOT NULL UNIQUE DEFERRABLE); INSERT INTO t VALUES (1, 1)
+INSERT INTO t VALUES (1, 2) ON CONFLICT DO NOTHING
+INSERT INTO t VALUES (2, 2) ON CONFLICT DO NOTHING
+INSERT INTO t VALUES (2, NULL) ON CONFLICT DO NOTHING
+INSERT INTO t SELECT 2, 2 WHERE false ON CONFLICT (x) DO UPDATE SET id = 3

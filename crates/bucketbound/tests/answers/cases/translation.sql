@@ -136,3 +136,10 @@ SELECT word, count(*) FROM fields CROSS JOIN LATERAL (SELECT bill + 1 AS word) l
 ## signs in a chain of powers
 ? SELECT -3 ^ -2 ^ 3
 SELECT -3 ^ -2, (-3 ^ -2) ^ 3
+
+## A constant array need not be a list
+CREATE TABLE t (id int, s text); INSERT INTO t VALUES (1, 'a'), (2, NULL)
+CREATE VIEW long AS SELECT id FROM t WHERE s = ANY (string_to_array(repeat('a,', 400000), ','))
+SELECT * FROM long
+CREATE VIEW empty AS SELECT 1 / (id - 1) = ANY ('{}'::int[]) FROM t
+SELECT * FROM empty

@@ -1,0 +1,50 @@
+//! Scripts whose last request still gets another answer than PostgreSQL's.
+
+use crate::{
+    pair::{Servers, Verdict},
+    wire::Request,
+};
+
+async fn assert_same(script: &str) {
+    let servers = Servers::start().await.unwrap();
+    let mut pair = servers.pair(0).await.unwrap();
+    for sql in script.lines().map(str::trim) {
+        let ours = match pair.compare(&Request::parse(sql)).await.unwrap() {
+            Verdict::Same(_) => continue,
+            Verdict::Refused(ours) | Verdict::Different { ours, real: _ } => ours,
+        };
+        panic!("{sql} gives [{}]", ours.state);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "FETCH NEXT c gives []")]
+async fn known_bug_a_cursor_for_update_gives_a_row_that_was_changed_ahead_of_it() {
+    assert_same(
+        "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)
+         BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY id FOR UPDATE; FETCH c; UPDATE t SET v = 0 WHERE id = 2
+         FETCH NEXT c",
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "UPDATE t SET v = 2 gives []")]
+async fn known_bug_an_orphan_stored_with_triggers_disabled_is_updated_unchecked() {
+    assert_same(
+        "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int REFERENCES p, v int)
+         BEGIN; ALTER TABLE t DISABLE TRIGGER ALL; INSERT INTO t VALUES (1, 1); ALTER TABLE t ENABLE TRIGGER ALL
+         UPDATE t SET v = 2",
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "FROM (SELECT 1))) gives [42601]")]
+async fn known_bug_a_syntax_error_in_a_constraint_may_follow_a_commit() {
+    assert_same(
+        "CREATE TABLE t (a int)
+         INSERT INTO t VALUES (1); COMMIT; ALTER TABLE t ADD CHECK (a IN (SELECT 1 FROM (SELECT 1)))",
+    )
+    .await
+}
