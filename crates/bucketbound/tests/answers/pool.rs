@@ -119,14 +119,16 @@ fn fill(form: &str, main: Merchant, all: &[Merchant], random: &mut SmallRng) -> 
     (sql, is_local)
 }
 
-/// All that the merchants hold.
-fn contents(merchants: &[Merchant]) -> Request {
+/// All that the merchants hold. What may not exist comes after the rest, each in a request of its own.
+fn contents(merchants: &[Merchant]) -> Vec<Request> {
     let mut sql = String::new();
     for (name, written) in merchants {
         let within = format!("pg_namespace n WHERE nspname = '{name}' AND n.oid");
         sql += &format!(
             "SELECT relname, attname FROM pg_class c, pg_attribute, {within} = relnamespace AND attrelid = c.oid
                AND attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'v');
+             SELECT table_name, column_name, domain_schema, udt_schema FROM information_schema.columns
+               WHERE table_schema = '{name}';
              SELECT typname FROM pg_type, {within} = typnamespace AND typtype IN ('e', 'd');
              SELECT proname FROM pg_proc, {within} = pronamespace;
              SELECT last_value, is_called FROM {written}.numbers;
@@ -135,7 +137,13 @@ fn contents(merchants: &[Merchant]) -> Request {
         );
         sql.extend(TABLES.map(|table| format!("SELECT * FROM {written}.{table};")));
     }
-    Request { without_modifiers: true, ..Request::parse(&sql) }
+    let optional =
+        merchants.iter().flat_map(|(_, written)| ["made", "shown"].map(|it| format!("TABLE {written}.{it}")));
+    [sql]
+        .into_iter()
+        .chain(optional)
+        .map(|sql| Request { without_modifiers: true, ..Request::parse(&sql) })
+        .collect()
 }
 
 async fn on_both(pair: &mut Pair, sql: &str) -> Result<()> {
@@ -177,12 +185,14 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
                 bail!("seed {seed}, after {choice}: {}", report(&request, &ours, &real))
             }
         }
-        match watcher.compare(&contents).await? {
-            Verdict::Same(reply) | Verdict::Refused(reply) => {
-                ensure!(reply.state.is_empty(), "{}", reply.message)
-            }
-            Verdict::Different { ours, real } => {
-                bail!("seed {seed}, after {choice}: {}", report(&request, &ours, &real))
+        for (at, look) in contents.iter().enumerate() {
+            match watcher.compare(look).await? {
+                Verdict::Same(reply) | Verdict::Refused(reply) => {
+                    ensure!(reply.state.is_empty() || (at > 0 && reply.state == "42P01"), "{}", reply.message)
+                }
+                Verdict::Different { ours, real } => {
+                    bail!("seed {seed}, after {choice}: {}", report(&request, &ours, &real))
+                }
             }
         }
     }

@@ -11,7 +11,7 @@ use std::{pin::pin, sync::Arc};
 
 use sql::{
     Leads, PUBLIC, Reached, Statement,
-    scan::{Query, Subject},
+    scan::{Asked, Query, Subject},
 };
 use values::{Result, SqlError};
 
@@ -33,26 +33,33 @@ impl<B: Backend> Session<'_, B> {
         statement: &mut Statement,
         routed: Arc<str>,
     ) -> Result<Arc<str>> {
-        let mut named: Vec<Arc<str>> = match &query.names.subject {
+        let mut named = Vec::new();
+        match &query.names.subject {
             Subject::Unsaid if query.reads_only_catalog() && query.may_ask_by_oid(&statement.arguments) => {
-                Vec::from_iter(self.last_database.clone())
+                named.extend(
+                    self.last_database.iter().map(|name| Asked { name: name.to_string(), is_exact: true }),
+                );
             }
-            Subject::Schemas(schemas) if query.names.system_tables => (schemas.iter())
-                .filter_map(|schema| control::operand(schema, &statement.arguments).ok())
-                .map(|name| if name == PUBLIC { self.own.clone() } else { name.into() })
-                .collect(),
-            _ => Vec::new(),
-        };
+            Subject::Schemas(filters) if query.names.system_tables => {
+                for filter in filters {
+                    named.extend(filter.asked(&statement.arguments)?);
+                }
+            }
+            _ => {}
+        }
         named.sort_unstable();
         named.dedup();
         let mut found = None;
-        for name in named {
+        for asked in named {
+            let name = if asked.name == PUBLIC { self.own.clone() } else { asked.name.as_str().into() };
             // A database that the role may not read is passed over just like one that is not there.
             let is_visible = name == routed
                 || (self.access.check_reading(&name).is_ok()
                     && self.is_there(&name, &routed, self.as_of()).await?);
-            if is_visible && found.replace(name).is_some() {
+            if is_visible && found.replace(name.clone()).is_some_and(|earlier| earlier != name) {
                 return Err(two_catalogs());
+            } else if !is_visible && !asked.is_exact {
+                return Err(asked.refusal());
             }
         }
         let Some(database) = found.filter(|database| *database != routed) else { return Ok(routed) };

@@ -13,6 +13,7 @@ mod copy;
 mod cursor;
 mod declare;
 mod explain;
+mod filter;
 mod keyword;
 mod lexer;
 mod names;
@@ -30,6 +31,7 @@ pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::split_names;
 pub use declare::{Declaration, Motion};
 pub(crate) use explain::{EXPLAIN, EXPLAIN_ANALYZE};
+pub use filter::Asked;
 pub use names::Names;
 pub(crate) use outline::Outline;
 pub use placement::Placement;
@@ -43,7 +45,7 @@ use self::{
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
 };
-use crate::{Arguments, Effect, PUBLIC, catalog::Name, grammar, syntax};
+use crate::{Arguments, Effect, PUBLIC, catalog::Name, grammar, syntax, system};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -91,20 +93,40 @@ impl Query {
         words.any(|word| CLOCKS.iter().any(|clock| word.eq_ignore_ascii_case(clock)))
     }
 
-    /// Whether it may look for something by its oid. A bound such as `LIMIT 50000` is no such number.
+    /// Whether it may look for something by its oid. A bound such as `LIMIT 50000` is no such number, and
+    /// nor is one that is compared with a column of another type.
     pub fn may_ask_by_oid(&self, arguments: &Arguments) -> bool {
-        const BEFORE_BOUND: [&str; 8] = ["<", "<=", ">", ">=", "<>", "!=", "limit", "offset"];
+        const BEFORE_BOUND: [&str; 8] = ["< =", "<", "> =", ">", "! =", "limit", "offset", "between"];
         let (text, mut tokens) = (&*self.template, Vec::new());
         let oids = Vec::from_iter(arguments.iter().map(|argument| argument.may_be_oid()));
-        oids.contains(&true)
-            && Lexer::new(text).next_statement(&mut tokens).is_ok()
-            && tokens.windows(2).any(|pair| {
-                pair[1].kind == Kind::Parameter
-                    && pair[1].text(text)[1..]
-                        .parse()
-                        .is_ok_and(|number: usize| oids.get(number - 1) == Some(&true))
-                    && !BEFORE_BOUND.iter().any(|word| pair[0].text(text).eq_ignore_ascii_case(word))
-            })
+        if !oids.contains(&true) || Lexer::new(text).next_statement(&mut tokens).is_err() {
+            return false;
+        }
+        let says =
+            |token: &Token, words: &[&str]| words.iter().any(|it| token.text(text).eq_ignore_ascii_case(it));
+        let ends_in_bound = |tokens| {
+            let mut cursor = Cursor::new(text, tokens);
+            cursor.eat_any(&BEFORE_BOUND) && cursor.rest.is_empty()
+        };
+        let mut compared = None;
+        (1..tokens.len()).any(|at| {
+            let (before, token, next) = (&tokens[at - 1], &tokens[at], tokens.get(at + 1));
+            if before.is_name() && !says(before, &["in", "any", "array"]) {
+                // Drivers also join with lists of oids, as in `(SELECT 1 AS attnum, 16390 AS oid)`.
+                compared = Some(before).filter(|_| {
+                    token.kind == Kind::Operator || says(token, &["in"]) || says(before, &["and"])
+                });
+            }
+            let is_other_column =
+                |name: &Token| says(name, &["and"]) || system::holds_no_oid(&cursor::name(text, name));
+            token.kind == Kind::Parameter
+                && token.text(text)[1..]
+                    .parse()
+                    .is_ok_and(|number: usize| oids.get(number - 1) == Some(&true))
+                && !(at.saturating_sub(2)..at).any(|from| ends_in_bound(&tokens[from..at]))
+                && (next.is_some_and(|next| says(next, &["=", "::"]))
+                    || !compared.is_some_and(is_other_column))
+        })
     }
 
     pub fn reads_only_catalog(&self) -> bool {

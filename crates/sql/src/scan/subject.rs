@@ -3,10 +3,9 @@
 use super::{
     Operand, control,
     cursor::{self, Cursor},
-    lexer::{Kind, Token},
+    filter::{self, Filter},
+    lexer::Token,
 };
-
-const SCHEMA_COLUMNS: &[&str] = &["nspname", "schemaname", "schema_name", "table_schema"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Subject {
@@ -15,7 +14,7 @@ pub enum Subject {
     /// Whatever the search path makes visible.
     SearchPath,
     /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
-    Schemas(Vec<Operand>),
+    Schemas(Vec<Filter>),
     /// It reads nothing of `pg_database` but `WHERE datname = ...`.
     Database(Operand),
     /// The same, with `current_database()`.
@@ -26,7 +25,7 @@ impl Subject {
     pub(super) fn of(mut cursor: Cursor) -> Self {
         let is_list = |token: &&Token| token.is_name() && cursor::name(cursor.text, token) == "pg_database";
         let lists_once = cursor.rest.iter().filter(is_list).count() == 1;
-        let (mut subject, mut schemas) = (Self::Unsaid, Vec::new());
+        let (mut subject, mut schemas, tokens) = (Self::Unsaid, Vec::new(), cursor.rest);
         while let [_, rest @ ..] = cursor.rest {
             if cursor.eat_any(&[
                 "pg_table_is_visible",
@@ -39,16 +38,13 @@ impl Subject {
                 if let Some(only) = only_database(cursor).filter(|_| schemas.is_empty()) {
                     return only;
                 }
-            } else if cursor.eat_any(SCHEMA_COLUMNS) {
-                schemas.extend(compared_with(&mut cursor));
-            } else if let Some(schema) = compared_to(cursor) {
-                schemas.push(schema);
-                cursor.rest = rest;
             } else {
+                schemas.extend(filter::around(cursor.text, tokens, tokens.len() - cursor.rest.len()));
                 cursor.rest = rest;
             }
         }
-        schemas.retain(|it| !matches!(it, Operand::Constant(name) if name.starts_with("pg_") || name == "information_schema"));
+        // What names only the system's schemas says nothing of the database.
+        schemas.retain(|it| !it.is_idle());
         if schemas.is_empty() { subject } else { Self::Schemas(schemas) }
     }
 }
@@ -71,26 +67,4 @@ fn only_database(mut cursor: Cursor) -> Option<Subject> {
     let has_or = cursor.rest.iter().any(|token| token.text(cursor.text).eq_ignore_ascii_case("or"));
     (cursor.rest.is_empty() || cursor.eat_any(&[")", "order", "limit"]) || (cursor.eat("and") && !has_or))
         .then_some(subject)
-}
-
-/// As in `'m1' = n.nspname`.
-fn compared_to(mut cursor: Cursor) -> Option<Operand> {
-    let schema = control::operand(&mut cursor).filter(|_| cursor.eat("="))?;
-    if let [_, dot, rest @ ..] = cursor.rest
-        && dot.kind == Kind::Dot
-    {
-        cursor.rest = rest;
-    }
-    cursor.eat_any(SCHEMA_COLUMNS).then_some(schema)
-}
-
-fn compared_with(cursor: &mut Cursor) -> Vec<Operand> {
-    if cursor.eat_any(&["in (", "= any ( array ["]) {
-        return std::iter::from_fn(|| control::operand(cursor).inspect(|_| _ = cursor.eat(","))).collect();
-    } else if cursor.eat("=") {
-        return Vec::from_iter(control::operand(cursor));
-    }
-    let pattern = cursor.eat("operator ( pg_catalog . ~ )").then(|| cursor.string().ok()).flatten();
-    let name = pattern.as_deref().and_then(|pattern| pattern.strip_prefix("^(")?.strip_suffix(")$"));
-    Vec::from_iter(name.map(|name| Operand::Constant(name.into())))
 }

@@ -52,7 +52,7 @@ impl Builtin {
         Self { optional, ..self }
     }
 
-    const fn takes_nulls(self) -> Self {
+    pub(super) const fn takes_nulls(self) -> Self {
         Self { strict: false, ..self }
     }
 

@@ -29,7 +29,7 @@ pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin};
 pub use postgres::{is_reserved, type_named};
-pub use table::{SystemColumn, SystemTable, columns, shelve, table};
+pub use table::{SystemColumn, SystemTable, columns, holds_no_oid, shelve, table};
 pub use updatable::spans_rows;
 
 use crate::{catalog::Id, namespace::SYSTEM_SCHEMAS, sqlite::context::Context};

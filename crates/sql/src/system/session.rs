@@ -123,8 +123,13 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .optional(1),
     define("set_config", &[Text, Text, Bool], Text, |_, _| {
-        Err(SqlError::unsupported("set_config beside anything else", "Call it in a SELECT of its own."))
-    }),
+        Err(SqlError::unsupported(
+            "set_config with NULL or an expression, or beside anything else,",
+            "Call it in a SELECT of its own, with strings or parameters. For NULL, use RESET.",
+        ))
+    })
+    .takes_nulls()
+    .has_effects(),
     // Behind `has_table_privilege` and its kin: the catalog that lists the object, the role, the object, the rights.
     define("pg_has_privilege", &[Text, Text, Oid, Text], Bool, has_privilege),
     // These hand a relation's oid back if it has the column.

@@ -136,6 +136,12 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     })
 });
 
+/// Whether the catalogs have columns of this name, and none of them is for oids.
+pub fn holds_no_oid(column: &str) -> bool {
+    let mut named = ALL.iter().flat_map(|table| &table.columns).filter(|own| own.name == column).peekable();
+    named.peek().is_some() && named.all(|own| own.ty.element().unwrap_or(own.ty) != Type::Oid)
+}
+
 /// As in PostgreSQL, `pg_catalog` is searched before the database's own tables.
 pub fn table(Name { schema, name }: &Name, path: &[Id]) -> Option<&'static SystemTable> {
     let schema = match schema.as_deref() {
