@@ -94,3 +94,31 @@ pub fn clearings(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<
     }
     all
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        advisory::{Hold, Key, Lock},
+        catalog::Namespace,
+    };
+
+    /// An earlier release let a session give its schema any name.
+    #[test]
+    fn a_renamed_schema_is_dropped_by_its_exact_name() {
+        let hold =
+            Hold { lock: Lock { key: Key::Temporary, is_shared: true }, node: 1, process: 1, token: 1 };
+        let mut catalog = Catalog::default();
+        catalog.schemas.push(Namespace {
+            id: 20_000,
+            name: "Public".into(),
+            comment: None,
+            holder: Some(hold),
+        });
+        let change = Change { remove: vec![hold], ..Change::default() };
+        assert_eq!(
+            &*clearings(&catalog, &change, &change.statement())[0].template,
+            "DROP SCHEMA \"Public\" CASCADE"
+        );
+    }
+}
