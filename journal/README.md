@@ -160,3 +160,118 @@ Entries keep the words of their day. The code has since taken the ones that data
 - [A load generator that is cheap, honest, and checks every answer](load-generator.md)
 - [Setting PostgreSQL up as a fair rival](postgres-as-a-rival.md)
 - [Benchmarks of earlier builds](earlier-benchmarks.md)
+
+## Bugs at the edges
+
+How the fixes were checked, and what they cost:
+
+- [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
+- [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
+- [A second reading of the fixes to names](second-reading-names.md)
+- [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
+- [A second reading of the translator's fixes](second-reading-the-translator.md)
+
+One entry for each bug: how it showed, its cause, the fix and its test.
+
+- [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md)
+- [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md)
+- [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
+- [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md)
+- [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md)
+- [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
+- [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
+- [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
+- [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md)
+- [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md)
+- [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md)
+- [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md)
+- [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md)
+- [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md)
+- [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md)
+- [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md)
+- [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md)
+- [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
+- [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)
+- [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md)
+- [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md)
+- [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
+- [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md)
+- [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
+- [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
+- [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)
+- [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md)
+- [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
+- [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
+- [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
+- [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md)
+- [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md)
+- [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md)
+- [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md)
+- [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md)
+- [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md)
+- [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md)
+- [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md)
+- [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
+- [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)
+- [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md)
+- [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md)
+- [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md)
+- [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md)
+- [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md)
+- [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md)
+- [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md)
+- [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md)
+- [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md)
+- [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md)
+- [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md)
+- [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md)
+- [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md)
+- [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md)
+- [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md)
+- [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md)
+- [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md)
+- [The larger side of a healed split refused every client](bug-larger-side-stays-cordoned.md)
+- [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md)
+- [An advisory lock stayed with a session that could never release it](bug-lock-is-held-for-ever.md)
+- [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md)
+- [A login with `as_of=now` read 1970](bug-login-as-of-now-read-1970.md)
+- [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md)
+- [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md)
+- [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md)
+- [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md)
+- [A node whose large uploads were lost kept its database out for minutes](bug-lost-large-uploads-keep-a-database-out.md)
+- [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md)
+- [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md)
+- [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md)
+- [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md)
+- [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md)
+- [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md)
+- [One large write in the log kept small ones out](bug-one-large-write-kept-small-ones-out.md)
+- [One node behind a firewall, or with a racing clock, fenced all the others](bug-one-node-fences-all-the-others.md)
+- [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md)
+- [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md)
+- [Any session could read and change another's temporary tables](bug-others-temporary-tables.md)
+- [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md)
+- [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md)
+- [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md)
+- [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md)
+- [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md)
+- [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md)
+- [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md)
+- [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md)
+- [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
+- [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
+- [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md)
+- [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md)
+- [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md)
+- [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md)
+- [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md)
+- [A key that we had not written could kill every node](bug-stray-keys-stop-nodes.md)
+- [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md)
+- [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md)
+- [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md)
+- [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md)
+- [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md)
+- [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md)
+- [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
+- [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)
