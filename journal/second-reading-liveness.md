@@ -44,3 +44,8 @@ Nothing was found in the new code.
 The last five are older than these fixes, or are cases that they did not reach. No cure for them has been tried.
 
 Two open bugs still have no test, since each needs real processors to be saturated: a drain that pauses a database for over 2 s, and one role's flood of brief transactions.
+
+## What this reading changed, read by a third
+
+`holds` in `outages.rs` tries 40 seeds where it tried one. Each test there still has to fail with its own message, and a fix must now pass them all, so it is stricter.
+The edits of `now-without-the-silent` and `last-rows-stay` drop the same rules as before, and `answers/pool.rs` only gained comparisons.
