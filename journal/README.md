@@ -168,6 +168,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
 - [A second reading of the fixes to names](second-reading-names.md)
+- [A second reading of the fixes for sessions](second-reading-sessions.md)
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 
