@@ -7,5 +7,5 @@
 **Fix.** Its coordinator runs it again, up to three times, with the patience of work that has run once. Counting the gateway's second from the abort was tried first. That also runs
 a whole aborted chain of brief payments again, which kept their clients waiting in `connections_are_reset_under_a_chain`.
 
-**Test.** `a_slow_payment_is_run_again_after_an_abort`. The audit has not been run again on a quiet machine. On a busy one, before this fix, 3 refusals in 4,000 took 5.2 to 6.9 s
+**Test.** `a_slow_payment_is_run_again_after_an_abort`. The audit has not been run again on a quiet machine. On a busy one, before this fix, 3 refusals in 931 took 5.2 to 6.9 s
 because an owner could not be reached, and this does not mend those.
