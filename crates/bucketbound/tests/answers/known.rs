@@ -48,3 +48,35 @@ async fn known_bug_a_syntax_error_in_a_constraint_may_follow_a_commit() {
     )
     .await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "SELECT * FROM t ORDER BY id gives []")]
+async fn known_bug_new_columns_draw_one_after_another_through_a_domain() {
+    assert_same(
+        "CREATE SEQUENCE s; CREATE DOMAIN number bigint DEFAULT nextval('s')
+         CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+         ALTER TABLE t ADD a number, ADD b number
+         SELECT * FROM t ORDER BY id",
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "gives [42704]")]
+async fn known_bug_a_valid_name_of_a_domain_is_not_found_by_prepare() {
+    assert_same(
+        "CREATE DOMAIN cents bigint
+         PREPARE p (cents) AS SELECT $1",
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "gives [42883]")]
+async fn known_bug_a_valid_name_of_a_function_is_not_found_beside_a_lock() {
+    assert_same(
+        "CREATE FUNCTION key() RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'
+         SELECT pg_try_advisory_xact_lock(key())",
+    )
+    .await
+}
