@@ -51,11 +51,11 @@ async fn known_bug_a_syntax_error_in_a_constraint_may_follow_a_commit() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "SELECT * FROM t ORDER BY id gives []")]
-async fn known_bug_new_columns_draw_one_after_another_through_a_domain() {
+async fn known_bug_new_columns_draw_one_after_another_through_a_function() {
     assert_same(
-        "CREATE SEQUENCE s; CREATE DOMAIN number bigint DEFAULT nextval('s')
+        "CREATE SEQUENCE s; CREATE FUNCTION f() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('s')$$
          CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
-         ALTER TABLE t ADD a number, ADD b number
+         ALTER TABLE t ADD a bigint DEFAULT f(), ADD b bigint DEFAULT f()
          SELECT * FROM t ORDER BY id",
     )
     .await
