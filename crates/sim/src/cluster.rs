@@ -19,6 +19,7 @@ use crate::{
     liveness::Harms,
     millis,
     network::{CLIENTS, Wires},
+    speeds::Speeds,
 };
 
 /// A node's process, from its start to its death.
@@ -42,6 +43,7 @@ pub struct Cluster {
     pub workload: Workload,
     pub executor: Executor,
     pub(crate) harms: Harms,
+    pub(crate) speeds: Speeds,
     machines: Machines,
 }
 
@@ -57,8 +59,8 @@ impl Cluster {
             Arc::new(move |node| Box::pin(std::future::ready(connect(&wires, &machines, &world, node))))
         };
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
-        let (executor, harms) = (executor.clone(), Harms::default());
-        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, machines }
+        let (executor, harms, speeds) = (executor.clone(), Harms::default(), Speeds::default());
+        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
     }
 
     pub async fn sleep(&self, duration: Duration) {

@@ -28,6 +28,7 @@ mod partial;
 mod past;
 mod run;
 mod setup;
+mod speeds;
 mod store;
 mod stories;
 mod storm;

@@ -121,6 +121,7 @@ impl Story {
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
         let mut history = cluster.workload.finish().await;
         history.excused.push(Duration::ZERO..faults_ended);
+        cluster.speeds.explain_timeouts(&mut history);
 
         let findings = check(&history);
         if !findings.passed() {
@@ -149,7 +150,7 @@ pub fn heal(cluster: &Cluster) {
         cluster.wires.set_filtered(node, false);
         cluster.machines().for_each(|peer| cluster.wires.set_rejected(node, peer, false));
         cluster.bucket.set_conflicting(node, false);
-        cluster.process(node, |process| process.set_clock_speed(100));
+        cluster.set_clock_speed(node, 100);
         cluster.wake(node);
     }
 }

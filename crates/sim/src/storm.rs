@@ -218,10 +218,7 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         }
         Fault::Drift => {
             let percent = dice.pick(&[0, 10, 70, 150, 400, 1500]);
-            hold(&|drifts| {
-                cluster.process(node, |it| it.set_clock_speed(if drifts { percent } else { 100 }))
-            })
-            .await;
+            hold(&|drifts| cluster.set_clock_speed(node, if drifts { percent } else { 100 })).await;
         }
         Fault::Jump => {
             let (ahead, wall_micros) = (dice.any_scale(millis(50), secs(1000)), dice.bits() as i64 >> 32);
@@ -281,7 +278,7 @@ async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
         cluster.denounce(node);
     }
     cluster.sleep(lasts).await;
-    cluster.process(node, |process| process.set_clock_speed(100));
+    cluster.set_clock_speed(node, 100);
     cluster.wake(node);
 }
 

@@ -142,8 +142,11 @@ impl World {
         // The preamble.
         to.write_u64(from.read_u64().await?).await?;
         loop {
-            let mut body = vec![0; from.read_u32_le().await? as usize];
-            from.read_exact(&mut body).await?;
+            // On a connection through a third node, what we take for a length may be part of a second preamble.
+            let (length, mut body) = (from.read_u32_le().await?, Vec::new());
+            if (&mut from).take(length.into()).read_to_end(&mut body).await? < length as usize {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
             let bytes = match &mut *self.tamper.lock() {
                 Some(tamper) => tamper(body, &mut self.random.lock()),
                 None => framed(&body),
