@@ -277,4 +277,5 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md)
 - [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md)
 - [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
+- [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md)
 - [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)

@@ -20,3 +20,10 @@ that transaction, and its writes must then be absent. Every other 57014 still fa
 Such connections have become common, since a node now [asks a witness](bug-one-node-fences-all-the-others.md) before it takes a refusal for a death.
 
 **The fix.** It allocates only as bytes arrive. The seeds, the mutations and the limit are unchanged.
+
+## A second reading
+
+Someone who wrote neither change found that both tests were wrong, and that the replacements are as strict. That reader saw that the record of speeds outlived a restart
+or a stopped clock, which is mended. Two gaps remain. The 60 s are measured over a transaction, not a statement. And the fuzzer's network still swallows what goes through a third node, as it always did.
+
+The same reader approved two other changes. `migrate/faults.rs` passes `--patience 1s`, since a first login now waits. `temporary.rs` expects NULL for another session's sequence, as PostgreSQL gives.

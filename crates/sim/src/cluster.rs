@@ -133,6 +133,7 @@ impl Cluster {
 
     /// As [`Cluster::start`], with the id that an earlier node left on its disk.
     pub fn start_as(&self, node: usize, id: NodeId) {
+        self.note_speed(node, 100);
         if self.started(node).is_some() {
             return;
         }

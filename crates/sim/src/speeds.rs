@@ -5,7 +5,7 @@ use std::time::Duration;
 use lab::history::{History, Outcome};
 use parking_lot::Mutex;
 
-use crate::{Cluster, secs};
+use crate::{Cluster, executor::Process, secs};
 
 /// The default, which the workload leaves alone.
 const STATEMENT_TIMEOUT: Duration = secs(60);
@@ -42,10 +42,16 @@ impl Speeds {
 
 impl Cluster {
     pub(crate) fn set_clock_speed(&self, node: usize, percent: u32) {
-        self.process(node, |process| {
-            self.speeds.0.lock().push((self.workload.now(), node, percent));
-            process.set_clock_speed(percent.into());
-        });
+        self.process(node, |process| self.set_speed_of(process, node, percent));
+    }
+
+    pub(crate) fn set_speed_of(&self, process: &Process, node: usize, percent: u32) {
+        self.note_speed(node, percent);
+        process.set_clock_speed(percent.into());
+    }
+
+    pub(crate) fn note_speed(&self, node: usize, percent: u32) {
+        self.speeds.0.lock().push((self.workload.now(), node, percent));
     }
 }
 

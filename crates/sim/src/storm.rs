@@ -273,7 +273,7 @@ async fn strike(cluster: &Cluster, node: usize, lasts: Duration) {
     }
     cluster.pause(node);
     // A virtual machine's clock may stop with it, so that it cannot tell.
-    cluster.process(node, |process| process.set_clock_speed(dice.pick(&[0, 100])));
+    cluster.process(node, |process| cluster.set_speed_of(process, node, dice.pick(&[0, 100])));
     if blow == Blow::Depose {
         cluster.denounce(node);
     }
