@@ -225,6 +225,8 @@ impl Participant {
         }
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 
+        // A log that is already too late to take a lock may be cut off, and waiting would stall the other shards twice.
+        let longer_deadline = longer_deadline.filter(|_| !self.time_to_vote(Duration::ZERO).is_zero());
         let grace =
             longer_deadline.unwrap_or_default().saturating_sub(self.decisions.vote_deadline()) * 2 / 3;
         self.await_durable(&ticket.gate, grace).await?;
