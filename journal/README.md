@@ -181,6 +181,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
 - [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md)
 - [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md)
+- [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md)
 - [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
 - [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)

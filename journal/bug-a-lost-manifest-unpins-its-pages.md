@@ -9,3 +9,5 @@ so it was dropped. Its pages then expired, and the copy could no longer be read.
 A pin that did come too late now holds those too, until its fork deletes it. Only such a pin costs requests: a LIST and a GET.
 
 **Test.** `a_copy_keeps_its_pages_though_the_manifest_that_it_pinned_is_lost`, in `sim/tests/lost_objects.rs`.
+
+This fix hid the deliberate mistake `vouch-during-expiry`, which deletes a pinned manifest, since the copy's pages now survive that. Its story therefore also checks that the manifest is kept.

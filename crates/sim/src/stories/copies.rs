@@ -156,7 +156,19 @@ pub async fn a_lent_image_goes_while_pins_are_listed(cluster: &Cluster) -> Step 
     drop(listing);
     cluster.insist("DROP DATABASE shop").await?;
     cluster.sleep(4 * EXPIRY).await;
+    // The copy's rows would not show this, since expiry spares the pages of a pinned manifest that is lost.
+    let is_kept = |pin: &String| manifest_of(pin).is_some_and(|key| !cluster.bucket.keys(&key).is_empty());
+    if !cluster.bucket.keys("/db/shop/manifest-").iter().any(is_kept) {
+        return Err(Halt::Wrong("the manifest that the copy has pinned is gone".into()));
+    }
     cluster.must_hold("copy", &[&rows]).await
+}
+
+/// The end of the key of the manifest of `shop` that a pin names. Manifests are listed newest first.
+fn manifest_of(pin: &str) -> Option<String> {
+    let (epoch, number) = pin.split_once("/manifest-")?.1.split('/').next()?.split_once('-')?;
+    let [epoch, number] = [epoch, number].map(|it| u64::from_str_radix(it, 16).ok());
+    Some(format!("/shop/image/{:016x}-{:016x}", !epoch?, !number?))
 }
 
 /// Nobody tries the name again, and still the template's pages must go in the end.
