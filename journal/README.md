@@ -172,7 +172,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
-- [What the edge fixes cost the month-end run is not yet measured](what-the-edge-fixes-cost.md)
+- [The fixes at the edges cost the month-end run 14% more processor time](what-the-edge-fixes-cost.md)
 
 One entry for each bug: how it showed, its cause, the fix and its test.
 

@@ -19,4 +19,4 @@ and [a limit that fell](bug-a-fault-that-ended-shortened-the-limit.md).
 | 236a74f | 2,000 of `storm`, 3,000 of `storm_of_large_transactions`, 900 of `storm_on_a_finite_bucket` | None |
 
 That is far fewer than the 150,000, 40,000 and 3,000 that we set out to run on one build, because the machine was busy. It is too few to show that `storm_on_a_finite_bucket` fails less often
-than it did. What the fixes cost the main job has not been measured. While no node is slow, they add a timer for each vote, and a counter for each entry.
+than it did. What all the fixes together cost the main job is [measured elsewhere](what-the-edge-fixes-cost.md). While no node is slow, they add a timer for each vote, and a counter for each entry.

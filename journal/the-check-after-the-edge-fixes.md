@@ -58,3 +58,8 @@ The five that remain are known issues:
 taken for a database. That has been mended, and the 55 probes that ran again on 5ba1b3e all hold.
 
 Not run: `bench`, `scale`, `chaos --hostile`, and the drivers and frameworks.
+
+## Afterwards, on a release build
+
+The authors then ran the same 85 scripts and the recorder on a release build of daa9c56. The recorder held, with 11,051 commits under 15 faults, and so did 79 scripts.
+The five above still failed. So did one that overloads a server of the bucket, which cost five leases and is a known issue too.

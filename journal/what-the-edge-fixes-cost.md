@@ -1,15 +1,21 @@
-# What the edge fixes cost the month-end run is not yet measured
+# The fixes at the edges cost the month-end run 14% more processor time
 
-We set out to compare `a89d946`, from before the fixes, with `238e224`, by three runs of each in turn on 32 cores:
+We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:
 
 ```sh
 cargo build --locked --release -p bucketbound
 target/release/bucketbound bench --nodes 8 --merchants 40000 --rate 120000 --duration 30s --warm-up 3s --patience 2s
 ```
 
-**No run took place.** We allowed each build from scratch 600 s, which was too little. That of `a89d946` took 557 s, and that of `238e224` was stopped in its last crate.
+| Build | Processor time per transaction (us) | Worst p99 (ms) | Waited for the host's processors (s) |
+|---|---|---|---|
+| `a89d946` | 177, 174, 174 | 222, 171, 189 | 86, 30, 43 |
+| `daa9c56` | 201, 199, 199 | **2,077**, 226, **275** | 68, 17, 69 |
 
-These are likely to cost processor time. None has been measured on this run.
+**The fixes cost 14% more processor time, and two runs of three missed 250 ms.** In the worst, 30,569 transactions were given up and a database went unanswered for 10.2 s.
+We have not found why, and kept no logs of it. Every answer was right in all six runs. A release build from scratch takes 724 s, where it took 550.
+
+These are likely causes of the processor time. None has been measured by itself.
 
 - **No worker goes on standby,** which [had saved time below saturation](bug-standby-strands-a-request.md).
 - **Panics unwind** in release builds, where they used to abort.
