@@ -336,6 +336,7 @@ impl Ledger {
         let held = with_extra(tally.held.get());
         let reserved = match reservation {
             None => 0,
+            Some(reservation) if reservation.is_recalled() => return Err(Refusal::Share),
             Some(reservation) => {
                 // One unit of slack keeps a run that hovers at a boundary away from the pool's lock.
                 let needed = held / FREE_BYTES * FREE_BYTES;

@@ -1,6 +1,9 @@
 //! The memory that all of a node's statements share.
 
-use std::sync::{Arc, Weak};
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,10 +19,15 @@ pub const NEGLIGIBLE_BYTES: usize = 128 << 10;
 /// who hold less than a sixty-fourth of it.
 const KEPT_FOR_THE_MODEST: usize = 8;
 const MODEST: usize = 64;
+/// Enough payers can fill that eighth too. The modest may then overdraw the pool by another, and the payer that
+/// holds most must give its memory back.
+const OVERDRAFT: usize = 8;
 
 pub struct Pool {
     bytes: usize,
     held: Mutex<Held>,
+    /// Whether there is a debtor. Running statements ask too often to take the lock.
+    has_debtor: AtomicBool,
     reclaimer: Mutex<Option<Weak<dyn Reclaim>>>,
 }
 
@@ -33,11 +41,12 @@ pub trait Reclaim: Send + Sync {
 struct Held {
     total: usize,
     by_payer: FxHashMap<Box<str>, usize>,
+    debtor: Option<Box<str>>,
 }
 
 impl Pool {
     pub fn new(bytes: usize) -> Self {
-        Self { bytes, held: Mutex::default(), reclaimer: Mutex::default() }
+        Self { bytes, held: Mutex::default(), has_debtor: false.into(), reclaimer: Mutex::default() }
     }
 
     pub fn reclaim_from(&self, reclaimer: Weak<dyn Reclaim>) {
@@ -71,6 +80,21 @@ impl Pool {
             && (own <= self.bytes / MODEST || free >= self.bytes / KEPT_FOR_THE_MODEST)
     }
 
+    /// At whose expense a payer may hold so much, when the pool cannot spare it.
+    fn lender<'a>(&self, held: &'a Held, own: usize, total: usize) -> Option<&'a str> {
+        let modest = self.bytes / MODEST;
+        if own > modest || total > self.bytes + self.bytes / OVERDRAFT {
+            return None;
+        }
+        let (largest, bytes) = held.by_payer.iter().max_by_key(|&(payer, bytes)| (bytes, payer))?;
+        (*bytes > 2 * modest).then_some(largest)
+    }
+
+    /// The payer that must give its memory back, for as long as the modest have overdrawn the pool.
+    pub fn debtor(&self) -> Option<Box<str>> {
+        self.has_debtor.load(Relaxed).then(|| self.held.lock().debtor.clone())?
+    }
+
     /// A reservation of no bytes yet. The payer is usually a database's name.
     pub fn reservation(self: &Arc<Self>, payer: &str) -> Reservation {
         Reservation { pool: self.clone(), payer: payer.into(), bytes: 0 }
@@ -86,7 +110,8 @@ impl Pool {
         if bytes <= NEGLIGIBLE_BYTES && reservation.is_none() {
             return Ok(());
         }
-        reservation.get_or_insert_with(|| self.reservation(payer)).resize(bytes)
+        let reservation = reservation.get_or_insert_with(|| self.reservation(payer));
+        if reservation.is_recalled() { Err(Refusal::Share) } else { reservation.resize(bytes) }
     }
 }
 
@@ -95,6 +120,13 @@ pub struct Reservation {
     pool: Arc<Pool>,
     payer: Box<str>,
     bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Ask,
+    Borrow,
+    Insist,
 }
 
 impl Reservation {
@@ -109,9 +141,10 @@ impl Reservation {
     /// Shrinking always succeeds. After a refusal the reservation is as it was.
     pub fn resize(&mut self, bytes: usize) -> Result<(), Refusal> {
         loop {
-            match self.change(bytes, false) {
+            match self.change(bytes, Manner::Ask) {
                 Err(_) if self.pool.reclaim_for(&self.payer, bytes - self.bytes) => {}
-                verdict => return verdict,
+                Err(_) => return self.change(bytes, Manner::Borrow),
+                granted => return granted,
             }
         }
     }
@@ -119,24 +152,38 @@ impl Reservation {
     /// Whether its payer holds no more than it could have been granted.
     pub fn is_within_share(&self) -> bool {
         let held = self.pool.held.lock();
-        held.by_payer.get(&self.payer).is_none_or(|&own| self.pool.is_fair(own, held.total))
+        held.by_payer.get(&self.payer).is_none_or(|&own| {
+            self.pool.is_fair(own, held.total) || self.pool.lender(&held, own, held.total).is_some()
+        })
+    }
+
+    /// Whether its holder must end its work, because its payer is the pool's [debtor](Pool::debtor).
+    pub fn is_recalled(&self) -> bool {
+        self.bytes > 0
+            && self.pool.has_debtor.load(Relaxed)
+            && self.pool.held.lock().debtor.as_ref() == Some(&self.payer)
     }
 
     /// For memory that is in use already. If that is too much, whatever is asked for next is refused.
     pub fn insist(&mut self, bytes: usize) {
-        self.change(bytes, true).expect("nothing is refused to one who insists");
+        self.change(bytes, Manner::Insist).expect("nothing is refused to one who insists");
     }
 
-    fn change(&mut self, bytes: usize, insists: bool) -> Result<(), Refusal> {
+    fn change(&mut self, bytes: usize, manner: Manner) -> Result<(), Refusal> {
         if bytes == self.bytes {
             return Ok(());
         }
         let mut held = self.pool.held.lock();
         let total = (held.total - self.bytes).saturating_add(bytes);
         let own = (held.by_payer.get(&self.payer).unwrap_or(&0) - self.bytes).saturating_add(bytes);
-        if bytes > self.bytes && !insists && !self.pool.is_fair(own, total) {
-            return Err(Refusal::Share);
+        if bytes > self.bytes && manner != Manner::Insist && !self.pool.is_fair(own, total) {
+            let lender = (manner == Manner::Borrow).then(|| self.pool.lender(&held, own, total));
+            held.debtor = Some(lender.flatten().ok_or(Refusal::Share)?.into());
         }
+        if total <= self.pool.bytes || (own == 0 && held.debtor.as_ref() == Some(&self.payer)) {
+            held.debtor = None;
+        }
+        self.pool.has_debtor.store(held.debtor.is_some(), Relaxed);
         match own {
             0 => held.by_payer.remove(&self.payer),
             _ => held.by_payer.insert(self.payer.clone(), own),

@@ -2,16 +2,49 @@
 
 use std::sync::Arc;
 
-use account::Pool;
+use account::{Account, Pool, Refusal, Reservation, Terms};
 
-/// Each stays within its share, and the last eight hold little enough to pass for modest.
-#[test]
-#[should_panic(expected = "a dozen tenants have taken the pool")]
-fn known_bug_a_dozen_tenants_take_a_pool() {
-    let pool = Arc::new(Pool::new(6400));
-    let mut greedy = Vec::from_iter((0..12).map(|tenant| pool.reservation(&tenant.to_string())));
+const MIB: usize = 1 << 20;
+
+/// Each stays within its share, and all but the first two hold little enough to pass for modest.
+fn take_all(pool: &Arc<Pool>, tenants: std::ops::Range<usize>) -> Vec<Reservation> {
+    let mut greedy = Vec::from_iter(tenants.map(|tenant| pool.reservation(&tenant.to_string())));
     for reservation in &mut greedy {
-        while reservation.resize(reservation.bytes() + 1).is_ok() {}
+        while reservation.resize(reservation.bytes() + pool.size_in_bytes() / 6400).is_ok() {}
     }
-    assert!(pool.reservation("honest").resize(64).is_ok(), "a dozen tenants have taken the pool");
+    greedy
+}
+
+#[test]
+fn a_dozen_tenants_leave_room_at_the_expense_of_the_largest() {
+    let pool = Arc::new(Pool::new(6400));
+    let mut greedy = take_all(&pool, 0..12);
+    assert_eq!(pool.reservation("honest").resize(64), Ok(()));
+    assert_eq!(pool.debtor().as_deref(), Some("0"));
+    assert!(greedy.remove(0).is_recalled() && !greedy.iter().any(Reservation::is_recalled));
+    assert_eq!(pool.debtor(), None);
+}
+
+#[test]
+fn a_debtor_that_gives_nothing_back_costs_an_eighth_more() {
+    let pool = Arc::new(Pool::new(6400));
+    let _greedy = take_all(&pool, 0..100);
+    assert_eq!(pool.bytes_held(), 7200);
+}
+
+#[test]
+fn a_debtors_running_statement_is_refused_though_it_asks_for_no_more() {
+    let pool = Arc::new(Pool::new(6400 * MIB));
+    let reservation = Some(pool.reservation("largest"));
+    let _account = Account::open(Terms {
+        steps: None,
+        stop: None,
+        memory_bytes: usize::MAX / 4,
+        scratch_bytes: 0,
+        reservation,
+    });
+    account::allocated(4000 * MIB as isize);
+    assert_eq!(account::review(), Ok(()));
+    let _greedy = take_all(&pool, 0..12);
+    assert_eq!(account::review(), Err(Refusal::Share));
 }

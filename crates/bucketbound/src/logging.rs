@@ -3,40 +3,89 @@
 //! A write there fails if its disk is full or its reader has gone, and blocks for ever if its reader is
 //! stuck. Nodes log most when a peer has died, which is just when the others must carry on. So lines go
 //! into a bounded buffer, one thread of our own empties it, and what does not fit or cannot be written
-//! is dropped and counted.
+//! is dropped and counted. Only the audit log's lines are kept beyond that, for [`crate::audit`].
 
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
+    collections::BTreeMap,
     fs::File,
     io::{self, Write},
     os::fd::AsFd,
     panic::PanicHookInfo,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
+use tracing_subscriber::fmt::MakeWriter;
 
 /// Some five thousand lines. As much again may be on its way out.
 const BUFFER_BYTES: usize = 1 << 20;
+/// So many of the audit log's lines wait while neither standard error nor the bucket takes any.
+const MOST_AUDIT_LINES: usize = 50_000;
 /// How long an ending process waits for its last lines.
 const PARTING: Duration = Duration::from_secs(1);
 
 struct State {
     waiting: Vec<u8>,
-    is_writing: bool,
+    writing_since: Option<Instant>,
     dropped_lines: u64,
+    audit_lines: u64,
+    /// The numbers of the audit log's lines that are in `waiting`.
+    waiting_audit: Vec<u64>,
+    /// Those that have not been written, by number.
+    unwritten_audit: BTreeMap<u64, Vec<u8>>,
 }
 
-static STATE: Mutex<State> = Mutex::new(State { waiting: Vec::new(), is_writing: false, dropped_lines: 0 });
+impl State {
+    fn is_busy(&self) -> bool {
+        self.writing_since.is_some() || !self.waiting.is_empty()
+    }
+}
+
+static STATE: Mutex<State> = Mutex::new(State {
+    waiting: Vec::new(),
+    writing_since: None,
+    dropped_lines: 0,
+    audit_lines: 0,
+    waiting_audit: Vec::new(),
+    unwritten_audit: BTreeMap::new(),
+});
 static CHANGED: Condvar = Condvar::new();
+/// For the one task that settles the audit log's lines.
+static AUDIT_CHANGED: Notify = Notify::const_new();
+
+pub struct Logs;
+
+impl MakeWriter<'_> for Logs {
+    type Writer = Log;
+
+    fn make_writer(&self) -> Log {
+        Log { is_audit: false }
+    }
+
+    fn make_writer_for(&self, event: &tracing::Metadata) -> Log {
+        Log { is_audit: event.target() == "audit" }
+    }
+}
 
 /// Takes each write as whole lines, and neither blocks nor fails.
-pub struct Log;
+pub struct Log {
+    is_audit: bool,
+}
 
 impl Write for Log {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
         let mut state = STATE.lock();
-        if state.waiting.len() + lines.len() > BUFFER_BYTES {
+        let fits = state.waiting.len() + lines.len() <= BUFFER_BYTES;
+        if self.is_audit && state.unwritten_audit.len() < MOST_AUDIT_LINES {
+            let number = state.audit_lines;
+            state.audit_lines += 1;
+            state.unwritten_audit.insert(number, lines.into());
+            state.waiting_audit.extend(fits.then_some(number));
+            AUDIT_CHANGED.notify_one();
+        }
+        if !fits {
             state.dropped_lines += count_lines(lines);
         } else {
             state.waiting.extend_from_slice(lines);
@@ -79,16 +128,40 @@ fn on_panic(panic: &PanicHookInfo) {
 
 /// Adds a line as it is, whatever the log's filter and format.
 pub fn say(line: &str) {
-    let _ = Log.write_all(format!("{line}\n").as_bytes());
+    let _ = Logs.make_writer().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Waits a little for what has been logged to be written.
 pub fn finish() {
-    CHANGED.wait_while_for(&mut STATE.lock(), |state| state.is_writing || !state.waiting.is_empty(), PARTING);
+    CHANGED.wait_while_for(&mut STATE.lock(), |state| state.is_busy(), PARTING);
 }
 
 pub fn dropped_lines() -> u64 {
     STATE.lock().dropped_lines
+}
+
+pub fn audit_lines() -> u64 {
+    STATE.lock().audit_lines
+}
+
+/// Waits for more than the first `settled` lines of the audit log, and then for standard error to take them. Returns how many
+/// lines that makes, and those of them that it has refused or been too slow for.
+pub async fn settle_audit_lines(settled: u64, patience: Duration) -> (u64, Vec<u8>) {
+    while audit_lines() == settled {
+        AUDIT_CHANGED.notified().await;
+    }
+    // A write that was stuck before these lines came is given no more time for them.
+    let (count, since) = (audit_lines(), STATE.lock().writing_since.unwrap_or_else(Instant::now));
+    let may_yet_write =
+        |state: &State| state.is_busy() && state.unwritten_audit.range(..count).next().is_some();
+    let written = async {
+        while may_yet_write(&STATE.lock()) {
+            AUDIT_CHANGED.notified().await;
+        }
+    };
+    let _ = tokio::time::timeout_at((since + patience).into(), written).await;
+    let unwritten = &mut STATE.lock().unwritten_audit;
+    (count, unwritten.extract_if(..count, |_, _| true).flat_map(|(_, line)| line).collect())
 }
 
 fn drain(mut output: File) {
@@ -97,7 +170,8 @@ fn drain(mut output: File) {
         let mut state = STATE.lock();
         CHANGED.wait_while(&mut state, |state| state.waiting.is_empty());
         std::mem::swap(&mut lines, &mut state.waiting);
-        state.is_writing = true;
+        let audit = std::mem::take(&mut state.waiting_audit);
+        state.writing_since = Some(Instant::now());
         drop(state);
 
         let lost = lines
@@ -109,14 +183,18 @@ fn drain(mut output: File) {
         let mut state = STATE.lock();
         state.dropped_lines += lost as u64;
         let dropped = state.dropped_lines;
+        if lost == 0 {
+            audit.iter().for_each(|number| drop(state.unwritten_audit.remove(number)));
+        }
         drop(state);
         // Only once writing works again, or each report would be the next line to be lost.
         if lost == 0 && dropped > reported {
             tracing::warn!(lines = dropped - reported, "standard error did not take some lines of the log");
             reported = dropped;
         }
-        STATE.lock().is_writing = false;
+        STATE.lock().writing_since = None;
         CHANGED.notify_all();
+        AUDIT_CHANGED.notify_one();
     }
 }
 

@@ -5,6 +5,7 @@
 //! into it.
 
 mod allocator;
+mod audit;
 mod backup;
 #[cfg(feature = "lab")]
 mod bench;

@@ -13,7 +13,7 @@ use host::{Host, Tcp, units};
 use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning};
 use tokio::net::TcpListener;
 
-use crate::{allocator, http, location::Location, process::stop_signal};
+use crate::{allocator, audit::Keeper, http, location::Location, process::stop_signal};
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
@@ -137,6 +137,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
             tls,
             secret: key.login_secret(),
             reads: args.reads,
+            audit_keeper: Some(Keeper::start(&host, &bucket)),
             ..front::Config::default()
         },
         tuning,

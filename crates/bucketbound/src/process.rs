@@ -76,7 +76,7 @@ impl Args {
     fn subscribe(&self) -> anyhow::Result<()> {
         // The local bucket's S3 library logs every 404 as an error.
         let filter = EnvFilter::try_new(format!("s3s=off,{}", self.log)).context("bad --log filter")?;
-        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| logging::Log);
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(logging::Logs);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),
             LogFormat::Json => logger.json().flatten_event(true).init(),

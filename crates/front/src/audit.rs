@@ -4,9 +4,13 @@
 //! own, which both of the log's formats quote and escape, so nobody can forge a line. No password,
 //! verifier or statement is ever passed here. What a stranger or a merchant can repeat at will has a
 //! quota, beyond which it is counted instead. Changes are never left out.
+//!
+//! A line leaves the process before what it records takes effect, or is told to the client. Whether a change commits is
+//! known only afterwards, so it has two lines.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::future::BoxFuture;
 use host::{Host, LOG_EVERY};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -17,6 +21,15 @@ use crate::{
     quota::Quota,
     registry::Line,
 };
+
+/// The log has a bounded buffer, and one transaction may make any number of changes.
+const LINES_AT_ONCE: usize = 1000;
+
+/// Knows where the log goes.
+pub trait AuditKeeper: Send + Sync {
+    /// Ends once the lines that have been logged so far would outlast the process.
+    fn catch_up(&self) -> BoxFuture<'static, ()>;
+}
 
 /// Something that a transaction will have changed, if it commits.
 pub struct Change {
@@ -31,6 +44,7 @@ type Kind = (&'static str, Option<Arc<str>>);
 
 pub struct Audit {
     host: Host,
+    keeper: Option<Arc<dyn AuditKeeper>>,
     quotas: Mutex<Quotas>,
     overflowed: Notify,
 }
@@ -48,13 +62,19 @@ fn text(address: Option<SocketAddr>) -> Option<String> {
 }
 
 impl Audit {
-    pub fn new(host: Host) -> Self {
+    pub fn new(host: Host, keeper: Option<Arc<dyn AuditKeeper>>) -> Self {
         let quotas = Quotas {
             by_source: Quota::new(100, Duration::from_secs(1)),
             by_kind: Quota::new(500, Duration::from_millis(200)),
             left_out: BTreeMap::new(),
         };
-        Self { host, quotas: Mutex::new(quotas), overflowed: Notify::new() }
+        Self { host, keeper, quotas: Mutex::new(quotas), overflowed: Notify::new() }
+    }
+
+    async fn catch_up(&self) {
+        if let Some(keeper) = &self.keeper {
+            keeper.catch_up().await;
+        }
     }
 
     fn has_room(&self, event: &'static str, role: Option<&Arc<str>>, address: Option<SocketAddr>) -> bool {
@@ -83,18 +103,34 @@ impl Audit {
         }
     }
 
-    pub fn login(&self, line: &Line) {
+    pub async fn login(&self, line: &Line) {
         if self.has_room("login", Some(&line.role), line.address) {
             let (user, database, address, pid) =
                 (&*line.role, &*line.database, text(line.address), line.process);
             tracing::info!(target: "audit", event = "login", user, database, address, pid, "a role logged in");
+            self.catch_up().await;
         }
     }
 
-    pub fn refused_login(&self, user: &str, address: Option<SocketAddr>, error: &SqlError) {
+    pub async fn refused_login(&self, user: &str, address: Option<SocketAddr>, error: &SqlError) {
         if self.has_room("login_refused", None, address) {
             let (address, code) = (text(address), error.state.as_str());
             tracing::info!(target: "audit", event = "login_refused", user, address, code, "a login was refused");
+            self.catch_up().await;
+        }
+    }
+
+    /// Goes before the commit that would make these changes.
+    pub async fn attempt(&self, by: &Line, changes: &[Change]) {
+        for changes in changes.chunks(LINES_AT_ONCE) {
+            for Change { action, role, database, detail } in changes {
+                let (user, address, pid) = (&*by.role, text(by.address), by.process);
+                tracing::info!(
+                    target: "audit", event = "attempt", user, address, pid, action, role, database, detail,
+                    "a change is about to be committed"
+                );
+            }
+            self.catch_up().await;
         }
     }
 
@@ -108,19 +144,21 @@ impl Audit {
         );
     }
 
-    pub fn denied(&self, by: &Line, action: &'static str) {
+    pub async fn denied(&self, by: &Line, action: &'static str) {
         if self.has_room("denied", Some(&by.role), by.address) {
             let (user, address, pid) = (&*by.role, text(by.address), by.process);
             tracing::info!(target: "audit", event = "denied", user, address, pid, action, "a change was denied");
+            self.catch_up().await;
         }
     }
 
-    pub fn signal(&self, by: &Line, action: &'static str, target_pid: u32) {
+    pub async fn signal(&self, by: &Line, action: &'static str, target_pid: u32) {
         if self.has_room("signal", Some(&by.role), by.address) {
             let (user, address, pid) = (&*by.role, text(by.address), by.process);
             tracing::info!(
                 target: "audit", event = "signal", user, address, pid, action, target_pid, "a session was signalled"
             );
+            self.catch_up().await;
         }
     }
 }

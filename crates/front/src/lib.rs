@@ -27,6 +27,7 @@ mod wire;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+pub use audit::AuditKeeper;
 pub use backend::{Backend, Ending, Outcome, Reads, Routed, Terms, Transaction};
 pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
@@ -44,6 +45,7 @@ use crate::{
     registry::Registry,
     roles::{ADMINISTRATOR, Roles},
     scram::Verifier,
+    tally::Tally,
 };
 
 #[derive(Clone, Default)]
@@ -64,8 +66,12 @@ pub struct Config {
     pub pool: Option<Arc<sql::Pool>>,
     /// The memory for requests and results on their way. `None` for the default.
     pub transit_bytes: Option<usize>,
+    /// The memory for all of the platform's prepared statements. `None` for the default.
+    pub prepared_bytes: Option<usize>,
     /// What `bucketbound.reads` is in a session that has not set it.
     pub reads: Reads,
+    /// With `None`, nobody waits for the audit log.
+    pub audit_keeper: Option<Arc<dyn AuditKeeper>>,
 }
 
 pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
@@ -73,6 +79,7 @@ pub const DEFAULT_MAX_CONNECTIONS: usize = 20_000;
 pub const SEAT_BYTES: usize = 64 << 10;
 const DEFAULT_LONG_RUNS: usize = 4;
 const DEFAULT_TRANSIT_BYTES: usize = 1 << 30;
+const DEFAULT_PREPARED_BYTES: usize = 1 << 30;
 /// How long a draining node waits for a client that is thinking inside a transaction.
 const DRAIN_GRACE: Duration = Duration::from_secs(2);
 
@@ -88,6 +95,8 @@ pub struct Front {
     registry: Registry,
     roles: Roles,
     audit: Audit,
+    /// The platform's prepared statements, and the most that they may weigh.
+    prepared: (Tally, usize),
     /// For statements that read no database.
     engine: Arc<sql::Engine>,
     /// The backend shares these three, so that a tenant has one share of the node.
@@ -106,7 +115,8 @@ impl Front {
             node: config.node,
             reads: config.reads,
             lobby: Lobby::new(host.clone()),
-            audit: Audit::new(host.clone()),
+            audit: Audit::new(host.clone(), config.audit_keeper),
+            prepared: (Tally::default(), config.prepared_bytes.unwrap_or(DEFAULT_PREPARED_BYTES)),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
             roles: Roles::new(host.clone(), sql::Limits::default_bytes(engine.pool())),
@@ -118,12 +128,28 @@ impl Front {
         })
     }
 
-    /// Follows the roles and tends the audit log. Only the administrator can log in without it.
+    /// Follows the roles, and tends the audit log and the pool. Only the administrator can log in without it.
     pub fn duties(self: &Arc<Self>, backend: impl Backend) -> impl Future<Output = ()> + Send + 'static {
         self.roles.expect_rounds();
         let front = self.clone();
         async move {
-            tokio::join!(biased; front.roles.follow(backend, &front.registry), front.audit.count_overflow());
+            let roles = front.roles.follow(backend, &front.registry);
+            tokio::join!(biased; roles, front.audit.count_overflow(), front.recall_room());
+        }
+    }
+
+    /// A session keeps its requests and results for as long as it likes, so only its end gives them back. Honest work
+    /// overdraws the pool for moments, and that costs nobody a session.
+    async fn recall_room(&self) {
+        let mut before = None;
+        loop {
+            self.host.sleep(room::PATIENCE).await;
+            let debtor = self.transit.debtor();
+            if let Some(role) = debtor.as_deref().filter(|_| debtor == before) {
+                let message = "terminating connection because its role holds memory that other roles need";
+                self.registry.end_merchants_sessions(role, message);
+            }
+            before = debtor;
         }
     }
 
@@ -155,6 +181,11 @@ impl Front {
     /// The most that sessions hold outside the pools.
     pub fn seated_bytes(&self) -> usize {
         self.registry.len() * SEAT_BYTES
+    }
+
+    /// What the platform's prepared statements hold. A merchant's are in [`Front::transit`].
+    pub fn prepared_bytes(&self) -> usize {
+        self.prepared.0.bytes()
     }
 
     /// What it keeps for statements that read no database.

@@ -13,17 +13,19 @@ use std::{
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sql::{Activity, Signal, advisory::Hold};
+use sql::{Activity, SessionState, Signal, advisory::Hold};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
     Cancel,
-    roles::{ADMINISTRATOR, Role, RoleId},
+    roles::{ADMINISTRATOR, Access, Role, RoleId},
 };
 
 /// A tenth of the seats are kept for the administrator, but no more than this.
 const MOST_RESERVED: usize = 100;
+/// Sessions that have lost their seats, and still hold their sockets. Most are gone in a millisecond.
+const MOST_LEAVING: usize = 512;
 /// How much of a statement `pg_stat_activity` shows, as in PostgreSQL.
 const SHOWN_BYTES: usize = 1023;
 
@@ -41,6 +43,50 @@ struct Seated {
     lines: Map<u32, Arc<Line>>,
     by_role: Map<Arc<str>, usize>,
     by_database: Map<Arc<str>, usize>,
+    /// The sessions of each role that is not the platform's, without those that are `leaving`.
+    by_merchant: Map<Arc<str>, BTreeSet<u32>>,
+    /// Those whose seats have gone to others.
+    leaving: BTreeSet<u32>,
+}
+
+impl Seated {
+    fn taken(&self) -> usize {
+        self.lines.len() - self.leaving.len()
+    }
+
+    /// Ends a session of the merchant that has most, for the sake of one that has under half as many, or for the platform's
+    /// while merchants have over half of the `seats`. So no number of roles can keep the others out.
+    fn free_seat_for(&mut self, merchant: Option<&str>, seats: usize) -> bool {
+        let largest = self.by_merchant.iter().max_by_key(|&(role, sessions)| (sessions.len(), role));
+        let Some((role, sessions)) = largest.filter(|_| self.leaving.len() < MOST_LEAVING) else {
+            return false;
+        };
+        let is_unfair = match merchant {
+            Some(merchant) => {
+                sessions.len() > 2 * (self.by_merchant.get(merchant).map_or(0, BTreeSet::len) + 1)
+            }
+            None => self.by_merchant.values().map(BTreeSet::len).sum::<usize>() > seats.div_ceil(2),
+        };
+        if is_unfair {
+            let is_idle = |process: &&u32| self.lines[*process].activity.lock().state == SessionState::Idle;
+            let process = *sessions.iter().find(is_idle).or(sessions.first()).expect("no set is empty");
+            self.lines[&process]
+                .end("terminating connection because its role holds seats that other roles need");
+            self.forget_merchants(&role.clone(), process);
+            self.leaving.insert(process);
+        }
+        is_unfair
+    }
+
+    fn forget_merchants(&mut self, role: &str, process: u32) {
+        if self
+            .by_merchant
+            .get_mut(role)
+            .is_some_and(|sessions| sessions.remove(&process) && sessions.is_empty())
+        {
+            self.by_merchant.remove(role);
+        }
+    }
 }
 
 pub const HIDDEN: &str = "<not shown, as it may hold a password>";
@@ -158,27 +204,28 @@ impl Registry {
     pub fn enter(
         &self,
         host: &Host,
-        role: &Role,
+        access: &Access,
         is_unshared: bool,
         database: &Arc<str>,
         address: Option<SocketAddr>,
     ) -> Result<Seat<'_>> {
-        let mut seated = self.seated.lock();
+        let (role, merchant, mut seated) = (&access.role, access.tenant(), self.seated.lock());
         self.check_open()?;
-        if seated.lines.len() >= self.limit {
-            fail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already: this node takes {}", self.limit);
-        }
         if *role.name != *ADMINISTRATOR {
             let for_roles = self.limit - self.limit.div_ceil(10).min(MOST_RESERVED).min(self.limit / 2);
-            if seated.lines.len() >= for_roles {
-                fail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for the administrator");
-            }
             let share = for_roles.div_ceil(2);
             if !is_unshared && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
                 let message = format!("too many connections for role \"{}\"", role.name);
                 let hint = format!("A role without a CONNECTION LIMIT may have {share} on this node.");
                 return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message).with_hint(hint));
             }
+            let has_seat = seated.taken() < for_roles || seated.free_seat_for(merchant.as_deref(), for_roles);
+            if !has_seat && seated.taken() < self.limit {
+                fail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for the administrator");
+            }
+        }
+        if seated.taken() >= self.limit {
+            fail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already: this node takes {}", self.limit);
         }
         let mut process = (host.random() >> 33) as u32;
         while seated.lines.contains_key(&process) {
@@ -210,11 +257,12 @@ impl Registry {
         seated.lines.insert(process, line.clone());
         *seated.by_role.entry(role.name.clone()).or_default() += 1;
         *seated.by_database.entry(database.clone()).or_default() += 1;
+        merchant.map(|role| seated.by_merchant.entry(role).or_default().insert(process));
         Ok(Seat { registry: self, process, line })
     }
 
     pub fn empty_seats(&self) -> usize {
-        self.limit - self.len()
+        self.limit.saturating_sub(self.len())
     }
 
     pub fn len(&self) -> usize {
@@ -239,6 +287,16 @@ impl Registry {
         for line in self.seated.lock().lines.values() {
             roles.get(&line.role).inspect(|role| line.check_against(role));
         }
+    }
+
+    pub fn end_merchants_sessions(&self, role: &str, message: &str) {
+        let seated = self.seated.lock();
+        seated
+            .by_merchant
+            .get(role)
+            .into_iter()
+            .flatten()
+            .for_each(|process| seated.lines[process].end(message));
     }
 
     /// `node` is this one's name.
@@ -326,8 +384,11 @@ impl Registry {
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
-        let Seated { lines, by_role, by_database } = &mut *self.registry.seated.lock();
+        let seated = &mut *self.registry.seated.lock();
+        seated.forget_merchants(&self.line.role, self.process);
+        let Seated { lines, by_role, by_database, leaving, .. } = seated;
         lines.remove(&self.process);
+        leaving.remove(&self.process);
         for (counts, name) in [(by_role, &self.line.role), (by_database, &self.line.database)] {
             let count = counts.get_mut(name).expect("it was counted when it entered");
             *count -= 1;

@@ -16,7 +16,7 @@ use crate::{Interrupt, SEAT_BYTES};
 pub const UNCOUNTED_BYTES: usize = 64 << 10;
 /// The same for a merchant's connection, of which it may open thousands. It has two rooms.
 const MERCHANTS_UNIT: usize = SEAT_BYTES / 4;
-const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Room {
     host: Host,

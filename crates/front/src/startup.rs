@@ -104,8 +104,8 @@ async fn log_in<'a>(
     };
     let client = client.await;
     match &client {
-        Ok(client) => front.audit.login(&client.seat.line),
-        Err(Closed::With(error)) => front.audit.refused_login(startup.user, address, error),
+        Ok(client) => front.audit.login(&client.seat.line).await,
+        Err(Closed::With(error)) => front.audit.refused_login(startup.user, address, error).await,
         Err(Closed::Quietly) => {}
     }
     client
@@ -152,7 +152,7 @@ async fn authenticate<'a>(
             // A guesser that loses its place learns nothing, but is logged all the same.
             _ if arrival.while_welcome(front.host.sleep(delay)).await.is_none() => {
                 if let Some(Err(Closed::With(error))) = &proof {
-                    front.audit.refused_login(user, arrival.address, error);
+                    front.audit.refused_login(user, arrival.address, error).await;
                 }
                 return Err(Closed::Quietly);
             }
@@ -180,8 +180,7 @@ async fn seat<'a>(
     if *database != *ALWAYS_THERE {
         access.check_reading(&database)?;
     }
-    let seat =
-        front.registry.enter(&front.host, &access.role, limits.is_unshared, &database, arrival.address)?;
+    let seat = front.registry.enter(&front.host, &access, limits.is_unshared, &database, arrival.address)?;
     arrival.sit_down();
     // The role may have changed since its password was read, when there was no session to end.
     access.renew();

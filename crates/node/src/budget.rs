@@ -6,6 +6,7 @@
 //!
 //! The pools for tenants' work (`statements` and `transit`) are usually empty, so they have no share of their
 //! own. The cache shrinks by what they hold. They are two, or requests that wait could leave none of them room to run.
+//! It shrinks by the platform's prepared statements too.
 
 /// Code, stacks, connections, plans and SQLite's own memory.
 const RESERVE: usize = 160 << 20;
@@ -25,6 +26,8 @@ pub struct Budget {
     pub most_uncompacted: usize,
     /// Large requests and results, between their clients and their owners.
     pub transit: usize,
+    /// The platform's prepared statements. The least is more than one session may have.
+    pub prepared: usize,
     /// What statements and transactions hold, and the old versions that they keep alive: see [`sql::Pool`]. The least
     /// lets a small node take an import of some 100 MB.
     pub statements: usize,
@@ -42,6 +45,7 @@ impl Budget {
             compaction: bytes / 48,
             most_uncompacted: bytes / 10,
             transit: (memory_bytes / 8).max(192 << 20),
+            prepared: (memory_bytes / 4).max(128 << 20),
             statements: (memory_bytes / 3).max(192 << 20),
             long_runs: (memory_bytes >> 27).clamp(4, 32),
         }

@@ -270,13 +270,14 @@ impl Incarnation {
         let (Shared { engine, front, pages, .. }, mut lent) = (&*self.shared, 0);
         loop {
             let tip_of = |id: &_| Some(self.shards.get(id)?.state.lock().history.tip_state().clone());
-            if self.pins.readers.weigh(engine.pool(), tip_of) {
+            if self.pins.readers.weigh(engine.pool(), tip_of) || engine.pool().debtor().is_some() {
                 self.pins.lapse_pins();
             }
             let plans =
                 (engine.kept_bytes() + front.plan_bytes()).saturating_sub(crate::budget::RESERVED_FOR_PLANS);
             // It grows back slowly, since a cache that is emptied every few moments is no use.
-            lent = (lent - lent / 16).max(engine.pool().bytes_held() + front.transit.bytes_held() + plans);
+            let pooled = engine.pool().bytes_held() + front.transit.bytes_held();
+            lent = (lent - lent / 16).max(pooled + front.prepared_bytes() + plans);
             pages.lend_memory(lent).await;
             self.host.sleep(2 * TICK).await;
         }

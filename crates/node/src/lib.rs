@@ -83,6 +83,7 @@ impl Node {
         config.front.node = config.advertise.as_str().into();
         let pool = config.front.pool.insert(Arc::new(Pool::new(budget.statements))).clone();
         config.front.transit_bytes = Some(budget.transit);
+        config.front.prepared_bytes = Some(budget.prepared);
         let front = Front::new(host.clone(), config.front.clone());
         let engine =
             Engine::new(pool).with_secret(&config.front.secret).with_planted_bug(config.tuning.planted_bug);

@@ -7,6 +7,7 @@
 //! cluster/format, cluster/key           written once, by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/backup/..., <hash>/backup/...   only in a bucket that backups have gone to
+//! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/db/<shard>!witness             repeats the last leases, to show if one is lost
@@ -86,6 +87,10 @@ pub(crate) fn retention(number: u64) -> String {
 pub(crate) fn retention_number(key: &str) -> Option<u64> {
     let number = u64::MAX - key.strip_prefix(RETENTION)?.parse::<u64>().ok()?;
     (retention(number) == key).then_some(number)
+}
+
+pub fn audit_lines(wall_micros: i64, random: u64) -> String {
+    format!("audit/{wall_micros:016}-{random:016x}")
 }
 
 pub fn log(writer: IncarnationId) -> String {

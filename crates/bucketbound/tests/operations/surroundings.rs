@@ -7,9 +7,12 @@ use std::{
     os::{fd::OwnedFd, unix::net::UnixStream},
     path::Path,
     process::{Command, Stdio},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use bucket::Bucket;
+use host::Host;
 use lab::{
     bucket::{Faults, Outage},
     client::{Connection, Login},
@@ -123,20 +126,44 @@ async fn the_log_goes_to_a_pipe_that_nobody_reads() -> Result<()> {
     outlives_its_peer("", writer, false).await
 }
 
-/// The line waits in the node's memory for a reader that is behind, and the commit does not wait for the line.
+/// What nodes have stored of the audit log.
+async fn audit_lines_in_bucket(cluster: &Cluster) -> Result<String> {
+    let (bucket, mut lines) = (Bucket::new(Host::real(), Arc::new(cluster.store()?)), String::new());
+    for object in bucket.list("audit/", None).await {
+        lines += str::from_utf8(&bucket.get(&object.key).await.context("it was listed")?)?;
+    }
+    Ok(lines)
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a committed change has no line in the audit log")]
-async fn known_bug_a_node_that_dies_loses_lines_of_the_audit_log() {
-    let (dir, (reader, mut writer)) = (tempfile::tempdir().unwrap(), UnixStream::pair().unwrap());
-    let cluster = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
-    writer.set_nonblocking(true).unwrap();
-    while writer.write(b"\n").is_ok() {}
-    writer.set_nonblocking(false).unwrap();
-    let mut guest = Guest::start(&cluster, "", &[], OwnedFd::from(writer)).await.unwrap();
-    guest.ask("CREATE ROLE unrecorded").await.unwrap();
-    guest.process.kill().await.unwrap();
-    let log = std::io::read_to_string(reader).unwrap();
-    assert!(log.contains("unrecorded"), "a committed change has no line in the audit log");
+async fn a_node_that_dies_beside_a_log_that_takes_nothing_loses_no_audit_line() -> Result<()> {
+    let (_reader, mut unread) = UnixStream::pair()?;
+    unread.set_nonblocking(true)?;
+    while unread.write(b"\n").is_ok() {}
+    unread.set_nonblocking(false)?;
+    for log in [OwnedFd::from(unread), fs::File::options().write(true).open("/dev/full")?.into()] {
+        let dir = tempfile::tempdir()?;
+        let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+        let mut guest = Guest::start(&cluster, "", &[], log).await?;
+        guest.ask("CREATE ROLE recorded").await?;
+        guest.process.kill().await?;
+        let lines = audit_lines_in_bucket(&cluster).await?;
+        assert!(lines.contains("role=\"recorded\"") && lines.contains("event=\"login\""), "{lines}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_is_in_the_audit_log_before_it_can_commit() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE ROLE first").await?;
+    cluster.set_faults(Some(0), Faults { outage: Some(Outage::Silent), ..Faults::default() }).await?;
+    let is_logged = eventually("it is logged", async || {
+        Ok(log_of(&cluster, 0)?.lines().any(|line| line.contains("attempt") && line.contains("second")))
+    });
+    tokio::join!(is_logged, timeout(SECOND, client.query("CREATE ROLE second"))).0
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -154,7 +154,7 @@ impl<B: Backend> Session<'_, B> {
         let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
         for &(process, signal) in &signals {
             let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };
-            front.audit.signal(&self.seat.line, action, process);
+            front.audit.signal(&self.seat.line, action, process).await;
         }
         if !signals.is_empty() {
             let reports = front.inquire(&mut self.backend, Inquiry::Signal { role, signals }).await;

@@ -22,11 +22,10 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn change_roles(&mut self, tag: &'static str, changes: &[RoleChange]) -> Result<()> {
         self.check_access(|_| Ok(()))?;
         let changes = changes.iter().map(|change| self.resolve(change)).collect::<Result<Vec<_>>>();
-        let changes = changes.inspect_err(|error| {
-            if error.state == values::SqlState::INSUFFICIENT_PRIVILEGE {
-                self.front.audit.denied(&self.seat.line, tag);
-            }
-        })?;
+        if changes.as_ref().is_err_and(|error| error.state == values::SqlState::INSUFFICIENT_PRIVILEGE) {
+            self.front.audit.denied(&self.seat.line, tag).await;
+        }
+        let changes = changes?;
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
         }

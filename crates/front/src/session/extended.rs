@@ -63,7 +63,7 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
-        let prepared = self.new_prepared(name, text, (statement, bytes), types);
+        let prepared = self.new_prepared(name, text, (statement, bytes), types)?;
 
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));

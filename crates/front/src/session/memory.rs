@@ -3,7 +3,7 @@
 //! Whatever can grow by much asks first, and a refusal is an ordinary error. The rest is counted after
 //! each request, and a session that has grown when there was no room for it is closed.
 
-use values::Result;
+use values::{Result, SqlError, SqlState};
 
 use super::Session;
 use crate::{
@@ -11,6 +11,9 @@ use crate::{
     room::Room,
     tally::{Tally, Weight},
 };
+
+/// A session has one unnamed statement, and most are replaced at once. Up to this size it is part of the seat.
+const USUAL_UNNAMED_BYTES: usize = 16 << 10;
 
 pub struct Memory {
     room: Room,
@@ -21,7 +24,7 @@ pub struct Memory {
     /// What the session held when it last waited for its client.
     resting_bytes: usize,
     /// The platform's pools keep hundreds of prepared statements on each of thousands of connections.
-    /// Refusing one would stop every merchant's billing, so only a merchant's own are counted.
+    /// No tenant must be able to take their room, so only a merchant's own are counted here.
     counts_prepared: bool,
 }
 
@@ -42,8 +45,20 @@ impl<B: Backend> Session<'_, B> {
             + self.memory.tally.bytes()
     }
 
-    pub(super) fn weigh_prepared(&self, bytes: usize) -> Option<Weight> {
-        self.memory.counts_prepared.then(|| self.memory.tally.weigh(bytes))
+    pub(super) fn weigh_prepared(&self, name: &str, bytes: usize) -> Result<Option<Weight>> {
+        let (of_platform, most_bytes) = &self.front.prepared;
+        if self.memory.counts_prepared || (name.is_empty() && bytes <= USUAL_UNNAMED_BYTES) {
+            return Ok(self.memory.counts_prepared.then(|| self.memory.tally.weigh(bytes)));
+        }
+        // One statement is bounded by its message, and a node that keeps next to none must not refuse it.
+        if of_platform.bytes() >= *most_bytes {
+            let megabytes = most_bytes >> 20;
+            let message =
+                format!("out of memory: the node's {megabytes} MiB for prepared statements are taken");
+            let hint = "Have the driver keep fewer on each connection, or give the node more --memory.";
+            return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint(hint));
+        }
+        Ok(Some(of_platform.weigh(bytes)))
     }
 
     /// For all that it holds, and so much more.

@@ -17,7 +17,7 @@ impl<B: Backend> Session<'_, B> {
         let Some(Scanned::Query(query)) = scanned.pop().transpose()? else { return Err(not_a_query()) };
         let mut types = types.to_vec();
         types.resize(query.parameters, 0);
-        let prepared = self.new_prepared(name, text, (Some(Scanned::Query(query)), bytes), types);
+        let prepared = self.new_prepared(name, text, (Some(Scanned::Query(query)), bytes), types)?;
         self.settle_types(&prepared).await?;
         self.statements.add(name, prepared)
     }

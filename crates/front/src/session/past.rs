@@ -81,7 +81,7 @@ impl<B: Backend> Session<'_, B> {
         const TAG: &str = "ALTER SYSTEM";
         self.check_placement(Placement::Alone(TAG))?;
         if !self.access.is_administrator() {
-            self.front.audit.denied(&self.seat.line, TAG);
+            self.front.audit.denied(&self.seat.line, TAG).await;
             fail!(INSUFFICIENT_PRIVILEGE, "must be superuser to execute {TAG} command");
         } else if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute {TAG} in a read-only transaction");
@@ -90,10 +90,11 @@ impl<B: Backend> Session<'_, B> {
             return Err(SqlError::unsupported(format_args!("{TAG} for {name}"), hint));
         }
         let period = (!values.is_empty()).then(|| read_period(&values.join(", "))).transpose()?;
+        let detail = Some(format!("{RETENTION} = {}", period.map_or("default".into(), spell)));
+        let change = Change { action: "alter system", role: None, database: None, detail };
+        self.front.audit.attempt(&self.seat.line, std::slice::from_ref(&change)).await;
         let outcome = self.backend.set_retention(period).await;
         if outcome.as_ref().err().is_none_or(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
-            let detail = Some(format!("{RETENTION} = {}", period.map_or("default".into(), spell)));
-            let change = Change { action: "alter system", role: None, database: None, detail };
             let ending = if outcome.is_ok() { "committed" } else { "unknown" };
             self.front.audit.change(&self.seat.line, &change, ending);
         }

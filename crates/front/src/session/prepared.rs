@@ -66,14 +66,14 @@ impl<B: Backend> Session<'_, B> {
         text: &str,
         (statement, scanned_bytes): (Option<Scanned>, usize),
         declared: Vec<u32>,
-    ) -> Arc<Prepared> {
+    ) -> Result<Arc<Prepared>> {
         let is_about_roles = matches!(statement, Some(Scanned::Control(Control::Role { .. })));
         let shown = Box::<str>::from(if is_about_roles { HIDDEN } else { shown(text) });
         let zone = Box::<str>::from(zone(&self.settings.current.for_statements));
         let size = STATEMENT_OVERHEAD + text.len() + shown.len() + zone.len() + 8 * declared.len();
         let (types, first_database) = Default::default();
-        let _weight = self.weigh_prepared(size + name.len() + scanned_bytes);
-        Arc::new(Prepared { statement, declared, types, zone, first_database, shown, size, _weight })
+        let _weight = self.weigh_prepared(name, size + name.len() + scanned_bytes)?;
+        Ok(Arc::new(Prepared { statement, declared, types, zone, first_database, shown, size, _weight }))
     }
 }
 

@@ -342,6 +342,9 @@ impl<B: Backend> Session<'_, B> {
             Ok(check) => (ending, check, None),
             Err(error) => (Ending::Rollback, None, Some(error)),
         };
+        if ending == Ending::Commit && !self.block.changes.is_empty() {
+            self.front.audit.attempt(&self.seat.line, &self.block.changes).boxed().await;
+        }
         let refused = match self.block.interactive {
             Some(_) => Box::pin(self.end_interactive(ending, check)).await?,
             None if self.pending.is_empty() => None,

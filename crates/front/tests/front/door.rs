@@ -103,22 +103,23 @@ async fn strangers_and_roles_leave_seats_for_others() {
     }
 }
 
-/// Only the administrator has seats kept for it.
+/// Of 40 seats, roles may take 36.
 #[tokio::test]
-#[should_panic(expected = "two merchants have left the platform no seat")]
-async fn known_bug_two_roles_take_the_platforms_seats() {
-    let server = Server::new(Config { max_connections: Some(10), ..config("secret", 0) });
+async fn no_roles_keep_the_platform_or_another_merchant_from_its_seats() {
+    let server = Server::new(Config { max_connections: Some(40), ..config("secret", 0) });
     let administrator = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
-    let roles = ["a", "b", "platform"].map(|role| format!("CREATE USER {role} PASSWORD 'x';")).concat();
+    let roles = ["a", "b", "c", "platform"].map(|role| format!("CREATE USER {role} PASSWORD 'x';")).concat();
     assert_eq!(ask(&administrator, &format!("{roles} GRANT ALL ON ALL DATABASES TO platform")).await, "");
     let mut seated = Vec::new();
-    for role in ["a", "b"] {
+    for (role, seats) in [("a", 18), ("b", 17), ("c", 7), ("platform", 17), ("a", 0)] {
+        let before = seated.len();
         while let Ok(session) = log_in(&server, role, "x", "postgres").await {
             seated.push(session);
         }
+        assert_eq!(seated.len() - before, seats, "{role}");
     }
-    let refusal = log_in(&server, "platform", "x", "postgres").await.err();
-    assert!(refusal.is_none_or(|code| code != "53300"), "two merchants have left the platform no seat");
+    let answers = futures::future::join_all(seated.iter().map(|session| ask(session, "SELECT 1"))).await;
+    assert_eq!(answers.iter().filter(|answer| *answer == "1").count(), 35);
 }
 
 #[tokio::test(start_paused = true)]

@@ -179,6 +179,35 @@ async fn whatever_a_session_keeps_is_counted() {
 }
 
 #[tokio::test]
+async fn the_platforms_prepared_statements_share_one_bound() {
+    let server = Server::new(Config { prepared_bytes: Some(3 * MIB), ..Config::default() });
+    let (text, mut sessions) = (format!("SELECT 1 -- {}", "x".repeat(MIB)), Vec::new());
+    for (name, expected) in [("a", "1"), ("", "1"), ("a", "1"), ("a", "E(53200)"), ("", "E(53200)")] {
+        let session = sessions.push_mut(server.connect().await);
+        session.write(&Messages::default().parse(name, &text).sync().0).await;
+        session.expect(&format!("{expected} Z(I)")).await;
+    }
+    sessions[4].write(&Messages::default().parse("", "SELECT 1").sync().0).await;
+    sessions[4].expect("1 Z(I)").await;
+    sessions[0].check("Q DEALLOCATE a", "C(DEALLOCATE) Z(I)").await;
+    sessions[4].write(&Messages::default().parse("a", &text).sync().0).await;
+    sessions[4].expect("1 Z(I)").await;
+}
+
+#[tokio::test]
+async fn a_role_that_keeps_what_the_modest_need_loses_its_sessions() {
+    let (server, mut merchant) = merchant().await;
+    let text = format!("SELECT 1 -- {}", "x".repeat(MIB));
+    for name in 0..20 {
+        merchant.write(&Messages::default().parse(&format!("s{name}"), &text).sync().0).await;
+        merchant.expect("1 Z(I)").await;
+    }
+    let mut others = Vec::from_iter((0..100).map(|at| server.front.transit.reservation(&at.to_string())));
+    others.retain_mut(|other| other.resize(MIB / 2).is_ok());
+    merchant.expect("E(57P01) closed").await;
+}
+
+#[tokio::test]
 async fn replies_that_the_session_makes_are_not_much_longer_than_their_request() {
     let (new, long) = (Messages::default, "x".repeat(16_000));
     let copy = format!("COPY (SELECT NULL FROM generate_series(1, 10)) TO STDOUT (NULL '{long}')");

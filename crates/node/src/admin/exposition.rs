@@ -41,6 +41,7 @@ impl Incarnation {
             ("changes", status.dirty_bytes as u64),
             ("log", (self.log.uncompacted_bytes() + self.health.staging_bytes.load(Relaxed)) as u64),
             ("plans", (shared.engine.kept_bytes() + shared.front.plan_bytes()) as u64),
+            ("prepared", shared.front.prepared_bytes() as u64),
             ("sessions", shared.front.seated_bytes() as u64),
             ("statements", shared.engine.pool().bytes_held() as u64),
             ("transit", shared.front.transit.bytes_held() as u64),

@@ -66,6 +66,14 @@ impl Pin {
         now - self.used_at > time && Arc::strong_count(&self.written.reservation) == 1
     }
 
+    fn is_recalled(&self) -> bool {
+        // Whoever has locked it may be waiting for the table, to reclaim another pin.
+        self.written
+            .reservation
+            .try_lock()
+            .is_some_and(|it| it.as_ref().is_some_and(Reservation::is_recalled))
+    }
+
     /// For the pages that it has written, and for the old ones that it keeps.
     fn reservations(&self) -> [&Mutex<Option<Reservation>>; 2] {
         [&self.written.reservation, &self.reader.reservation]
@@ -128,12 +136,13 @@ impl Pins {
         pin.overlay.moved(&pin.base.state, image)
     }
 
-    /// Ends the pins that are forgotten, or evicted, or whose clients' nodes are gone.
+    /// Ends the pins that are forgotten, evicted or recalled, or whose clients' nodes are gone.
     pub fn lapse_pins(&self) {
         let (now, roster) = (self.host.now(), self.members.roster());
         let has_lapsed = |pin: &Pin| {
             pin.is_idle_for(PIN_TERM, now)
                 || pin.reader.evicted.initialized()
+                || pin.is_recalled()
                 || pin.claim.is_some_and(|claim| roster.gone.contains(&claim.node))
         };
         let _lapsed: Vec<_> = self.table.lock().extract_if(|_, pin| has_lapsed(pin)).collect();

@@ -1,0 +1,13 @@
+# The audit log lost lines if a node died, or nobody read it
+
+**How it showed.** A role was created through a node whose standard error was full. The node was killed, and nothing anywhere recorded the change.
+
+**Cause.** A change was logged after its commit, into a buffer in memory that drops what does not fit.
+
+**Fix.** An `attempt` line goes before the commit, and a session waits until each of its lines has left the process. If standard error fails, or takes over half a second, the lines are stored
+in the bucket under `audit/`. Refusing the change instead would have let a full disk keep the administrator from dismissing a role.
+
+**Cost.** A login or a change waits for one write to standard error, or for one PUT while that is stuck. A change has two lines. Nothing reads or deletes `audit/`, so no format changes.
+If the bucket is out of reach as well, a session goes on after 5 s, and the line stays in memory until it is back.
+
+**Tests.** `a_node_that_dies_beside_a_log_that_takes_nothing_loses_no_audit_line` and `a_change_is_in_the_audit_log_before_it_can_commit`.
