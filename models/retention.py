@@ -38,6 +38,7 @@ class Case(NamedTuple):
     takeovers: int = 0
     abandons: int = 0
     raises_retention: bool = False
+    purges: bool = False  # Whether an owner publishes again though nothing has changed.
 
 
 CASES = {
@@ -58,6 +59,8 @@ CASES = {
     "copy-dropped-takeover": Case(("copy y x", "drop y"), snapshots=2, expiries=2, takeovers=1),
     "copy-abandoned": Case(("load y", "copy y x"), snapshots=1, expiries=1, takeovers=1, abandons=1),
     "copy-over-dropped": Case(("drop x", "copy y x", "drop y"), snapshots=2, expiries=2),
+    "purge": Case(("load y",), snapshots=3, expiries=1, takeovers=1, purges=True),
+    "copy-purge": Case(("copy y x",), snapshots=3, expiries=2, purges=True),
     "restore-in-place": Case(("drop y", "copy y y"), snapshots=3, expiries=3),
 }
 MISTAKES = {
@@ -339,7 +342,7 @@ class Model:
             yield f"{manifest.key} is deleted", state._replace(manifests=state.manifests - {manifest})
 
     def snapshot(self, state, owner):
-        if not owner.entries and (has_published(owner) or not owner.newest):
+        if not owner.entries and (has_published(owner) and not state.left.purges or not owner.newest):
             return
         for rewrites in (False, True) if applied(image_of(owner.newest), owner.entries).rows else (False,):
             what = f"{owner.shard}{owner.epoch} {'compacts and ' * rewrites}"

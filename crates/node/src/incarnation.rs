@@ -30,8 +30,8 @@ use crate::{
     },
     shard::{
         backpressure::Backpressure, expiry::Expirer, locker::Locker, open::Shards, pins::Pins,
-        placement::Placement, run::Runner, snapshots::Snapshotter, turns::Turns, unowned::UnownedShards,
-        uploads::Uploads, write::Writer,
+        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, turns::Turns,
+        unowned::UnownedShards, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -70,6 +70,7 @@ pub struct Incarnation {
     pub turns: Arc<Turns>,
     pub pins: Arc<Pins>,
     pub snapshotter: Arc<Snapshotter>,
+    purger: Arc<Purger>,
     pub backpressure: Arc<Backpressure>,
     pub shards: Arc<Shards>,
     pub placement: Arc<Placement>,
@@ -140,6 +141,7 @@ impl Incarnation {
         let uploads = Uploads::new(cx, &health);
         let locker = Locker::new(cx, &runner, &uploads);
         let writer = Writer::new(cx, &snapshotter, &uploads);
+        let purger = Purger::new(cx, &prover, &snapshotter, &writer);
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
         let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
         let announcer = peers.clone();
@@ -191,6 +193,7 @@ impl Incarnation {
             turns,
             pins,
             snapshotter,
+            purger,
             backpressure,
             shards,
             placement,
@@ -216,7 +219,7 @@ impl Incarnation {
         let shards = self.shards.clone();
         host.duty(self.watchdog.clone().run(handicap.stall, move || !shards.is_empty()));
         host.duty(self.snapshotter.clone().keep_snapshots());
-        host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards).go_round());
+        host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedShards::new(&cx, &self.shards).keep_opening());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));

@@ -21,6 +21,7 @@ use crate::{
     manifest::{self, Era, Manifest, Object, Root, SnapshotName, Tail},
     page::PAGE_SIZE,
     publish::Draft,
+    purge::Purge,
     snapshot::{Contents, Snapshot},
     store::Urgency,
 };
@@ -35,6 +36,8 @@ pub struct Archive {
     /// Earlier snapshots that images may still stand on.
     superseded: Vec<Weak<Snapshot>>,
     first_stamp: Option<Stamp>,
+    holds_deleted: bool,
+    purge: Option<Purge>,
 }
 
 /// A snapshot that is in the bucket.
@@ -95,6 +98,8 @@ impl PageStore {
             has_published: false,
             superseded: Vec::new(),
             first_stamp: None,
+            holds_deleted: false,
+            purge: None,
         };
         let Some(Listed { key, size, .. }) = newest.cloned() else {
             return Ok((archive, Image::empty(), None));
@@ -130,6 +135,22 @@ impl Archive {
     /// That of the shard's first snapshot. No earlier horizon frees anything.
     pub fn first_stamp(&self) -> Option<Stamp> {
         self.first_stamp
+    }
+
+    /// Whether the newest snapshot owes a [purge](crate::purge).
+    pub fn holds_deleted(&self) -> bool {
+        self.holds_deleted
+    }
+
+    /// Has the next snapshots purge what had been deleted by the time of `cleared`. The pages that were free in that image
+    /// have been cleared, and the newest snapshot is past that.
+    pub fn begin_purge(&mut self, cleared: &Image) {
+        self.purge = Some(Purge::new(cleared, self.staging.take_number()));
+    }
+
+    /// If so, a snapshot is worth publishing even though nothing has changed.
+    pub fn is_purging(&self) -> bool {
+        self.purge.is_some()
     }
 
     pub fn staging(&self) -> Staging {
@@ -168,6 +189,7 @@ impl Archive {
         *self.shelf.newest.lock() = Arc::downgrade(&snapshot);
         self.superseded.retain(|snapshot| snapshot.strong_count() > 0);
         self.superseded.extend(self.newest.replace(snapshot.clone()).as_ref().map(Arc::downgrade));
+        self.holds_deleted = manifest.root.holds_deleted;
         self.first_stamp =
             Some(manifest.root.ancestors.first().map_or(manifest.era.stamp, |first| first.stamp));
         snapshot
@@ -198,7 +220,10 @@ impl Archive {
         let (old_root, footing_root) =
             futures::try_join!(root_of(previous.as_deref()), root_of(footing.as_deref()))?;
         let before = footing.as_deref().zip(footing_root.as_deref());
-        let Draft { mut root, superseded, .. } = Draft::write(&shelf, &image, before, &self.staging).await?;
+        // If this snapshot fails, the next is an ordinary one, which reads less.
+        let purge = self.purge.take();
+        let Draft { mut root, superseded, purge, .. } =
+            Draft::write(&shelf, &image, before, &self.staging, purge).await?;
         root.wide |= old_root.as_ref().is_some_and(|old| old.wide);
         let chained = previous.as_ref().zip(old_root.as_ref());
         root.ancestors = chained
@@ -241,7 +266,7 @@ impl Archive {
                 .forget_on_disk(manifest::disk_name(&previous.key(), previous.bytes.into()), previous.bytes);
         }
         footing.inspect(|footing| _ = footing.superseded.set(superseded));
-        self.shelf = shelf;
+        (self.shelf, self.purge) = (shelf, purge);
         self.staging.forget_through(&image);
         self.has_published = true;
         let contents = Contents { root: manifest.root.clone(), pages };

@@ -1,7 +1,7 @@
 //! Just enough of SQLite's file format to guess which pages will be wanted.
 //!
 //! Any page may be passed in, and a free or overflow page can look like anything, so every answer
-//! is a hint: a wrong one costs a fetch.
+//! is a hint: a wrong one costs a fetch. Only [`clear_gap`] must be right.
 
 use crate::{
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, number_at},
@@ -19,6 +19,25 @@ fn start(number: PageNumber) -> usize {
 
 pub fn is_interior(number: PageNumber, page: &Page) -> bool {
     matches!(page[start(number)], INDEX_INTERIOR | TABLE_INTERIOR)
+}
+
+/// Zeroes what lies between the cell pointers and the cells of a b-tree page, in a file of `page_count` pages. SQLite's
+/// `secure_delete` leaves copies of the rows there that it has moved, and those would outlive the rows.
+///
+/// Any other page in use begins with a page number, whose first byte cannot be a b-tree's in a file under 128 GiB.
+pub fn clear_gap(number: PageNumber, page: &mut [u8; PAGE_SIZE], page_count: u32) {
+    let header = &page[start(number)..];
+    let header_bytes = match header[0] {
+        // SQLite may have allocated pages that it has yet to write, hence the margin.
+        _ if page_count >= 3 << 23 => return,
+        INDEX_INTERIOR | TABLE_INTERIOR => 12,
+        INDEX_LEAF | TABLE_LEAF => 8,
+        _ => return,
+    };
+    let [count, cells] = [3, 5].map(|at| usize::from(u16::from_be_bytes([header[at], header[at + 1]])));
+    if let Some(gap) = page.get_mut(start(number) + header_bytes + 2 * count..cells) {
+        gap.fill(0);
+    }
 }
 
 /// Each cell's bytes, and whatever follows them in the page.

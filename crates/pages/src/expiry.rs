@@ -26,7 +26,7 @@ use crate::{
     chain::Stretch,
     changes::Stamp,
     manifest::{self, LANES, Manifest, Root, SnapshotName},
-    pin::{self, What, pin_of_receipt},
+    pin::{self, Pinned, What, pin_of_receipt},
     snapshot::Snapshot,
     store::Urgency,
 };
@@ -57,6 +57,8 @@ pub struct Garbage {
     pub keys: Vec<String>,
     /// Whether there will be more for the same base, because something older is still in use.
     pub has_spared: bool,
+    /// The pins that may be the reason.
+    pub spared_for: Vec<Pinned>,
 }
 
 impl Garbage {
@@ -140,7 +142,10 @@ impl Base {
         }
         let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, listed)| listed.key));
         let (kept, keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key));
-        Ok(Garbage { keys, has_spared: !kept.is_empty() })
+        let has_spared = !kept.is_empty();
+        let spared_for =
+            pinned.into_iter().filter(|_| has_spared).map(|it| Pinned::new(prefix, it)).collect();
+        Ok(Garbage { keys, has_spared, spared_for })
     }
 }
 

@@ -103,6 +103,7 @@ impl Image {
                 // SQLite's file format asks for zeros here.
                 bytes[crate::image::IDENTITY].fill(0);
                 bytes[crate::spare::BOUNDS].fill(0);
+                bytes[crate::purge::DELETION_MARK].fill(0);
             }
             out.write_all(&bytes).await?;
         }

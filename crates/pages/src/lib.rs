@@ -42,6 +42,7 @@ mod past;
 mod pin;
 mod prefetch;
 mod publish;
+mod purge;
 mod snapshot;
 mod spare;
 mod staging;

@@ -190,6 +190,9 @@ pub struct Root {
     pub lenders: Lenders,
     /// What keeps the lenders' objects, for as long as it needs any.
     pub pin: Option<Pin>,
+    /// Whether a [purge](crate::purge) is owed. It is stored after the manifest's other fields, since earlier ones lack it.
+    #[serde(skip)]
+    pub holds_deleted: bool,
 }
 
 /// Where a page is stored.
@@ -219,6 +222,7 @@ impl Root {
             ancestors,
             lenders,
             pin,
+            holds_deleted: false,
         }
     }
 
@@ -283,7 +287,7 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        let wrapped = envelope::wrap_tightly(self);
+        let wrapped = envelope::wrap_tightly(&(self, self.root.holds_deleted));
         [&((LENGTH_BYTES + wrapped.len()) as u32).to_le_bytes(), &wrapped[..]].concat().into()
     }
 
@@ -291,7 +295,10 @@ impl Manifest {
         if head_bytes(head) != Some(head.len()) {
             return Err(Corrupt::new(key, "its head has the wrong length"));
         }
-        let manifest: Self = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
+        let wrapped = &head[LENGTH_BYTES..];
+        let (mut manifest, holds_deleted): (Self, _) = envelope::unwrap(key, wrapped)
+            .or_else(|_| envelope::unwrap(key, wrapped).map(|earlier| (earlier, false)))?;
+        Arc::make_mut(&mut manifest.root).holds_deleted = holds_deleted;
         let (root, era) = (&manifest.root, manifest.era);
         let sound = SnapshotName::from_key(key) == Some(manifest.name)
             && manifest.header.len() == HEADER_SIZE

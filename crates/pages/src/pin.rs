@@ -13,6 +13,9 @@
 //!
 //! A pin can come too late. The lender chooses what to delete and *then* lists its pins, and the fork makes its pin and
 //! *then* checks that the lender still needs the snapshot itself. So one of the two sees the other.
+//!
+//! A repeated PUT can also bring a pin back after its receipt has gone. The lender cannot tell that from a lost receipt,
+//! so it never deletes a pin. It puts the receipt back, and has the fork look again.
 
 use bucket::{Class, KEYS_PER_REQUEST};
 use bytes::Bytes;
@@ -23,6 +26,11 @@ use crate::{
     manifest::{self, ObjectNumber, RECEIPT, SnapshotName},
     snapshot::Snapshot,
 };
+
+/// How many pins on one thing a lender looks at for one with a receipt. Nearly always the first has it.
+const DOUBTED_AT_ONCE: usize = 16;
+/// What a receipt holds that a lender has put back. The fork may not know of it.
+const RESTORED: Bytes = Bytes::from_static(b"restored");
 
 /// Something of a lender's that is not to be deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +49,10 @@ pub(crate) enum What {
 }
 
 impl Pinned {
+    pub(crate) fn new(lender: &str, what: What) -> Self {
+        Self { lender: lender.into(), what }
+    }
+
     pub(crate) fn of(snapshot: &Snapshot) -> Self {
         let what = match &snapshot.held_by {
             Some(pin) => What::Receipt(pin.epoch, pin.number),
@@ -147,6 +159,25 @@ impl PageStore {
             }
         }
         false
+    }
+
+    /// Restores the receipts of the pins on this, unless some fork is known to own one. Returns the prefixes of the
+    /// forks that must then expire their history again.
+    pub async fn restore_receipts(&self, Pinned { lender, what }: &Pinned) -> Vec<String> {
+        let (bucket, folder) = (self.background(), format!("{}{}/", folder(lender), what.name()));
+        let mut forks = Vec::new();
+        for listed in bucket.list_page(&folder, None, DOUBTED_AT_ONCE).await {
+            let Some((fork, pin)) = Pin::parse(&listed.key[folder.len()..], lender, *what) else { continue };
+            match bucket.get(&pin.receipt(fork)).await {
+                Some(receipt) if receipt != RESTORED => break,
+                Some(_) => {}
+                // The fork deletes the pin first, and may have done so since we listed it.
+                None if bucket.get(&listed.key).await.is_none() => continue,
+                None => bucket.put(&pin.receipt(fork), RESTORED).await,
+            }
+            forks.push(fork.to_owned());
+        }
+        forks
     }
 
     /// What forks have pinned of the shard under `prefix`, each once.

@@ -7,7 +7,11 @@
 //! An object leaves the snapshot when that count is zero. Nothing here changes what the archive
 //! knows, so a draft can be abandoned at any await.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use bucket::envelope;
 use futures::{StreamExt, stream};
@@ -21,6 +25,7 @@ use crate::{
     index::Index,
     manifest::{Object, Place, Root, Section},
     page::{PAGE_SIZE, Page, PageNumber},
+    purge::{Purge, deletion_mark},
     snapshot::Snapshot,
     spare,
     staging::{Staged, StagedPage},
@@ -45,6 +50,8 @@ pub struct Draft<'a> {
     pub root: Root,
     /// Cache entries that the new snapshot has no use for.
     pub superseded: Vec<Key>,
+    /// Afterwards, it is `None` unless the next snapshot should go on with it.
+    pub purge: Option<Purge>,
 }
 
 impl<'a> Draft<'a> {
@@ -54,15 +61,20 @@ impl<'a> Draft<'a> {
         image: &'a Image,
         previous: Option<Previous<'a>>,
         staging: &Staging,
+        purge: Option<Purge>,
     ) -> Result<Self, PageError> {
         let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
         let changed: Vec<_> =
             image.0.changed_since(Generation::default()).iter().map(|(number, _)| *number).collect();
         let wide = page_count > tuning.wide_pages || previous.is_some_and(|(_, root)| root.wide);
+        let mark = deletion_mark(&image.0.header);
+        let holds_deleted = mark != 0
+            && previous
+                .is_none_or(|(snapshot, root)| root.holds_deleted || deletion_mark(&snapshot.header) != mark);
         let previous = previous.filter(|_| changed.len() < image.0.stored_pages() as usize);
         let root = previous
             .map_or(Root::empty(tuning.section_pages, wide), |(_, root)| Root { wide, ..root.clone() });
-        let mut draft = Self { shelf, image, previous, root, superseded: Vec::new() };
+        let mut draft = Self { shelf, image, previous, root, superseded: Vec::new(), purge };
 
         let cut_off = previous.map_or(0, |(snapshot, _)| snapshot.page_count).saturating_sub(page_count);
         let spare = draft.spare_pages();
@@ -72,7 +84,10 @@ impl<'a> Draft<'a> {
         let carried = draft.root.inline.iter().copied().filter(|it| *it <= page_count && !spare.contains(it));
         let mut inline: BTreeSet<_> = carried.chain(changed).collect();
         let room = draft.root.warm_bytes.max(tuning.warm_bytes).saturating_add(tuning.inline_bytes);
-        if compact::excess(&draft.root, image.0.stored_pages()) > 0 || !fits(image, &inline, room).await? {
+        if draft.has_more_to_purge()
+            || compact::excess(&draft.root, image.0.stored_pages()) > 0
+            || !fits(image, &inline, room).await?
+        {
             let mut uploader = Uploader::new(shelf, staging, wide, draft.root.section_pages);
             inline = draft.spill(inline, staging.through(image), &mut uploader).await?;
             uploader.finish().await;
@@ -81,7 +96,13 @@ impl<'a> Draft<'a> {
         let borrows = draft.root.needs().any(|object| shelf.lenders.of(object.number).is_some());
         let pin = previous.and_then(|(snapshot, root)| snapshot.held_by.as_deref().or(root.pin.as_ref()));
         (draft.root.lenders, draft.root.pin) = (shelf.lenders.clone(), pin.filter(|_| borrows).cloned());
+        let is_purged = !draft.has_more_to_purge() && draft.purge.take().is_some_and(|it| it.covers(image));
+        draft.root.holds_deleted = holds_deleted && !is_purged;
         Ok(draft)
+    }
+
+    fn has_more_to_purge(&self) -> bool {
+        self.purge.is_some_and(|purge| self.root.needs().any(|object| purge.must_rewrite(self.shelf, object)))
     }
 
     /// They have no place. But they may have had one, in a database of the same name that has been dropped.
@@ -133,7 +154,13 @@ impl<'a> Draft<'a> {
         }
         // Compaction reads whole objects, so it waits for the link until there are twice as many dead pages as allowed.
         let stored = image.0.stored_pages();
-        if !store.is_rationed() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
+        if let Some(purge) = self.purge {
+            let (victims, before) = (purge.victims(self.shelf, &self.root), self.root.objects.len());
+            let is_idle = victims.is_empty();
+            self.rescue(victims, &placeless, uploader).await;
+            // If none could be read, it is given up, and still owed.
+            self.purge.take_if(|_| !is_idle && self.root.objects.len() == before);
+        } else if !store.is_rationed() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
             self.rescue(compact::victims(&self.root, stored, changed, &store.tuning), &placeless, uploader)
                 .await;
         }
@@ -183,8 +210,14 @@ impl<'a> Draft<'a> {
     async fn flush_sections(&mut self, uploader: &mut Uploader<'_>) -> Result<(), PageError> {
         let store = &self.shelf.store;
         let (staying, going) = compact::overflow(&self.root, self.image.page_count(), &store.tuning);
-        for extents in going {
-            let position = self.root.section_of(extents[0].first);
+        let mut going =
+            BTreeMap::from_iter(going.into_iter().map(|it| (self.root.section_of(it[0].first), it)));
+        for (&position, section) in &self.root.sections {
+            if self.purge.is_some_and(|purge| purge.must_rewrite(self.shelf, section)) {
+                going.entry(position).or_default();
+            }
+        }
+        for (position, extents) in going {
             let old = match (self.previous, self.root.sections.get(&position)) {
                 (Some((snapshot, _)), Some(old)) => {
                     self.superseded.push(Key::index(old.number));

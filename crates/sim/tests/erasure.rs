@@ -2,12 +2,14 @@
 
 mod one_node;
 
+use bucket::envelope;
 use one_node::{SECOND, ask, on_one_node, restart};
 use sim::Cluster;
 
 /// It repeats nothing, so compression leaves it as it is.
 const SECRET: &str = "Qx7Lm2Vb9Kd4Zr1Tw8Hn5Jc3";
 const PAYMENTS: &str = "CREATE TABLE shop.payments (id INT PRIMARY KEY, payer TEXT)";
+const DELETION: &str = "DELETE FROM shop.payments WHERE id = 0";
 
 fn with_a_short_retention(story: impl AsyncFnOnce(&Cluster)) {
     on_one_node(20 * SECOND, async |cluster| {
@@ -26,8 +28,18 @@ async fn let_history_expire(cluster: &Cluster) {
     cluster.sleep(300 * SECOND).await;
 }
 
+/// A purge waits twelve times as long as a snapshot does.
+async fn let_rows_be_purged(cluster: &Cluster) {
+    cluster.sleep(500 * SECOND).await;
+}
+
 fn is_in(cluster: &Cluster, folder: &str) -> bool {
     let holds = |body: &[u8]| body.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+    // A manifest begins with the length of its head, whose compression does change single bytes.
+    let head = |body: &[u8]| {
+        envelope::inflate("", body.get(4..u32::from_le_bytes(*body.first_chunk()?) as usize)?).ok()
+    };
+    let holds = |body: &[u8]| holds(body) || head(body).is_some_and(|head| holds(&head));
     cluster.bucket.content().iter().any(|(key, body)| key.contains(folder) && holds(body))
 }
 
@@ -57,45 +69,188 @@ fn a_dropped_database_is_erased_though_its_name_is_used_again_at_once() {
     }
 }
 
-/// It stays in the free space of its page, and among the changes with which the newest manifest ends.
 #[test]
-#[should_panic(expected = "the newest manifest holds the deleted row")]
-fn known_bug_a_deleted_row_stays_in_a_small_database() {
-    with_a_short_retention(async |cluster| {
-        run(cluster, &[&payments(2), "DELETE FROM shop.payments WHERE id = 0"]).await;
-        let_history_expire(cluster).await;
-        assert!(!is_in(cluster, "/shop/image/"), "the newest manifest holds the deleted row");
-    });
-}
-
-/// An object is rewritten only once a database has many dead pages.
-#[test]
-#[should_panic(expected = "a dead page holds the deleted row")]
-fn known_bug_a_deleted_row_stays_in_a_dead_page() {
-    with_a_short_retention(async |cluster| {
-        for transaction in [&payments(5000), "DELETE FROM shop.payments WHERE id = 0"] {
-            run(cluster, &[transaction]).await;
-            let_history_expire(cluster).await;
+fn a_deleted_row_leaves_a_database_of_any_size_however_it_was_deleted() {
+    for (others, deletion, left) in [
+        (2, DELETION, "2"),
+        (5000, DELETION, "5000"),
+        (5000, "DELETE FROM shop.payments WHERE id BETWEEN -500 AND 500 RETURNING NULL", "4000"),
+        (5000, "TRUNCATE shop.payments", "0"),
+        (5000, &format!("DROP TABLE shop.payments; {PAYMENTS}"), "0"),
+    ] {
+        for has_snapshot in [false, true] {
+            with_a_short_retention(async |cluster| {
+                run(cluster, &["CREATE INDEX ON shop.payments (payer)", &payments(others)]).await;
+                if has_snapshot {
+                    let_history_expire(cluster).await;
+                    assert!(is_in(cluster, ""));
+                }
+                run(cluster, &[deletion]).await;
+                let_rows_be_purged(cluster).await;
+                assert!(!is_in(cluster, ""), "{others}, {deletion}, {has_snapshot}");
+                restart(cluster).await;
+                assert_eq!(ask(cluster, "SELECT count(payer) FROM shop.payments").await, left);
+            });
         }
-        assert!(!is_in(cluster, "/pages/"), "a dead page holds the deleted row");
+    }
+}
+
+/// By then its database has one manifest and nothing in any log, and no client asks for it.
+#[test]
+fn a_deleted_row_is_purged_though_its_owner_dies_first() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000), DELETION]).await;
+        cluster.sleep(200 * SECOND).await;
+        assert!(is_in(cluster, "") && cluster.bucket.keys("/shop/image/").len() == 1);
+        restart(cluster).await;
+        let_rows_be_purged(cluster).await;
+        assert!(!is_in(cluster, ""));
     });
 }
 
-/// A repeat of the pin's PUT lands after its receipt, which is the only way to find it, has been deleted.
 #[test]
-#[should_panic(expected = "the late pin keeps the pages")]
-fn known_bug_a_late_pin_keeps_a_dropped_database() {
+fn a_deleted_row_leaves_a_database_that_never_stops_deleting() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000)]).await;
+        let_history_expire(cluster).await;
+        for id in 0..120 {
+            run(cluster, &[&format!("DELETE FROM shop.payments WHERE id = {id} * 20")]).await;
+            cluster.sleep(5 * SECOND).await;
+        }
+        assert!(!is_in(cluster, ""));
+    });
+}
+
+/// The copy is made before the purge, so it shares the dead page.
+#[test]
+fn a_copy_does_not_keep_a_row_that_was_deleted_before_it_was_made() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000)]).await;
+        let_history_expire(cluster).await;
+        run(cluster, &[DELETION]).await;
+        cluster.sleep(60 * SECOND).await;
+        run(cluster, &["CREATE DATABASE branch TEMPLATE shop"]).await;
+        let_rows_be_purged(cluster).await;
+        assert!(!is_in(cluster, ""));
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(payer) FROM branch.payments").await, "5000");
+    });
+}
+
+#[test]
+fn a_purge_takes_nothing_from_the_past_or_from_an_earlier_copy() {
+    on_one_node(20 * SECOND, async |cluster| {
+        run(cluster, &[PAYMENTS, &payments(5000)]).await;
+        let_history_expire(cluster).await;
+        let before = ask(cluster, "SELECT now()").await;
+        run(cluster, &["CREATE DATABASE branch TEMPLATE shop", "TRUNCATE shop.payments"]).await;
+        let_rows_be_purged(cluster).await;
+        restart(cluster).await;
+        let past =
+            format!("SET bucketbound.as_of = '{before}'; SELECT payer FROM shop.payments WHERE id = 0");
+        assert_eq!(ask(cluster, &past).await, SECRET);
+        run(cluster, &["ALTER SYSTEM SET bucketbound.retention = '2s'"]).await;
+        let_rows_be_purged(cluster).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT payer FROM branch.payments WHERE id = 0").await, SECRET);
+    });
+}
+
+#[test]
+fn a_database_is_purged_once_for_a_deletion_and_never_for_a_payment() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000), DELETION]).await;
+        let_rows_be_purged(cluster).await;
+        let payment =
+            "UPDATE shop.payments SET payer = 'paid' WHERE id = 7; DELETE FROM shop.payments WHERE id = 0";
+        run(cluster, &[payment]).await;
+        cluster.sleep(100 * SECOND).await;
+        let manifests = cluster.bucket.keys("/shop/image/");
+        let_rows_be_purged(cluster).await;
+        assert_eq!(cluster.bucket.keys("/shop/image/"), manifests);
+    });
+}
+
+/// The new value takes the pages of the old one, and ends before it did.
+fn replace_a_long_value(transactions: impl Fn(&str, &str) -> Vec<String>) {
+    with_a_short_retention(async |cluster| {
+        let insert = |value| format!("INSERT INTO shop.payments VALUES (0, {value})");
+        run(cluster, &[&insert(format!("repeat('{SECRET}', 190)"))]).await;
+        for transaction in transactions(DELETION, &insert("repeat('x', 4100)".into())) {
+            run(cluster, &[&transaction]).await;
+        }
+        let_rows_be_purged(cluster).await;
+        assert!(!is_in(cluster, ""), "a long value ends with the rest of the deleted one");
+    });
+}
+
+#[test]
+fn a_long_value_keeps_nothing_of_one_that_was_deleted_before() {
+    replace_a_long_value(|delete, insert| vec![delete.into(), insert.into()]);
+}
+
+/// SQLite does not zero a page that it frees and uses again in one transaction.
+#[test]
+#[should_panic(expected = "a long value ends with the rest of the deleted one")]
+fn known_bug_a_long_value_keeps_part_of_one_that_its_transaction_deleted() {
+    replace_a_long_value(|delete, insert| vec![format!("{delete}; {insert}")]);
+}
+
+/// A repeat of the pin's PUT lands after its receipt, by which the copy finds it, has been deleted.
+#[test]
+fn a_late_pin_does_not_keep_a_dropped_database() {
+    for restarts in [false, true] {
+        with_a_copy(async |cluster| {
+            let pin = cluster.bucket.keys("/pins/").remove(0);
+            run(cluster, &["DROP DATABASE branch"]).await;
+            let_history_expire(cluster).await;
+            assert!(cluster.bucket.keys("/pins/").is_empty());
+            cluster.bucket.plant(&pin);
+            if restarts {
+                restart(cluster).await;
+            }
+            run(cluster, &["DROP DATABASE shop"]).await;
+            let_history_expire(cluster).await;
+            assert_eq!([cluster.bucket.keys("/pins/"), cluster.bucket.keys("/pages/")].concat(), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_pin_whose_receipt_was_lost_is_not_taken_for_a_late_one() {
+    with_a_copy(async |cluster| {
+        cluster.bucket.lose(&cluster.bucket.keys(".pin/").remove(0));
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(payer) FROM branch.payments").await, "5001");
+        run(cluster, &["DROP DATABASE branch"]).await;
+        let_history_expire(cluster).await;
+        assert!(!is_in(cluster, ""));
+    });
+}
+
+/// Nobody lists a database's objects again until its name is next written to.
+#[test]
+#[should_panic(expected = "the late upload stays")]
+fn known_bug_a_late_upload_outlives_its_database() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000)]).await;
+        let upload = cluster.bucket.keys("/pages/").remove(0);
+        run(cluster, &["DROP DATABASE shop"]).await;
+        let_history_expire(cluster).await;
+        assert!(cluster.bucket.keys("/pages/").is_empty());
+        cluster.bucket.plant(&upload);
+        let_history_expire(cluster).await;
+        assert!(cluster.bucket.keys("/pages/").is_empty(), "the late upload stays");
+    });
+}
+
+fn with_a_copy(story: impl AsyncFnOnce(&Cluster)) {
     with_a_short_retention(async |cluster| {
         run(cluster, &[&payments(5000)]).await;
         let_history_expire(cluster).await;
         run(cluster, &["CREATE DATABASE branch TEMPLATE shop"]).await;
-        let pin = cluster.bucket.keys("/pins/").remove(0);
-        run(cluster, &["DROP DATABASE branch"]).await;
-        let_history_expire(cluster).await;
-        assert!(cluster.bucket.keys("/pins/").is_empty());
-        cluster.bucket.plant(&pin);
-        run(cluster, &["DROP DATABASE shop"]).await;
-        let_history_expire(cluster).await;
-        assert!(!is_in(cluster, "/pages/"), "the late pin keeps the pages");
+        story(cluster).await;
     });
 }

@@ -1,23 +1,30 @@
 //! Deleting the history that has passed the horizon. [`pages::Expiry`] says what that is, and this says when.
 //!
 //! We go round our shards 24 times in a retention, and at least hourly. A shard with nothing to expire costs no
-//! request. The horizon moves only when that frees something, and no more often than the round goes.
+//! request. The horizon moves only when that frees something, and it is a round or a quarter of an hour behind.
 
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
+use front::Cancel;
 use futures::{StreamExt, stream};
 use host::{Host, Instant};
-use pages::{Garbage, PageError};
-use protocol::{Durability, Log, Policy, Timestamp};
+use pages::{Garbage, PageError, Pinned};
+use protocol::{Durability, Log, Policy, Timestamp, keys};
 
-use super::{open::Shards, snapshots::Snapshotter, state::Shard};
-use crate::shared::{Context, Shared};
+use super::{open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard};
+use crate::{
+    cluster::routes::Router,
+    rpc::message::Task,
+    shared::{Context, Shared},
+};
 
 /// History outstays its retention by up to two rounds, which is a twelfth more of it.
 const ROUNDS_IN_A_RETENTION: u32 = 24;
 /// A shard's expiry is usually three LISTs and a few GETs, so 40,000 shards then add under 4% to month-end's PUTs.
 const LONGEST_ROUND: Duration = Duration::from_secs(3600);
+/// With a round and the wait for a [purge](super::purge), this is under the two hours that an erasure may take.
+const LONGEST_LAG: Duration = Duration::from_secs(900);
 const SHARDS_AT_ONCE: usize = 32;
 /// When to look again at what was still in use.
 const LOOK_AGAIN: Duration = Duration::from_secs(10);
@@ -33,10 +40,18 @@ pub struct Expirer {
     log: Arc<Log>,
     snapshotter: Arc<Snapshotter>,
     shards: Arc<Shards>,
+    router: Arc<Router>,
+    purger: Arc<Purger>,
 }
 
 impl Expirer {
-    pub fn new(cx: &Context, snapshotter: &Arc<Snapshotter>, shards: &Arc<Shards>) -> Self {
+    pub fn new(
+        cx: &Context,
+        snapshotter: &Arc<Snapshotter>,
+        shards: &Arc<Shards>,
+        router: &Arc<Router>,
+        purger: &Arc<Purger>,
+    ) -> Self {
         Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
@@ -44,6 +59,8 @@ impl Expirer {
             log: cx.log.clone(),
             snapshotter: snapshotter.clone(),
             shards: shards.clone(),
+            router: router.clone(),
+            purger: purger.clone(),
         }
     }
 
@@ -55,6 +72,7 @@ impl Expirer {
         for turn in self.host.random() / 2.. {
             self.host.sleep(step).await;
             let mut shards = self.shards.all();
+            shards.iter().for_each(|shard| self.purger.start_if_due(shard));
             shards.retain(|shard| shard.state.lock().expires.is_expected());
             if !shards.is_empty() && self.host.now() >= refresh_at {
                 refresh_at = self.host.now() + REFRESH_EVERY;
@@ -72,13 +90,13 @@ impl Expirer {
         }
     }
 
-    /// A horizon that is in the bucket. It is moved first if it is a round behind, and one of these shards waits for it.
+    /// A horizon that is in the bucket. It is moved first if it is far enough behind, and one of these shards waits for it.
     async fn horizon_for(&self, shards: &[Arc<Shard>], round: Duration) -> Timestamp {
         let retention = &self.shared.retention;
         let (Policy { horizon, .. }, due) = (retention.known(), retention.due_horizon());
         let waits =
             |shard: &Arc<Shard>| shard.state.lock().expires.at.is_some_and(|at| horizon < at && at <= due);
-        if due.since(horizon) < round || !shards.iter().any(waits) {
+        if due.since(horizon) < round.min(LONGEST_LAG) || !shards.iter().any(waits) {
             return horizon;
         }
         retention.advance_horizon().await.unwrap_or_else(|error| {
@@ -120,10 +138,22 @@ impl Expirer {
         if vouches() != before {
             return Ok(false);
         }
-        let is_done = !garbage.has_spared;
+        let (is_done, spared_for) = (!garbage.has_spared, garbage.spared_for.clone());
         self.collect(garbage).await;
         shard.state.lock().past().note_expiry(&base);
+        stream::iter(spared_for).for_each_concurrent(SHARDS_AT_ONCE, |it| self.doubt(it)).await;
         Ok(is_done)
+    }
+
+    /// Sees to it that some copy knows of its pin on this. If the pin came late, that copy's expiry then deletes it.
+    async fn doubt(&self, pinned: Pinned) {
+        for copy in
+            self.shared.pages.restore_receipts(&pinned).await.iter().filter_map(|it| keys::shard_of(it))
+        {
+            let (task, cancel) = (Task::Snapshot { fresh: false }, Cancel::default());
+            // If it fails, our next expiry asks again.
+            self.host.timeout(LOOK_AGAIN, self.router.ask_owner(&copy, task, false, &cancel)).await;
+        }
     }
 
     /// Our snapshot was published first, so whoever takes over after we are confirmed starts from one that descends

@@ -247,9 +247,12 @@ impl Snapshotter {
         if fresh {
             self.prover.settle(shard.tip(self.host.now())?.read(&self.log), false).await?;
         } else if shard.state.lock().covered.is_some() {
+            // A new snapshot would be followed by an expiry, which a lender that has restored a receipt counts on.
+            let stamp = Timestamp(shard.past().stamp());
+            shard.state.lock().expires.expect_at(stamp);
             return Ok(Reply::Snapshot(shard.epoch));
         } else if self.shared.pages.is_rationed() {
-            // Only the cleaning up after a dead node is waiting, and it will ask again.
+            // Only some cleaning up is waiting, and it will ask again.
             self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now() + LOOK_AGAIN);
             return Err(Cause::Overloaded.into());
         }
@@ -298,7 +301,7 @@ impl Snapshotter {
             if through == state.history.newest() && !state.unlogged_uploads.exist() {
                 shard.staging.abandon_after(&state.history.settled().state);
             }
-            let news = (state.covered < Some(through)).then(|| state.past().clone());
+            let news = (state.covered < Some(through) || archive.is_purging()).then(|| state.past().clone());
             (state.history.settled().clone(), through, news)
         };
         let Some(mut past) = news else {
@@ -325,6 +328,8 @@ impl Snapshotter {
             let mut state = shard.state.lock();
             state.past().rebase(&published);
             state.expires.expect_at(Timestamp(past.stamp()));
+            let since = state.purge_owed_since.unwrap_or(self.host.now());
+            state.purge_owed_since = archive.holds_deleted().then_some(since);
             state.history.restate(|image| published.rebase(image));
             state.published = Some(published);
             self.backlog.account(&mut state);

@@ -65,6 +65,9 @@ pub struct State {
     /// It lags behind `history`. See [`State::past`].
     past: Past,
     pub expires: Expires,
+    /// Since when its snapshots have held deleted rows that no [purge](super::purge) has begun on.
+    pub purge_owed_since: Option<Instant>,
+    pub is_purging: bool,
     pub tenure: Tenure,
     /// A [copy](crate::txn::copy) is on its way, and may take effect at a moment that has passed.
     pub awaits_copy: bool,
@@ -168,6 +171,8 @@ impl Shard {
             history,
             past,
             expires: Expires { at: archive.first_stamp().map(Timestamp), ..Expires::default() },
+            purge_owed_since: archive.holds_deleted().then_some(now),
+            is_purging: false,
             tenure: Tenure::Serving,
             awaits_copy: false,
             traffic: Traffic { since: now, ..Traffic::default() },

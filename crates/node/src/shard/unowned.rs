@@ -2,7 +2,7 @@
 //!
 //! Only an owner expires history, and a shard gets one only when it is asked for. So a database that was dropped just
 //! before its node died would stay in the bucket for ever. After each change of membership, every node therefore walks
-//! slowly through the names, and opens those of its own that have more than one snapshot.
+//! slowly through the names, and opens those of its own that have more than one snapshot, or owe a purge.
 
 use std::{sync::Arc, time::Duration};
 
@@ -76,7 +76,11 @@ impl UnownedShards {
 
     /// Returns false if it is worth another try.
     async fn visit(&self, id: ShardId) -> bool {
-        let has_history = self.bucket.list_page(&keys::snapshots(&id), None, 2).await.len() > 1;
+        let has_history = match &self.bucket.list_page(&keys::snapshots(&id), None, 2).await[..] {
+            [] => false,
+            [only] => self.shared.pages.holds_deleted(only).await.unwrap_or(false),
+            _ => true,
+        };
         !has_history || !matches!(self.shards.open(&id, false, false, true).await, Err(Refusal::Retry(_)))
     }
 }

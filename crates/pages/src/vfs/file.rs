@@ -8,10 +8,11 @@ use std::ops::Range;
 
 use super::spill::Spill;
 use crate::{
-    Image, Miss, OnMiss, PageError, ReadFailure,
+    Image, Miss, OnMiss, PageError, ReadFailure, btree,
     fetch::Held,
     image::{Generation, Version},
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, copy_of, number_at, set_number},
+    purge::DELETION_MARK,
     snapshot::Cursor,
     trail::Trail,
 };
@@ -63,6 +64,7 @@ struct Attachment {
     image: Image,
     on_miss: OnMiss,
     is_scouting: bool,
+    has_deleted: bool,
     draft: Option<Draft>,
     /// How many pages have been written, in this SQLite transaction and any before it.
     written: usize,
@@ -111,6 +113,7 @@ impl File {
             image: image.clone(),
             on_miss,
             is_scouting: false,
+            has_deleted: false,
             draft: None,
             written: 0,
             spill_at: Spill::with(|spill| spill.is_for(image).then_some(spill.batch_pages)).flatten(),
@@ -136,6 +139,10 @@ impl File {
 
     pub fn set_scouting(&mut self, is_scouting: bool) {
         self.attachment.as_mut().expect("an image is attached").is_scouting = is_scouting;
+    }
+
+    pub fn note_deletion(&mut self) {
+        self.attachment.as_mut().expect("an image is attached").has_deleted = true;
     }
 
     pub fn has_failed(&self) -> bool {
@@ -235,6 +242,8 @@ impl File {
             for counter in [CHANGE_COUNTER, VERSION_VALID_FOR, SCHEMA_COOKIE] {
                 set_number(&mut header, counter, 1);
             }
+            // SQLite may still have the one from before its last commit.
+            header[DELETION_MARK].copy_from_slice(&attachment.current().header[DELETION_MARK]);
             if header != attachment.current().header || cookie != self.cookie || attachment.draft.is_some() {
                 let draft = attachment.draft(self.cookie);
                 (draft.version.header, draft.cookie) = (header, cookie);
@@ -257,6 +266,7 @@ impl File {
             return Err(Refusal::TooLarge);
         }
         let mut page = copy_of(bytes);
+        btree::clear_gap(number, Page::make_mut(&mut page), page_count);
         if number == 1 {
             Page::make_mut(&mut page)[..HEADER_SIZE].fill(0);
             page = shared(&mut self.first_page, page);
@@ -278,12 +288,16 @@ impl File {
 
     pub fn commit(&mut self) {
         let Some(attachment) = &mut self.attachment else { return };
-        let Some(draft) = attachment.draft.take() else { return };
+        let Some(mut draft) = attachment.draft.take() else { return };
+        if std::mem::take(&mut attachment.has_deleted) {
+            draft.version.mark_deletion();
+        }
+        let is_cache_stale = draft.version.clear_new_trunks(&attachment.image.0);
         let schema = fingerprint(&draft.version.header);
         // A schema that changed under an unchanged fingerprint can be trusted on no other image.
         let vouched = draft.cookie == self.cookie || schema != fingerprint(&attachment.image.0.header);
         (self.schema, self.cookie) = (schema.filter(|_| vouched), draft.cookie);
-        self.cached = Some(draft.version.generation);
+        self.cached = Some(draft.version.generation).filter(|_| !is_cache_stale);
         attachment.image = draft.version.into();
     }
 }

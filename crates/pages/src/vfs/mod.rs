@@ -23,11 +23,12 @@ use crate::{Image, Miss, PageError};
 
 /// The journal is what undoes a failed statement. In exclusive locking mode SQLite would never ask
 /// whether the file has changed. Any `mmap_size` lets it read our pages in place. Temporary files
-/// go through the VFS, which bounds them.
+/// go through the VFS, which bounds them. A deleted row is zeroed, unless that takes [more pages](crate::purge).
 const SETTINGS: &str = "
     PRAGMA journal_mode = MEMORY;
     PRAGMA locking_mode = NORMAL;
     PRAGMA synchronous = OFF;
+    PRAGMA secure_delete = FAST;
     PRAGMA mmap_size = 4096;
     PRAGMA temp_store = FILE;";
 
@@ -117,6 +118,11 @@ impl Connection {
     /// between SQLite transactions, just before creating a table or an index.
     pub fn offer_root(&self) {
         account::uncharged(|| self.with_file(File::offer_root));
+    }
+
+    /// Says that the open transaction has deleted something that must [leave the bucket](crate::purge).
+    pub fn note_deletion(&self) {
+        self.with_file(File::note_deletion);
     }
 
     /// Lets go of the file: the image with whatever SQLite committed, or why a read failed, in

@@ -14,7 +14,8 @@ use crate::{
     dirty::Content,
     fetch::Held,
     image::Version,
-    page::{PAGE_SIZE, PageNumber, number_at},
+    page::{PAGE_SIZE, PageNumber},
+    purge::read_trunk,
     snapshot::Cursor,
 };
 
@@ -118,12 +119,12 @@ impl Spill {
                 Ok(None) => image.fetch_blocking(Miss::of(free.next_trunk), &mut Held::default())?,
                 found => found.map_err(ReadFailure::Failed)?.expect("it is at hand"),
             };
-            let mut numbers = (0..PAGE_SIZE).step_by(4).filter_map(|at| number_at(&trunk[..], at));
-            let [next_trunk, count] = [(); 2].map(|()| numbers.next().expect("within the page"));
-            for leaf in numbers.take(count as usize).filter(|&leaf| leaf <= image.0.length()) {
+            let (next_trunk, leaves) = read_trunk(&trunk);
+            for leaf in leaves.filter(|&leaf| leaf <= image.0.length()) {
                 free.bits[leaf as usize / 64] |= 1 << (leaf % 64);
+                free.shortfall -= 1;
             }
-            (free.next_trunk, free.shortfall) = (next_trunk, free.shortfall - 1 - count as isize);
+            (free.next_trunk, free.shortfall) = (next_trunk, free.shortfall - 1);
         }
         Ok(())
     }

@@ -398,6 +398,8 @@ impl Definer<'_> {
         self.set_column_name(id, position, format!("........pg.dropped.{}........", position + 1))?;
         let column = &mut self.catalog.table_mut(id).columns[position];
         (column.dropped, column.not_null, column.domain) = (true, false, None);
+        // Those that were set to NULL first can then be purged.
+        self.runner.connection.file.note_deletion();
         Ok(())
     }
 
@@ -492,6 +494,9 @@ impl Definer<'_> {
             table.primary_key().into_iter().fold(error, |error, key| duplicated(error, table, key))
         })?;
         self.sqlite(&format!("DROP TABLE {OLD_TABLE}"))?;
+        if table.columns.iter().any(|column| column.dropped) {
+            self.runner.connection.file.note_deletion();
+        }
         self.store_indexes(id)
     }
 }

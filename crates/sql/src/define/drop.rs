@@ -85,7 +85,7 @@ impl Definer<'_> {
             self.drop_dependents(&|part| part.relation == id, cascade)?;
             match self.catalog.find_id(id) {
                 Some(Relation::Table(table)) => {
-                    self.sqlite(&format!("DROP TABLE {}", layout::table(table)))?;
+                    self.delete("DROP TABLE", table)?;
                     self.drop_foreign_keys(|_, key| key.parent == id, cascade)?;
                     self.catalog.tables.retain(|table| table.id != id);
                 }
@@ -138,7 +138,7 @@ impl Definer<'_> {
         let materialized =
             Vec::from_iter(self.catalog.tables.extract_if(.., |table| views.contains(&table.id)));
         for table in materialized {
-            self.sqlite(&format!("DROP TABLE {}", layout::table(&table)))?;
+            self.delete("DROP TABLE", &table)?;
             self.drop_dependents(&|part| part.relation == table.id, true)?;
         }
         Ok(())
@@ -210,7 +210,7 @@ impl Definer<'_> {
             tables.push(child.id);
         }
         for &id in &tables {
-            self.sqlite(&format!("DELETE FROM {}", layout::table(self.catalog.table(id))))?;
+            self.delete("DELETE FROM", self.catalog.table(id))?;
         }
         let owned = self
             .catalog

@@ -65,7 +65,7 @@ impl Definer<'_> {
     fn populate(&mut self, id: Id, with_data: bool) -> Result<u64> {
         self.catalog.table_mut(id).is_unpopulated = !with_data;
         let table = self.catalog.table(id);
-        self.sqlite(&format!("DELETE FROM {}", layout::table(table)))?;
+        self.delete("DELETE FROM", table)?;
         let Some(view) = table.query.as_ref().filter(|_| with_data) else { return Ok(0) };
         let mut binder = self.binder();
         binder.view_sources = &view.sources;

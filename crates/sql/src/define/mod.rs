@@ -179,6 +179,12 @@ impl<'a> Definer<'a> {
         self.runner.connection.execute_once(sql)
     }
 
+    /// Runs `DROP TABLE` or `DELETE FROM` on a table that may hold a client's rows.
+    fn delete(&self, verb: &str, table: &Table) -> Result<()> {
+        self.runner.connection.file.note_deletion();
+        self.sqlite(&format!("{verb} {}", layout::table(table)))
+    }
+
     /// Runs SQL that may call our functions, and returns whether it gave a row.
     fn run(&self, sql: &str) -> Result<bool> {
         let (catalog, bytes) = account::measure(|| Arc::new(self.catalog.clone()));

@@ -131,6 +131,7 @@ impl<'a> Changer<'a> {
             }
             Change::Delete(old) => {
                 self.execute(&table.delete, table.locator.iter().map(at(table, &old)))?;
+                self.runner.connection.file.note_deletion();
                 self.changed(table, Some(old), None)
             }
         }

@@ -51,6 +51,9 @@ impl Changer<'_> {
             Step::Write(write) if let (Some(sql), None) = (&write.at_once, &later) => {
                 self.runner.first(sql, Inputs::default(), &[])?;
                 count = connection.sqlite().changes();
+                if count > 0 {
+                    connection.file.note_deletion();
+                }
             }
             Step::Write(write) => {
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.

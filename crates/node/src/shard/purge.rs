@@ -1,0 +1,121 @@
+//! When deleted rows are purged from a database that stays. `pages/src/purge.rs` says what that takes.
+//!
+//! A purge may rewrite most of a database, so it waits, and then serves every deletion so far. It must be over early
+//! enough for [expiry](super::expiry) to delete what it replaced within two hours after the retention.
+
+use std::{sync::Arc, time::Duration};
+
+use host::Host;
+use pages::PageError;
+use protocol::{Log, Ticket};
+use tokio::sync::Semaphore;
+
+use super::{run::Change, snapshots::Snapshotter, state::Shard, write::Writer};
+use crate::{
+    proof::Prover,
+    rpc::{
+        place::{Wait, Waiter},
+        plan::Part,
+        refusal::{Cause, Refusal, unreadable},
+    },
+    shared::{Context, Shared},
+};
+
+/// How long a purge waits, in times that a snapshot does. That is half an hour.
+const PATIENCE_IN_SNAPSHOTS: u32 = 12;
+/// Each may have some tens of megabytes of objects in memory.
+const SHARDS_AT_ONCE: usize = 2;
+/// Free pages that one change clears. They take the lock for about a millisecond.
+const PAGES_AT_ONCE: usize = 512;
+/// After each batch. Pages that are in memory are read without a wait, and would otherwise keep a thread for seconds.
+const PAUSE: Duration = Duration::from_millis(5);
+/// The longest that writers wait for it, if those pages have left memory again.
+const LONGEST_HOLD: Duration = Duration::from_millis(200);
+
+pub struct Purger {
+    shared: Arc<Shared>,
+    host: Host,
+    log: Arc<Log>,
+    prover: Arc<Prover>,
+    snapshotter: Arc<Snapshotter>,
+    writer: Arc<Writer>,
+    turns: Semaphore,
+}
+
+impl Purger {
+    pub fn new(
+        cx: &Context,
+        prover: &Arc<Prover>,
+        snapshotter: &Arc<Snapshotter>,
+        writer: &Arc<Writer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            log: cx.log.clone(),
+            prover: prover.clone(),
+            snapshotter: snapshotter.clone(),
+            writer: writer.clone(),
+            turns: Semaphore::new(SHARDS_AT_ONCE),
+        })
+    }
+
+    pub fn start_if_due(self: &Arc<Self>, shard: &Arc<Shard>) {
+        let (mut state, patience) =
+            (shard.state.lock(), self.shared.config.tuning.snapshot_after * PATIENCE_IN_SNAPSHOTS);
+        let is_due = state.purge_owed_since.is_some_and(|since| self.host.now() - since >= patience);
+        if is_due && !std::mem::replace(&mut state.is_purging, true) {
+            let (this, shard) = (self.clone(), shard.clone());
+            self.host.duty(async move { this.run(&shard).await });
+        }
+    }
+
+    async fn run(&self, shard: &Arc<Shard>) {
+        let _turn = self.turns.acquire().await;
+        let (began, purged) = (self.host.now(), self.purge(shard).await);
+        if let Err(Refusal::Failed(error)) = &purged {
+            tracing::warn!(shard = %shard.id, %error, "deleted rows cannot be purged");
+        }
+        let mut state = shard.state.lock();
+        state.is_purging = false;
+        // A passing trouble leaves it due.
+        if matches!(purged, Ok(()) | Err(Refusal::Failed(_))) {
+            state.purge_owed_since = state.purge_owed_since.map(|_| began);
+        }
+    }
+
+    async fn purge(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        // Whatever is freed from here on belongs to a later deletion, or held only rows that are still there.
+        let image = shard.settled().state;
+        for numbers in image.free_pages().await.map_err(|error| lost(shard, error))?.chunks(PAGES_AT_ONCE) {
+            // This also fetches the pages, before the lock.
+            if image.with_cleared(numbers).await.map_err(|error| lost(shard, error))?.is_some() {
+                self.prover.settle(self.clear(shard, numbers).await?, true).await?;
+            }
+            self.host.sleep(PAUSE).await;
+        }
+        self.snapshotter.snapshot(shard, false).await?;
+        shard.archive.lock().await.begin_purge(&image);
+        drop(image);
+        while shard.archive.lock().await.is_purging() {
+            self.snapshotter.snapshot(shard, false).await?;
+        }
+        Ok(())
+    }
+
+    /// Appends a change that clears those of these pages that are still free.
+    async fn clear(&self, shard: &Arc<Shard>, numbers: &[u32]) -> Result<Ticket, Refusal> {
+        let _lock = shard.lock(&self.host, Wait::new(Waiter::Alone)).await?;
+        let tip = shard.tip(self.host.now())?;
+        let cleared = self.host.timeout(LONGEST_HOLD, tip.state.with_cleared(numbers)).await;
+        let Some(image) = cleared.ok_or(Cause::Overloaded)?.map_err(|error| lost(shard, error))? else {
+            return Ok(tip.read(&self.log));
+        };
+        let change = Change { delta: image.delta_from(&tip.state), image, uploaded: None };
+        self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None)
+    }
+}
+
+fn lost(shard: &Shard, error: PageError) -> Refusal {
+    unreadable(&shard.id, error)
+}
