@@ -6,7 +6,10 @@ and so did `\dt m*.*`. A tool would conclude that the merchant lacks the table.
 **Cause.** Only four columns, and only `=` and `IN` with bare operands, chose the database. Any other query read the one that the search path leads to.
 
 **Fix.** `scan/filter.rs` reads every comparison of a schema's column: through casts, in arrays, and as a pattern. One that names a database reads it. A pattern
-or an expression that may stand for several is refused, unless a database is called just that. Negations, rows and subqueries still choose nothing, so they read
-the path's database: `known_bug_a_schema_that_a_subquery_names_is_not_found`. Refusing all that is not understood would refuse `\dt`.
+or an expression that may stand for several is refused, unless a database is called just that.
 
-**Test.** `a_filter_on_a_schema_reads_its_database_or_is_refused`.
+Negations, rows and subqueries went on reading the path's database, so `schemaname IN (SELECT 'mill')` and `schemaname <> 'shop'` found nothing. Now every use of a schema's column
+is accounted for. One that is compared with a subquery, or negated with any name but the system's, is refused unless another condition confines the query to one database and there is no
+`OR` or `UNION`. One that goes into a function or a row, or that a subquery renames, is refused unless the query is so confined. `\dt` leaves out only the system's schemas, and still lists one database.
+
+**Tests.** `a_filter_on_a_schema_reads_its_database_or_is_refused` and `a_condition_that_may_admit_other_schemas_is_refused`.

@@ -5,7 +5,6 @@
 **Cause.** A query by oid follows the statement before it, and any number large enough passed for an oid unless it was a bound. Even `>=`, `<=` and `!=` were missed, since the scanner
 takes each sign by itself.
 
-**Fix.** A bound is no oid, and nor is a number that is compared with a column of the catalogs that holds no oids. A real oid still cannot say which database it came from,
-since each counts its own, and a copy keeps its template's: `known_bug_an_oid_is_misread_after_a_statement_on_another_database`.
+**Fix.** A bound is no oid, and nor is a number that is compared with a column of the catalogs that holds no oids. A real oid [has since come to say](bug-an-oid-was-read-in-another-merchant.md) which database it is from.
 
 **Test.** `a_large_number_that_is_no_oid_does_not_lead_to_the_last_database`.

@@ -6,4 +6,5 @@ or `WITH` clauses on one query. PostgreSQL's grammar already found `a < b < c`, 
 What follows a `COMMIT` was parsed first, but the parser takes these. Its queries, writes and views are now put to the binder's own three
 checks too. "So does a syntax error that the parser lets through" in `answers/cases/admitted.sql` shows it.
 
-The expressions of other definitions are not walked: `known_bug_a_syntax_error_in_a_constraint_may_follow_a_commit`.
+The expressions of other definitions were not walked, so the same mistake in a check or a default still came late. Every expression and query of a definition is now checked
+as it is read. "A syntax error inside a definition comes before an earlier COMMIT" shows it.

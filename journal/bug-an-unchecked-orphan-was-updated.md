@@ -7,4 +7,5 @@ Noting each such row would slow the loads that use this setting. Instead a state
 which adds a flag to the peer format, and an update of an orphan is then refused. Other transactions pay nothing.
 "An orphan that a replica stored is not updated unchecked" in `answers/cases/admitted.sql` shows it.
 
-The session does not see `DISABLE TRIGGER`. That stays open: `known_bug_an_orphan_stored_with_triggers_disabled_is_updated_unchecked`.
+`DISABLE TRIGGER` had the same effect, and the session did not see it. A key is checked again only after `ENABLE TRIGGER`, so either statement now sets the flag. An orphan is also not updated while its
+parent's triggers are off, since its transaction may have stored it and then deleted the parent. "An orphan that was made while triggers were off is not updated unchecked" shows both.

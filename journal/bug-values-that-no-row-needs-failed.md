@@ -16,6 +16,7 @@ nothing reads.
 
 "a value that no row needs is not worked out" in `answers/cases/translation.sql` shows it.
 
-Three forms still fail, and `sql/tests/engine/unneeded.rs` shows them: an unread column of a `LATERAL` query that has a `FROM`, an unread
-aggregate of a subquery, and a cast that an index puts before a view's own condition. Each needs to know of the outer query while the inner
-one is bound, and the binder makes one pass.
+Three more forms needed to know of the outer query while the inner one is bound: an unread column of a `LATERAL` query that has a `FROM`, an unread aggregate of a subquery, and a cast that
+an index put before a view's own condition. The outputs of a subquery in `FROM`, and of a member of a `WITH` that has one reader, are now marked, and those that nothing reads are taken out of the finished SQL (`bind/unread.rs`). A subquery
+of one indexed table also hands its condition up as a hidden output, for a computing condition to mention. `sql/tests/engine/unneeded.rs` shows all three, and "An output that nothing reads is not worked out"
+compares their kin with PostgreSQL.

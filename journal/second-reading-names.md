@@ -10,7 +10,7 @@ ever turns one error into another, so it can mislead but not let anything throug
 
 **What broke,** each with a file of its own: filters on a schema that chose no database, numbers taken for oids, a search path of NULL, and a temporary schema's own name.
 
-**What is left.** Two bugs have tests that are expected to fail: a schema that only a subquery or a row names, and an oid used after a statement on another database.
+**What was left,** all of which has files of its own by now. Two bugs had tests that were expected to fail: a schema that only a subquery or a row names, and an oid used after a statement on another database.
 These only give errors where PostgreSQL answers:
 
 - A view or a check whose function has unqualified names and no `SET search_path` fails with 42P01 or 42883 while the path leads to another merchant. PostgreSQL would use that merchant's.

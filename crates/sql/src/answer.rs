@@ -28,6 +28,9 @@ pub struct Answer {
     pub may_be_outdated: bool,
     /// Its rows would show a later write of its transaction, if they were made only when they are fetched.
     pub reads_afresh: bool,
+    /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
+    /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
+    pub listed_rows: Box<[u64]>,
     /// For the client to hear before the answer.
     pub notice: Option<Box<SqlError>>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
@@ -185,7 +188,7 @@ impl<'a> Row<'a> {
     }
 }
 
-fn length_prefixed(mut rest: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+pub(crate) fn length_prefixed(mut rest: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
     std::iter::from_fn(move || {
         let (length, tail) = rest.split_first_chunk()?;
         let length = usize::try_from(i32::from_be_bytes(*length)).ok();
@@ -205,6 +208,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             reads_afresh: false,
+            listed_rows: Box::default(),
             notice: None,
             fetched: None,
             drew: None,
@@ -228,6 +232,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             reads_afresh: false,
+            listed_rows: Box::default(),
             notice: None,
             fetched: None,
             drew: None,

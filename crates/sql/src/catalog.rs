@@ -384,6 +384,10 @@ impl Catalog {
 
     pub fn new_id(&mut self) -> Id {
         self.ids_taken += 1;
+        self.last_id()
+    }
+
+    pub fn last_id(&self) -> Id {
         FIRST_ID + self.ids_taken
     }
 

@@ -34,6 +34,7 @@ mod limits;
 mod namespace;
 mod naming;
 mod objects;
+pub mod oids;
 mod plan;
 mod run;
 pub mod scan;

@@ -22,6 +22,10 @@ use crate::{
 /// What a client calls the database that it connected to, when it speaks of it as a schema.
 pub const PUBLIC: &str = "public";
 
+/// What the scanner writes for a `public.` that seems to stand before a column. It finds an alias of that name, and
+/// no schema: if the scanner is wrong, the client meant another database's.
+pub const PUBLIC_ALIAS: &str = "\"public (an alias)\".";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Naming {
     pub reached: Reached,
@@ -77,6 +81,8 @@ pub struct SessionNames {
     pub settings: Vec<(String, String)>,
     /// If the statement calls `currval` or `lastval`.
     pub drew: Option<crate::CurrentValues>,
+    /// The [moved](crate::oids) oids among its arguments, all of which must be this database's.
+    pub oids: Vec<u32>,
 }
 
 impl Naming {
@@ -98,7 +104,11 @@ impl Naming {
                 "looking for a name beyond the first entry of search_path",
                 "The first entry does not have it. Qualify the name, or leave one entry in search_path.",
             )),
-            Leads::Elsewhere | Leads::Nowhere => Err(SqlError::unsupported(
+            Leads::Nowhere => Err(SqlError::unsupported(
+                "a database's own name beside an advisory lock, or in a query of sessions,",
+                "Work the value out in a query of its own, and pass it as a parameter.",
+            )),
+            Leads::Elsewhere => Err(SqlError::unsupported(
                 "an unqualified name in a statement that does not run where search_path leads",
                 "Qualify the name, or put its database first in search_path, before any \"$user\".",
             )),
@@ -170,9 +180,13 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
     let is_data = verbs.iter().any(|own| own.eq_ignore_ascii_case(verb))
         || words().any(|word| word.eq_ignore_ascii_case("select"));
     let is_in_text = || statement.template.to_lowercase().contains(&database.to_lowercase());
+    // Any other statement goes to a database if it has a name that only a database can know.
+    let is_of_sessions =
+        || ["advisory", "backend", "stat"].iter().any(|it| words().any(|word| word.eq_ignore_ascii_case(it)));
+    let names_no_stranger = || naming.leads == Leads::Nowhere && !is_of_sessions();
     let misses_schema = is_missing && naming.reached == Reached::ByQualifier;
     let better = match (kind, name.split_once('.')) {
-        ("type" | "function", None) if values::is_builtin(name) || naming.leads == Leads::Nowhere => Ok(()),
+        ("type" | "function", None) if values::is_builtin(name) || names_no_stranger() => Ok(()),
         _ if misses_schema && (!is_data || (kind != "relation" && name.contains('.'))) => no_schema(database),
         ("relation" | "type" | "function" | "constraint", None) => naming.check_absent(),
         // The database's name is in a value, which was read as the client meant it, unless the scanner left it in the text.
@@ -185,6 +199,16 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
         error.message = error.message.replacen(PUBLIC, database, 1);
     }
     better.err().unwrap_or(error)
+}
+
+/// The same for an error in the query of a function that a view, a default or a check has called.
+pub fn explain_call(error: SqlError, naming: &Naming) -> SqlError {
+    let is_unqualified = |(_, name): (&str, &str)| !name.contains('.') && !values::is_builtin(name);
+    naming
+        .check_absent()
+        .err()
+        .filter(|_| what_is_absent(&error).is_some_and(is_unqualified))
+        .unwrap_or(error)
 }
 
 pub const NO_SCHEMA_SELECTED: &str = "no schema has been selected to create in";

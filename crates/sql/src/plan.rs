@@ -21,6 +21,8 @@ pub struct Plan {
     pub pinned: Vec<Pin>,
     /// Worked out before anything else, only for their errors.
     pub constants: Vec<Direct>,
+    /// The same, for the constraints of the domains that parameters are declared as.
+    pub checks: Vec<Scalar>,
     pub command: Command,
     pub columns: Option<Arc<[Column]>>,
     /// The types of the result's columns.
@@ -32,6 +34,8 @@ pub struct Plan {
     pub writes: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
+    /// If those are all plain tables of its outermost FROM: each, with the types of its key. The keys follow the result's columns.
+    pub locked: Vec<(Id, Vec<Type>)>,
     /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
     pub reads_afresh: bool,
     /// Its text holds a constant whose meaning depends on the time zone.

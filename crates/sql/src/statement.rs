@@ -28,11 +28,13 @@ use values::{Env, Type, Value};
 
 use crate::{
     CurrentValues, Naming, Staging,
-    catalog::{FIRST_ID, PUBLIC_ID},
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
+    oids::Oid,
     sequence::Grants,
 };
 
+/// In a template, `(parameter, NULL::type)` stands for a parameter that PREPARE gave a database's own type.
+pub const DECLARED: &str = "bucketbound_declared";
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
@@ -59,8 +61,10 @@ pub struct Statement {
     pub confined_to: Option<DatabaseId>,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
-    /// Its transaction has written while foreign keys were ignored, and so may have stored orphans.
+    /// Its transaction has written as a replica, or turned triggers off or on, and so may have stored orphans.
     pub follows_unchecked_write: bool,
+    /// It is the query of a cursor FOR UPDATE, or a write while one is open. Its answer [lists](crate::Answer::listed_rows) the rows.
+    pub lists_rows: bool,
     /// Its `statement_timeout`. The engine has no clock, so it [tells](crate::RunOptions::progress) its caller.
     pub timeout: Option<Duration>,
     pub result_formats: Formats,
@@ -200,6 +204,7 @@ impl Statement {
             confined_to: None,
             read_only: false,
             follows_unchecked_write: false,
+            lists_rows: false,
             timeout: None,
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
@@ -229,6 +234,7 @@ impl Statement {
             + self.arguments.size_in_bytes()
             + size_of_strings(names)
             + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
+            + session.map_or(0, |session| size_of_val(&session.oids[..]))
             + session.and_then(|session| session.drew.as_ref()).map_or(0, CurrentValues::size_in_bytes)
     }
 
@@ -277,6 +283,13 @@ impl Statement {
         self.arguments.iter().any(|argument| argument.oid == 0 && argument.source != Source::Literal)
     }
 
+    /// Its arguments, with the types that the client was told of for those that have none.
+    pub fn typed_arguments(&self) -> impl Iterator<Item = Argument<'_>> {
+        let expected = self.expected_parameters.iter().flatten().copied().chain(std::iter::repeat(0));
+        let typed = |(argument, oid): (Argument<'_>, u32)| if argument.oid == 0 { oid } else { argument.oid };
+        self.arguments.iter().zip(expected).map(move |pair| Argument { oid: typed(pair), ..pair.0 })
+    }
+
     pub fn sets_sequence(&self) -> bool {
         self.effect == Effect::SetSequence
     }
@@ -304,20 +317,28 @@ pub struct Argument<'a> {
 }
 
 impl Argument<'_> {
-    /// Whether it may be the oid of something that a database has defined, or of its `public`, or a list with one.
-    pub(crate) fn may_be_oid(&self) -> bool {
-        let is_oid = |number: u64| number > u64::from(FIRST_ID) || number == u64::from(PUBLIC_ID);
+    /// What it says, as a number or a list of them, that may be the oid of something in a database.
+    pub fn oids(&self) -> Vec<Oid> {
+        Vec::from_iter(self.numbers().into_iter().filter_map(Oid::of))
+    }
+
+    pub fn numbers(&self) -> Vec<u64> {
         let is_number = |ty: Type| ty.is_integer() || ty == Type::Oid;
         let bytes = self.bytes.unwrap_or_default();
+        let binary = |bytes: &[u8]| bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        // In binary, an array's header says what its elements are.
+        let element = bytes.get(8..12).and_then(|oid| Type::from_oid(binary(oid) as u32));
         match (self.source, Type::from_oid(self.oid)) {
             (Source::Parameter(Format::Binary), Some(ty)) if is_number(ty) => {
-                is_oid(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+                vec![binary(bytes)]
             }
-            (Source::Parameter(Format::Binary), Some(ty)) if ty != Type::Text => {
-                ty.element().is_some_and(is_number)
+            (Source::Parameter(Format::Binary), _) if element.is_some_and(is_number) => {
+                let elements = crate::answer::length_prefixed(bytes.get(20..).unwrap_or_default());
+                elements.flatten().map(binary).collect()
             }
             _ => (bytes.split(|byte| b"{,} ".contains(byte)))
-                .any(|digits| str::from_utf8(digits).is_ok_and(|digits| digits.parse().is_ok_and(is_oid))),
+                .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
+                .collect(),
         }
     }
 

@@ -47,7 +47,8 @@ impl<'a> Transaction<'a> {
     }
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
-        let context = self.connection.context();
+        let context = &mut *self.connection.context();
+        context.error = context.error.take().map(|cause| naming::explain_call(cause, &statement.naming));
         naming::explain(self.schema.catalog.explain(error), statement, &context.database, context.is_missing)
     }
 
@@ -86,6 +87,7 @@ impl<'a> Transaction<'a> {
             progress.inspect(|progress| progress.begin(statement.timeout));
             self.carried.may_wait = index + 1 < statements.len();
             let answer = self.statement(statement).map_err(|error| self.explain(error, statement));
+            let answer = self.connection.check_order().and(answer);
             let (mut context, ends_run) =
                 (self.connection.context(), answer.is_err() || index + 1 == statements.len());
             if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
@@ -98,7 +100,8 @@ impl<'a> Transaction<'a> {
         progress.inspect(|progress| progress.begin(None));
         self.connection.stop_if_doomed()?;
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
-            run::check_deferred(self.connection, &self.schema, None)?;
+            let checked = run::check_deferred(self.connection, &self.schema, None);
+            self.connection.check_order().and(checked)?;
         }
         if *self.defined {
             schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;
@@ -222,6 +225,7 @@ impl<'a> Transaction<'a> {
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }
+        context.check_asked_oids()?;
 
         let wanted = plan.parameters.len();
         // A COPY's fields are decoded a row at a time, since as values they take many times their size.
@@ -352,6 +356,27 @@ mod tests {
 
     use super::*;
     use crate::{Arguments, Effect, Engine, RunOptions, sqlite::Bound};
+
+    #[test]
+    fn a_cell_that_cannot_be_read_is_not_put_in_order() {
+        let (engine, options) = (Engine::default(), RunOptions::new(crate::ALWAYS_THERE));
+        let statement = |text: &str| Statement::new(text.into(), Arguments::default(), Effect::Write);
+        for ty in ["interval", "numeric", "int[]"] {
+            let define = statement(&format!(
+                "CREATE TABLE t AS SELECT id, NULL::{ty} AS a FROM generate_series(1, 2) id"
+            ));
+            let image = engine.run(&Image::empty(), &[&define], &options).unwrap().result.unwrap();
+            let sorted = engine.with_worker(&options, |worker| {
+                worker.transact(&image, &options, |open| {
+                    let table = crate::sqlite::layout::table(&open.schema.catalog.tables[0]);
+                    open.connection.execute_once(&format!("UPDATE {table} SET a = 'damaged ' || id"))?;
+                    let query = statement("SELECT id FROM t ORDER BY a");
+                    open.run(&[&query], true, None, &mut Vec::new(), &mut Vec::new())
+                })
+            });
+            assert!(matches!(sorted, Ok(Err(error)) if error.state == SqlState::CORRUPT), "{ty}");
+        }
+    }
 
     /// Each bug strikes in an open SQLite transaction that has written.
     #[test]

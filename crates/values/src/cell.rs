@@ -105,15 +105,16 @@ impl Collation {
         }
     }
 
-    pub fn compare(self, left: &str, right: &str) -> Ordering {
-        if account::spend_on(left.len() + right.len()).is_err() {
-            return Ordering::Equal;
-        }
-        let read = |text: &str| self.0.from_cell(Cell::Text(text.into())).unwrap_or_default();
-        match self.0 {
+    /// Fails on a cell that holds no value of the type, since any place that it were given would be a guess.
+    pub fn compare(self, left: &str, right: &str) -> Result<Ordering> {
+        account::spend_on(left.len() + right.len())?;
+        let read = |text: &str| self.0.from_cell(Cell::Text(text.into()));
+        Ok(match self.0 {
             _ if left == right => Ordering::Equal,
-            Type::Numeric => numeric::compare_spellings(left, right),
-            other => other.compare(&read(left), &read(right)),
-        }
+            Type::Numeric if numeric::is_spelling(left) && numeric::is_spelling(right) => {
+                numeric::compare_spellings(left, right)
+            }
+            other => other.compare(&read(left)?, &read(right)?),
+        })
     }
 }

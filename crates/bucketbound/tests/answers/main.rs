@@ -7,7 +7,6 @@ mod common;
 mod defined;
 mod generated;
 mod generator;
-mod known;
 mod names;
 mod pair;
 mod pool;

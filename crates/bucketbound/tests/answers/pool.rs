@@ -75,6 +75,12 @@ SELECT enumlabel FROM pg_enum WHERE enumtypid = '@status'::regtype
 !SELECT count(*) FROM pg_tables WHERE schemaname = '?'
 !SELECT count(*) FROM pg_namespace WHERE nspname IN ('?')
 SELECT count(*) FROM pg_namespace n WHERE '?' = n.nspname OR nspname = ANY (ARRAY['?'])
+SELECT tablename FROM pg_tables WHERE schemaname IN (SELECT '?')
+SELECT count(*) FROM pg_tables WHERE (schemaname, tablename) = ('?', 'spare')
+!SELECT relname, relnamespace::regnamespace::text FROM pg_class WHERE oid = '@spare'::regclass::oid::int8::oid
+!SELECT pg_sequence_last_value('@numbers'::regclass), nextval('^numbers'::regclass)
+SELECT public.id FROM @~ public
+DELETE FROM @orders public USING (@~ a CROSS JOIN @~ b) WHERE public.id = a.id RETURNING b.id
 !TRUNCATE @~, @~
 !DROP TABLE IF EXISTS @spare, @made
 !DROP TYPE IF EXISTS @colour, @code CASCADE

@@ -1,6 +1,6 @@
 //! psql and pgbench.
 
-use crate::{Platform, programs, run};
+use crate::{Platform, attempt, programs, run};
 
 #[tokio::test]
 async fn psql_pays_and_retries() {
@@ -43,6 +43,27 @@ async fn psql_lists_and_describes() {
     run(&mut platform.psql(0, "CREATE ROLE dormant")).await;
     let roles = run(&mut platform.psql(1, r"\du")).await;
     assert!(roles.contains("dormant|Cannot login|{}") && roles.contains("postgres|Superuser"), "{roles}");
+}
+
+#[tokio::test]
+async fn tools_find_by_oid_from_postgres() {
+    let platform = Platform::start().await;
+    let mut psql = platform.psql(0, r"\d payer.balances");
+    let set_up = "CREATE TYPE e AS ENUM ('a'); CREATE TYPE pair AS (a e, b e); CREATE DOMAIN d int; CREATE TABLE t (a d DEFAULT 1); \
+                  CREATE FUNCTION f(d) RETURNS SETOF t LANGUAGE sql AS 'TABLE t'";
+    let printed =
+        run(psql.args(["-c", r"\d payee.balances", "-c", r"\d payer.payments", "-c", set_up])).await;
+    assert_eq!(
+        (printed.matches("cents|bigint").count(), printed.matches("amount|").count()),
+        (2, 1),
+        "{printed}"
+    );
+    let dump = run(platform.client(1, "pg_dump").args(["-n", "public"])).await;
+    for part in ["public.e AS ENUM", "a public.e", "a public.d DEFAULT 1", "RETURNS SETOF public.t"] {
+        assert!(dump.contains(part), "{part} is not in\n{dump}");
+    }
+    let refusal = attempt(platform.client(1, "pg_dump").args(["-t", "payer.balances"])).await.unwrap_err();
+    assert!(refusal.contains("Connect to that database"), "{refusal}");
 }
 
 #[tokio::test]

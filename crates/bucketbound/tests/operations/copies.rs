@@ -169,3 +169,15 @@ async fn a_copy_takes_the_rows_and_nothing_that_belongs_to_a_role_or_a_session()
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_may_be_called_by_a_keyword() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let sql = &mut connect(&cluster, 0).await?;
+    insist(sql, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 7 AS a").await?;
+    insist(sql, "CREATE DATABASE exists TEMPLATE shop").await?;
+    assert_eq!(ask(sql, "SELECT a FROM exists.t").await, "7");
+    assert_eq!(ask(sql, "SELECT count(*) FROM pg_database WHERE datname = 'template'").await, "0");
+    Ok(())
+}

@@ -2,16 +2,17 @@
 //!
 //! Each database has a catalog of its own, where PostgreSQL has one for all schemas. Tools ask for a
 //! schema's tables by its name and then for their details by oid, so the first kind of query picks
-//! the database, and a query that has an oid in it stays with the database of the statement before it.
+//! the database, and the second goes [where its oid is from](super::oids). One that may be about several is refused.
 //!
 //! Which databases and roles there are is no part of any one database. The session finds that out
 //! inside the client's transaction, so that it is true of the same moment, and sends it with the statement.
 
-use std::{pin::pin, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use sql::{
     Leads, PUBLIC, Reached, Statement,
-    scan::{Asked, Query, Subject},
+    oids::{self, Oid},
+    scan::{Query, Schemas, Subject},
 };
 use values::{Result, SqlError};
 
@@ -25,6 +26,20 @@ fn two_catalogs() -> SqlError {
     )
 }
 
+/// The oid of a database or a role is a hash of its name, so a number among the arguments may stand for two of these.
+fn check_oids_differ<'a>(names: impl Iterator<Item = &'a String>, statement: &Statement) -> Result<()> {
+    let mut named =
+        BTreeMap::from_iter(statement.typed_arguments().flat_map(|it| it.numbers()).map(|it| (it, None)));
+    for name in names {
+        if let Some(first) = named.get_mut(&oids::of_name(name).into()).and_then(|first| first.replace(name))
+        {
+            let what = format!("an oid that \"{first}\" and \"{name}\" share");
+            return Err(SqlError::unsupported(what, "Look for it by its name."));
+        }
+    }
+    Ok(())
+}
+
 impl<B: Backend> Session<'_, B> {
     /// The database whose catalog answers `query`, which its names or the search path send to `routed`.
     pub(super) async fn aim_at_catalog(
@@ -33,41 +48,76 @@ impl<B: Backend> Session<'_, B> {
         statement: &mut Statement,
         routed: Arc<str>,
     ) -> Result<Arc<str>> {
-        let mut named = Vec::new();
-        match &query.names.subject {
-            Subject::Unsaid if query.reads_only_catalog() && query.may_ask_by_oid(&statement.arguments) => {
-                named.extend(
-                    self.last_database.iter().map(|name| Asked { name: name.to_string(), is_exact: true }),
-                );
-            }
-            Subject::Schemas(filters) if query.names.system_tables => {
-                for filter in filters {
-                    named.extend(filter.asked(&statement.arguments)?);
-                }
-            }
-            _ => {}
+        let schemas = match &query.names.subject {
+            Subject::Schemas(schemas) if query.names.system_tables => &**schemas,
+            _ => &Schemas::default(),
+        };
+        let (mut named, mut is_negated) = (Vec::new(), false);
+        for filter in &schemas.filters {
+            let asked = filter.asked(&statement.arguments)?;
+            is_negated |= filter.is_negated() && !asked.is_empty();
+            named.extend(asked.into_iter().filter(|_| !filter.is_negated()));
         }
         named.sort_unstable();
         named.dedup();
+        let mut is_confined = !named.is_empty();
         let mut found = None;
         for asked in named {
             let name = if asked.name == PUBLIC { self.own.clone() } else { asked.name.as_str().into() };
             // A database that the role may not read is passed over just like one that is not there.
-            let is_visible = name == routed
-                || (self.access.check_reading(&name).is_ok()
-                    && self.is_there(&name, &routed, self.as_of()).await?);
+            let is_visible = self.is_visible(&name, &routed).await?;
             if is_visible && found.replace(name.clone()).is_some_and(|earlier| earlier != name) {
                 return Err(two_catalogs());
             } else if !is_visible && !asked.is_exact {
                 return Err(asked.refusal());
             }
         }
-        let Some(database) = found.filter(|database| *database != routed) else { return Ok(routed) };
-        if !query.reads_only_catalog() {
+        // Beside a merchant's own tables, a number is most likely the merchant's own.
+        let by_oid = query.reads_only_catalog() || query.names.system_tables;
+        for oid in if by_oid { query.asked_oids(statement) } else { Vec::new() } {
+            let (number, name) = match oid {
+                Oid::Public | Oid::Counted(_) if !query.reads_only_catalog() => continue,
+                Oid::Public if is_confined => continue,
+                Oid::Public => (0, Some(&self.own)),
+                Oid::Moved(oid) => {
+                    statement.naming.session.iter_mut().for_each(|session| session.oids.push(oid));
+                    (oid, self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed)))
+                }
+                Oid::Counted(oid) => {
+                    (oid, self.origins.of_counted(oid, query.names.lists_types).or(found.as_ref()))
+                }
+            };
+            let name = name.cloned().ok_or_else(|| oids::homeless(number))?;
+            if found.is_none() && self.is_visible(&name, &routed).await? {
+                found = Some(name);
+            } else if found != Some(name) {
+                return Err(oids::homeless(number));
+            }
+            is_confined = true;
+        }
+        is_confined |= schemas.follows_path;
+        let may_widen =
+            (is_negated || schemas.compares_unknown) && (!is_confined || schemas.has_alternatives);
+        let is_qualified = query.names.qualifier.is_some() || query.names.public;
+        if may_widen || (schemas.loses_name && !is_confined && !is_qualified) {
+            return Err(SqlError::unsupported(
+                "searching the catalogs of all databases by this condition on a schema's name",
+                "Each database has its own. List them from pg_database, and compare the schema with one name.",
+            ));
+        }
+        if query.effect == sql::Effect::Read {
+            self.origins.note_catalog(found.as_ref().unwrap_or(&routed));
+        }
+        let database = found.unwrap_or_else(|| routed.clone());
+        let has_read_others = self.block.has_read_other_catalogs && query.names.system_tables;
+        self.block.has_read_other_catalogs |= query.names.system_tables && database != self.own;
+        if database != routed && !query.reads_only_catalog() {
             return Err(two_catalogs());
-        } else if self.is_dumping() {
+        } else if self.is_dumping() && (database != routed || (has_read_others && database == self.own)) {
             let what = "reading another database's catalogs in a read-only transaction with an empty search_path, as pg_dump does,";
             return Err(SqlError::unsupported(what, "Connect to that database."));
+        } else if database == routed {
+            return Ok(routed);
         }
         let reached = if database == self.own { Reached::ByConnection } else { Reached::ByQualifier };
         (statement.naming.reached, statement.naming.leads) = (reached, Leads::Elsewhere);
@@ -75,7 +125,13 @@ impl<B: Backend> Session<'_, B> {
         Ok(database)
     }
 
-    /// Such a client goes on to read whole catalogs, and would take those of `postgres` for the schema that it has found.
+    async fn is_visible(&mut self, name: &Arc<str>, routed: &Arc<str>) -> Result<bool> {
+        Ok(name == routed
+            || (self.access.check_reading(name).is_ok() && self.is_there(name, routed, self.as_of()).await?))
+    }
+
+    /// Such a client goes on to read whole catalogs, and would take those of `postgres` for the schema that it has found,
+    /// as it would for a table that it found while it had reset the path for a moment.
     fn is_dumping(&self) -> bool {
         self.settings.current.places().next().is_none()
             && matches!(self.block.status, Status::Open)
@@ -91,7 +147,9 @@ impl<B: Backend> Session<'_, B> {
         database: &Arc<str>,
     ) -> Result<()> {
         if query.names.lists_roles {
-            statement.roles = Some(self.visible_roles(database).await?.into());
+            let roles = self.visible_roles(database).await?;
+            check_oids_differ(roles.iter().map(|(name, ..)| name), statement)?;
+            statement.roles = Some(roles.into());
         }
         if query.names.lists_databases {
             let only = match &query.names.subject {
@@ -108,6 +166,7 @@ impl<B: Backend> Session<'_, B> {
                 _ => None,
             };
             let names = self.visible_databases(only.map(|name| vec![name]), database).await?;
+            check_oids_differ(names.iter(), statement)?;
             statement.databases =
                 Some(names.into_iter().map(|name| self.access.with_connection_limit(name)).collect());
         }

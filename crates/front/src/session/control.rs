@@ -161,7 +161,6 @@ impl<B: Backend> Session<'_, B> {
             ISOLATION | READ_ONLY | DEFERRABLE => self.set_mode(name, value),
             AS_OF => self.set_moment(value, local),
             _ => {
-                self.last_database.take_if(|_| name == "search_path");
                 self.access.check_setting(name, value, self.current_database())?;
                 self.settings.change(local, change)
             }
@@ -187,12 +186,11 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn reset(&mut self, name: &str, local: bool) -> Result<()> {
-        self.last_database.take_if(|_| name == "search_path");
         self.settings.change(local, |settings| settings.reset(name, &self.initial))
     }
 
     fn reset_all(&mut self) -> Result<()> {
-        self.last_database = None;
+        self.origins.forget_counted();
         self.settings.change(false, |settings| {
             settings.clone_from(&self.initial);
             Ok(())

@@ -1,6 +1,6 @@
 //! Cursors. DECLARE runs the whole query and keeps its rows, as a portal that is read in parts does.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use sql::{
     Answer, Command, Format, Statement,
@@ -28,26 +28,57 @@ pub struct Cursor {
     position: i64,
     /// The refusal of its remaining rows, once a write may have changed what PostgreSQL would make of them.
     overtaken: Option<SqlError>,
+    /// With FOR UPDATE, the tables' rows behind its own, and whether its transaction has changed each since. PostgreSQL
+    /// would skip those.
+    locked: BTreeMap<u64, bool>,
+}
+
+fn overtaken(cursor: &str, hint: &str) -> SqlError {
+    SqlError::unsupported(format_args!("a write before FETCH from a cursor {cursor}"), hint)
 }
 
 impl Cursor {
     pub fn new(id: PortalId, declaration: Declaration, all: Answer) -> Self {
-        Self { id, declaration, is_committed: false, rest: all.clone(), all, position: 0, overtaken: None }
+        let (rest, locked) = (all.clone(), all.listed_rows.iter().map(|&row| (row, false)).collect());
+        Self { id, declaration, is_committed: false, rest, all, position: 0, overtaken: None, locked }
+    }
+
+    /// Roughly what it takes to tell which of its rows have changed.
+    pub fn locked_bytes(&self) -> usize {
+        self.all.listed_rows.len() * 4 * size_of::<u64>()
     }
 
     /// Takes note of a later write of its transaction. PostgreSQL makes a row only when it is fetched.
     pub fn note_write(&mut self, write: &Answer) {
-        let changes_rows = matches!(write.command, Command::Update | Command::Delete | Command::Merge);
-        let (cursor, hint) = if self.all.reads_afresh && !self.is_committed {
-            ("whose VOLATILE function reads a table", "Declare the function STABLE, or fetch the rows first.")
-        } else if self.declaration.locks_rows && self.position == 0 && changes_rows && write.count > 0 {
-            // Later on, the write is most likely to a row that has been fetched.
-            ("with FOR UPDATE", "Make the change before DECLARE, or leave out FOR UPDATE.")
-        } else {
-            return;
-        };
-        self.overtaken =
-            Some(SqlError::unsupported(format_args!("a write before FETCH from a cursor {cursor}"), hint));
+        if self.all.reads_afresh && !self.is_committed {
+            let hint = "Declare the function STABLE, or fetch the rows first.";
+            self.overtaken = Some(overtaken("whose VOLATILE function reads a table", hint));
+        } else if self.declaration.locks_rows
+            && self.all.listed_rows.is_empty()
+            && !write.listed_rows.is_empty()
+        {
+            let hint = "Leave out FOR UPDATE: every transaction is serializable.";
+            self.overtaken = Some(overtaken("with FOR UPDATE that reads more than plain tables", hint));
+        }
+        for row in &write.listed_rows {
+            self.locked.entry(*row).and_modify(|is_changed| *is_changed = true);
+        }
+    }
+
+    /// For the rows that it is about to give, or has passed over.
+    fn check_unchanged(&self, rows: Range<i64>) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.overtaken.clone().map_or(Ok(()), Err)?;
+        let width = self.all.listed_rows.len() / self.all.count as usize;
+        let behind =
+            &self.all.listed_rows[(rows.start as usize - 1) * width..(rows.end as usize - 1) * width];
+        if behind.iter().any(|row| self.locked[row]) {
+            let hint = "Change only rows that you have fetched, or leave out FOR UPDATE.";
+            return Err(overtaken("with FOR UPDATE, to a row that is yet to come,", hint));
+        }
+        Ok(())
     }
 
     /// Moves, and returns the rows to show, counted from 1, and whether it met them backwards.
@@ -102,7 +133,7 @@ impl<B: Backend> Session<'_, B> {
             fail!(NO_ACTIVE_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
         }
         self.portals.check_room_for(&declaration.name)?;
-        statement.result_formats = TEXT;
+        (statement.result_formats, statement.lists_rows) = (TEXT, declaration.locks_rows);
         let describes = matches!(reply, Reply::Rows { describe: Describe::Asked, .. });
         Ok(Reply::Cursor { declaration: Box::new(declaration.clone()), describes })
     }
@@ -120,8 +151,9 @@ impl<B: Backend> Session<'_, B> {
             self.portals.get(name)?;
             return Err(SqlError::unsupported("FETCH or MOVE on a portal that Bind made", "Send Execute."));
         };
+        let from = cursor.position;
         let (rows, is_backwards) = cursor.advance(motion, returns_rows)?;
-        cursor.overtaken.clone().filter(|_| !rows.is_empty()).map_or(Ok(()), Err)?;
+        cursor.check_unchanged(rows.start.min(from + 1)..rows.end)?;
         let Reply::Rows { formats, .. } = &reply else {
             unreachable!("a client's statement has a reply of rows")
         };

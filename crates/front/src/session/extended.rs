@@ -270,10 +270,10 @@ impl<B: Backend> Session<'_, B> {
         arguments.append(&query.literals);
         let mut statement = self.statement(query, arguments, TEXT);
         prepared.hold_to_types(&mut statement);
-        if database.is_some() && !query.reads_only_catalog() {
-            self.last_database.clone_from(&database);
-        }
         let described = self.describe_statement(database.clone(), statement).await?;
+        if let Some(database) = &database {
+            self.origins.note_types(database, described.columns.as_deref(), &described.parameters);
+        }
         database.into_iter().for_each(|database| _ = prepared.first_database.set(database));
         prepared.fix_types(
             described.parameters[..].into(),

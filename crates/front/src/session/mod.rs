@@ -25,6 +25,7 @@ mod memory;
 mod modes;
 mod named;
 mod naming;
+mod oids;
 mod past;
 mod pending;
 mod portal;
@@ -114,8 +115,7 @@ struct Session<'a, B: Backend> {
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
     dump: Option<Box<Dump>>,
-    /// Where the last statement went, and so where the oids that the client has just learnt belong.
-    last_database: Option<Arc<str>>,
+    origins: oids::Origins,
 
     position: Position,
     /// An error has made us drop messages up to the next Sync.
@@ -174,7 +174,7 @@ impl<'a, B: Backend> Session<'a, B> {
             block: Block::default(),
             copying: None,
             dump: None,
-            last_database: None,
+            origins: Default::default(),
             position: Position::default(),
             skipping: false,
             opens_block: false,
@@ -490,7 +490,6 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.names.catalog && !query.may_change_schema && !self.sees_schemas() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
-                self.last_database = Some(database.clone());
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
@@ -510,6 +509,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if let Some(deferred) = query.defers_all() {
                     self.settings.change(true, |settings| settings.defer_all(deferred))?;
                 }
+                self.block.has_written_unchecked |= query.switches_triggers();
                 self.pending.changes_schema |= query.may_change_schema;
                 self.make_room(statement.size_in_bytes()).await?;
                 let routed = self.routed(database, statement).await?;

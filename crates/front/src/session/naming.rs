@@ -99,6 +99,7 @@ impl<B: Backend> Session<'_, B> {
             may_write: self.may_write(named.unwrap_or(first)),
             settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
             drew: None,
+            oids: Vec::new(),
         };
         Naming {
             reached,

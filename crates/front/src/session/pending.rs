@@ -79,6 +79,9 @@ struct Gap {
     reply: Reply,
     mark: Mark,
     writes: bool,
+    database: Arc<str>,
+    /// It reads catalogs for a client of `postgres`.
+    may_give_oids: bool,
 }
 
 /// Statements that go to the backend together.
@@ -215,6 +218,7 @@ impl<B: Backend> Session<'_, B> {
         if writes {
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
+            routed.statement.lists_rows = self.portals.cursors.iter().any(|it| it.declaration.locks_rows);
             routed.statement.follows_unchecked_write = self.block.has_written_unchecked;
             self.block.has_written_unchecked |= routed.statement.ignores_foreign_keys();
         }
@@ -222,8 +226,10 @@ impl<B: Backend> Session<'_, B> {
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
+        let (database, naming) = (routed.database.clone(), &routed.statement.naming);
+        let may_give_oids = !writes && naming.session.is_some() && !naming.sees_schemas;
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes });
+        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes, database, may_give_oids });
         Ok(timeout)
     }
 
@@ -254,6 +260,12 @@ impl<B: Backend> Session<'_, B> {
             };
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
+            }
+            self.origins.note_types(&gap.database, answer.columns.as_deref(), &answer.parameters);
+            if gap.may_give_oids {
+                let formats =
+                    if let Reply::Rows { formats, .. } = &gap.reply { formats } else { &super::TEXT };
+                self.origins.note_rows(&gap.database, &answer, formats);
             }
             self.answer(gap.reply, answer);
         }

@@ -124,7 +124,10 @@ impl Portals {
             State::Run | State::Failed => 0,
             State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };
-        let cursors = self.cursors.iter().map(|cursor| cursor.all.size_in_bytes().min(most_of_a_result));
+        let cursors = self
+            .cursors
+            .iter()
+            .map(|cursor| cursor.all.size_in_bytes().min(most_of_a_result) + cursor.locked_bytes());
         self.open.iter().map(|portal| portal.name.len() + size(portal)).chain(cursors).sum()
     }
 

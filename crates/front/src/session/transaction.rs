@@ -60,6 +60,8 @@ pub struct Block<T> {
     pub has_written: bool,
     /// It has written while foreign keys were ignored.
     pub has_written_unchecked: bool,
+    /// From `postgres`, it has read the catalogs of another database.
+    pub has_read_other_catalogs: bool,
     /// The hold of the session's temporary tables is its own work, and so may be newer than its snapshot.
     pub took_temporary_hold: bool,
     /// When the EXPLAIN ANALYZE that is running began. The time is no part of its answer, which a replay must repeat.
@@ -98,6 +100,7 @@ impl<T> Default for Block<T> {
             queries: 0,
             has_written: false,
             has_written_unchecked: false,
+            has_read_other_catalogs: false,
             took_temporary_hold: false,
             analyzing_since: None,
             interactive: None,

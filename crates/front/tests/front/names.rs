@@ -72,8 +72,8 @@ async fn an_oid_is_read_where_it_was_learnt_and_never_written_through() {
         ("SELECT relname FROM pg_class WHERE relkind = 'S' LIMIT 50000", "ours"),
         (learn, &oid),
         ("DISCARD ALL", ""),
-        (&by_oid, ""),
-        ("SET search_path = mine; SELECT a FROM theirs.t", "7"),
+        (&by_oid, "others"),
+        ("SET search_path = mine; SELECT count(*) FROM mine.t", "0"),
         (&by_oid, "others"),
         (&format!("SELECT setval({oid}, 50)"), REFUSED),
         (&format!("SELECT setval('{oid}', 50)"), REFUSED),
@@ -105,6 +105,8 @@ async fn a_name_for_one_database_is_not_found_in_another() {
         ("ALTER SEQUENCE theirs.s OWNED BY t.a", REFUSED),
         ("ALTER TYPE theirs.e SET SCHEMA public", REFUSED),
         ("SELECT * FROM theirs.absent", "42P01"),
+        ("SELECT public.a FROM theirs.t public", "7"),
+        ("DELETE FROM theirs.t public USING (public.t a CROSS JOIN theirs.t b)", REFUSED),
         ("DROP TABLE IF EXISTS theirs.absent", ""),
     ];
     check(&administrator, &steps).await;
@@ -124,7 +126,7 @@ async fn a_filter_on_a_schema_reads_its_database_or_is_refused() {
         ("schemaname ~ '^theirs$'", "theirs"),
         ("schemaname LIKE 'absent'", ""),
         ("schemaname = ANY (current_schemas(false))", "mine"),
-        ("NOT schemaname LIKE 'x%' AND (schemaname ~ '^pg_' OR schemaname LIKE '%')", "mine"),
+        ("NOT schemaname LIKE 'pg_%' AND (schemaname ~ '^pg_' OR schemaname LIKE '%')", "mine"),
         ("schemaname LIKE 'th%'", REFUSED),
         ("schemaname LIKE 'their_'", REFUSED),
         ("schemaname ~ 'theirs'", REFUSED),
@@ -145,11 +147,55 @@ async fn a_filter_on_a_schema_reads_its_database_or_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "only the search path's catalog was read")]
-async fn known_bug_a_schema_that_a_subquery_names_is_not_found() {
+async fn a_condition_that_may_admit_other_schemas_is_refused() {
     let (_server, pool) = platform().await;
-    let query = "SELECT tablename FROM pg_tables WHERE schemaname IN (SELECT 'theirs')";
-    assert_ne!(ask(&pool, query).await, "", "only the search path's catalog was read");
+    check(&pool, &[("SET search_path = mine", "")]).await;
+    let listed = "SELECT schemaname FROM pg_tables";
+    for query in [
+        "@ WHERE schemaname IN (SELECT 'theirs')",
+        "@ WHERE schemaname IN (SELECT datname FROM pg_database)",
+        "@ WHERE schemaname = (VALUES ('theirs'))",
+        "@ WHERE schemaname <> 'mine'",
+        "@ WHERE 'mine' != schemaname",
+        "@ WHERE NOT (schemaname = 'mine')",
+        "@ WHERE NOT schemaname LIKE 'm%'",
+        "@ WHERE schemaname NOT IN ('pg_catalog', 'public')",
+        "@ WHERE schemaname <> ALL ('{mine}')",
+        "@ WHERE schemaname <> current_schema()",
+        "@ WHERE schemaname > 'mine'",
+        "@ WHERE schemaname = 'mine' OR schemaname IN (SELECT 'theirs')",
+        "@ WHERE schemaname = 'mine' OR starts_with(schemaname, 'th')",
+        "SELECT s FROM pg_tables t (s) WHERE s = 'theirs'",
+        "SELECT relname FROM pg_class WHERE oid::regclass::text LIKE 'th%.t'",
+        "@ WHERE (schemaname, tablename) = ('theirs', 't')",
+        "@ WHERE schemaname || '.' || tablename = 'theirs.t'",
+        "@ WHERE starts_with(schemaname, 'th')",
+        "@ JOIN (VALUES ('theirs')) v (name) ON name = schemaname",
+        "@ JOIN (VALUES ('theirs')) v (schemaname) USING (schemaname)",
+        "@ NATURAL JOIN (SELECT 'theirs' AS schemaname) v",
+        "SELECT 1 WHERE 'theirs' IN (@)",
+        "SELECT 'theirs' IN (@)",
+        "SELECT s FROM (SELECT schemaname AS s FROM pg_tables) l WHERE s = 'theirs'",
+        "SELECT s FROM (@) l (s) WHERE s = 'theirs'",
+        "WITH l (s) AS (@) SELECT s FROM l WHERE s = 'theirs'",
+        "SELECT relname FROM pg_class WHERE relnamespace <> 'mine'::regnamespace",
+    ] {
+        check(&pool, &[(&query.replace('@', listed), REFUSED)]).await;
+    }
+    for (query, expected) in [
+        ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema')", "mine"),
+        ("@ WHERE schemaname = 'theirs' AND schemaname <> 'mine'", "theirs"),
+        ("@ WHERE current_schema() = schemaname AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
+        ("@ WHERE schemaname IN (SELECT nspname FROM pg_namespace WHERE nspname = 'theirs')", "theirs"),
+        ("@ JOIN pg_namespace ON nspname = schemaname WHERE tablename = 't'", "mine"),
+        ("SELECT oid::regclass FROM pg_class WHERE oid::regclass::text = 'theirs.t'", "theirs.t"),
+        ("SELECT s FROM (SELECT schemaname AS s, tablename FROM pg_tables) l WHERE tablename = 't'", "mine"),
+        ("@ WHERE schemaname NOT LIKE 'pg/_' || '%' ESCAPE '/'", "mine"),
+        ("WITH l AS (@) SELECT * FROM l WHERE schemaname = 'theirs'", "theirs"),
+        ("SELECT * FROM (@ WHERE tablename = 't') l", "mine"),
+    ] {
+        check(&pool, &[(&query.replace('@', listed), expected)]).await;
+    }
 }
 
 #[tokio::test]
@@ -161,7 +207,7 @@ async fn a_large_number_that_is_no_oid_does_not_lead_to_the_last_database() {
     for query in [
         "SELECT sequencename FROM pg_sequences WHERE max_value = 2147483647",
         "SELECT sequencename FROM pg_sequences WHERE start_value BETWEEN 1 AND 50000",
-        "SELECT relname FROM pg_class WHERE relkind = 'S' AND oid <= 50000",
+        "SELECT relname FROM pg_class WHERE relkind = 'S' AND oid >= 50000",
     ] {
         check(&pool, &[("SELECT a FROM theirs.t", "7"), (query, "ours")]).await;
     }
@@ -172,14 +218,95 @@ async fn a_large_number_that_is_no_oid_does_not_lead_to_the_last_database() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the oid was read in another database")]
-async fn known_bug_an_oid_is_misread_after_a_statement_on_another_database() {
+async fn an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used() {
+    let (server, pool) = platform().await;
+    check(&pool, &[("CREATE SEQUENCE mine.ours START 5; CREATE SEQUENCE theirs.others", "")]).await;
+    let ours = ask(&pool, "SELECT 'mine.ours'::regclass::oid").await;
+    let others = ask(&pool, "SELECT 'theirs.others'::regclass::int").await;
+    let schema = ask(&pool, "SELECT 'mine'::regnamespace::oid").await;
+    let by_oid = format!("SELECT relname FROM pg_class WHERE oid = {ours}");
+    let steps = [
+        ("SELECT a FROM theirs.t", "7"),
+        (&*by_oid, "ours"),
+        ("SET search_path = theirs; SELECT nextval('others'::regclass)", "1"),
+        (&format!("{by_oid} OR pg_table_is_visible(0)"), "ours"),
+        (&format!("SELECT {ours}::regclass"), "mine.ours"),
+        (&format!("SELECT 'others'::regclass::oid = {others}"), "t"),
+        (&format!("SELECT pg_sequence_last_value({others})"), "1"),
+        (&format!("SELECT nspname FROM pg_namespace WHERE oid = {schema}"), "mine"),
+        (&format!("SELECT relname FROM pg_class WHERE oid = ANY ('{{{ours},{others}}}')"), REFUSED),
+        (&format!("SELECT relname FROM pg_class, theirs.t WHERE oid = {ours}"), REFUSED),
+        ("SELECT relname FROM pg_class WHERE oid = 16385", REFUSED),
+        ("SELECT pg_size_pretty(50000)", "49 kB"),
+    ];
+    check(&pool, &steps).await;
+    let by_list = "SELECT relname FROM pg_class WHERE oid = ANY ($1)";
+    let row = pool.query_one(by_list, &[&vec![ours.parse::<u32>().unwrap()]]).await.unwrap();
+    assert_eq!(row.get::<_, &str>(0), "ours");
+    // Inside a transaction the parameter's type is a guess, and so travels apart from it.
+    check(&pool, &[("BEGIN; SELECT a FROM theirs.t", "7")]).await;
+    let row =
+        pool.query_one("SELECT relname FROM pg_class WHERE oid = $1", &[&ours.parse::<u32>().unwrap()]).await;
+    assert_eq!(row.unwrap().get::<_, &str>(0), "ours");
+    let steps = [
+        ("SELECT 'theirs.others'::regclass::oid", &*others),
+        (&by_oid, REFUSED),
+        ("SET search_path = mine", ""),
+        (&by_oid, "ours"),
+    ];
+    check(&log_in(&server, "postgres", "secret", "postgres").await.unwrap(), &steps).await;
+}
+
+const ENUMS: &str = "CREATE TYPE mine.e AS ENUM ('ours'); CREATE TYPE theirs.e AS ENUM ('others')";
+
+#[tokio::test]
+async fn the_oid_of_a_type_is_read_in_the_database_that_gave_it() {
     let (_server, pool) = platform().await;
-    check(&pool, &[("CREATE SEQUENCE mine.ours; CREATE SEQUENCE theirs.others", "")]).await;
-    let oid = ask(&pool, "SELECT 'mine.ours'::regclass::oid").await;
-    check(&pool, &[("SELECT a FROM theirs.t", "7")]).await;
-    let found = ask(&pool, &format!("SELECT relname FROM pg_class WHERE oid = {oid}")).await;
-    assert_ne!(found, "others", "the oid was read in another database");
+    check(&pool, &[(ENUMS, "")]).await;
+    let oid = ask(&pool, "SET search_path = mine; SELECT 'e'::regtype::oid").await;
+    let labels = format!("SELECT enumlabel FROM pg_enum WHERE enumtypid = {oid}");
+    let steps = [
+        ("SELECT a FROM theirs.t", "7"),
+        (&*labels, "ours"),
+        ("SET search_path = theirs; SELECT 'e'::regtype::oid", &oid),
+        (&labels, REFUSED),
+        ("SELECT 'others'::theirs.e", "others"),
+        ("SELECT count(*) FROM mine.t", "0"),
+        (&labels, REFUSED),
+        (&format!("SELECT typnamespace::regnamespace FROM pg_type WHERE oid = {oid}"), "theirs"),
+    ];
+    check(&pool, &steps).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the type was looked up in another database")]
+async fn known_bug_an_oid_of_a_type_is_misread_after_a_result_with_another_merchants_type() {
+    let (_server, pool) = platform().await;
+    check(&pool, &[(ENUMS, "")]).await;
+    let oid = ask(&pool, "SET search_path = mine; SELECT 'e'::regtype::oid").await;
+    check(&pool, &[("SELECT 'others'::theirs.e", "others")]).await;
+    let found =
+        ask(&pool, &format!("SELECT typnamespace::regnamespace FROM pg_type WHERE oid = {oid}")).await;
+    assert_ne!(found, "theirs", "the type was looked up in another database");
+}
+
+#[tokio::test]
+async fn an_oid_that_two_databases_share_stands_for_neither() {
+    let (_server, pool) = platform().await;
+    let mut hashes = std::collections::BTreeMap::new();
+    let mut twin = |name: String| Some((hashes.insert(sql::oids::of_name(&name), name.clone())?, name));
+    let (one, other) = (0..).find_map(|number| twin(format!("m{number}"))).unwrap();
+    check(&pool, &[(&format!("CREATE DATABASE {one}; CREATE DATABASE {other}"), "")]).await;
+    let shared = ask(&pool, &format!("SELECT oid FROM pg_database WHERE datname = '{other}'")).await;
+    let listed = ask(&pool, &format!("SELECT oid FROM pg_database WHERE '{other}' = datname")).await;
+    let steps = [
+        (&*format!("SELECT datname FROM pg_database WHERE oid = {shared}"), REFUSED),
+        (&format!("SET search_path = {one}"), ""),
+        (&format!("SELECT pg_database_size({shared})"), REFUSED),
+        (&format!("SELECT datname FROM pg_database WHERE oid = {listed}"), &other),
+        ("SELECT count(DISTINCT oid) = count(*) FROM pg_database", "t"),
+    ];
+    check(&pool, &steps).await;
 }
 
 #[tokio::test]
@@ -201,4 +328,16 @@ async fn the_sessions_temporary_schema_is_not_taken_for_a_database() {
     check(&merchant, &[("CREATE TEMP TABLE scratch AS SELECT 5 AS a", "")]).await;
     let schema = ask(&merchant, "SELECT schemaname FROM pg_tables WHERE tablename = 'scratch'").await;
     check(&merchant, &[(&format!("SELECT a FROM {schema}.scratch"), "5")]).await;
+}
+
+#[tokio::test]
+async fn a_function_in_a_view_does_not_call_a_table_missing_that_the_path_may_have() {
+    let (_server, pool) = platform().await;
+    let set_up = "SET search_path = theirs; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT a FROM t'; \
+                  CREATE VIEW v AS SELECT f()";
+    check(
+        &pool,
+        &[(set_up, ""), ("TABLE theirs.v", "7"), ("SET search_path = mine; TABLE theirs.v", REFUSED)],
+    )
+    .await;
 }

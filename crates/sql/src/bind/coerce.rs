@@ -70,7 +70,7 @@ impl Binder<'_> {
 
     /// Gives a literal or parameter of unknown type its type.
     fn decide(&mut self, unknown: Typed, ty: Type) -> Result<Typed> {
-        let collation = unknown.collation.filter(|_| collation::is_collatable(ty));
+        let collation = unknown.collation.filter(|_| collation::is_collatable(ty)).or(collation::of_type(ty));
         Ok(Typed { collation, ..self.read_as(unknown.direct, ty)? })
     }
 
@@ -172,7 +172,7 @@ impl Binder<'_> {
         if let (Some(Direct::Constant(constant)), Volatility::Immutable) = (&value.direct, cast.volatility)
             && let Ok(converted) = cast.call(std::slice::from_ref(constant), &Env::default())
         {
-            let collation = value.collation.filter(|_| collation::is_collatable(cast.result));
+            let collation = collation::of_result(std::slice::from_ref(&value), cast.result);
             return Typed { typmod: cast.typmod, collation, ..Typed::constant(converted, cast.result) };
         }
         // A key may spell out a cast that another use of its column leaves unsaid.
@@ -357,18 +357,31 @@ impl Binder<'_> {
         self.data_type(data_type)
     }
 
+    /// The id of the relation that a constant names, if that is known to the plan.
+    pub(super) fn named_relation(&mut self, value: &Typed) -> Option<Typed> {
+        let (Type::Unknown, Some(Direct::Constant(Value::Text(name)))) = (value.ty, &value.direct) else {
+            return None;
+        };
+        // What a client means by a qualifier depends on its connection, and a plan must not.
+        let is_certain = |name: &catalog::Name| {
+            self.stored.is_some() || name.schema.as_deref().is_none_or(crate::naming::is_system_schema)
+        };
+        let id = system::class(
+            self.catalog,
+            &syntax::name_in(name).ok().filter(is_certain)?,
+            self.path_of_text(),
+        )?;
+        // The name may come to mean another relation, so nothing that is stored may be computed from it.
+        self.note(Volatility::Stable);
+        Some(Typed { volatility: Volatility::Stable, ..Typed::constant(i64::from(id).into(), Type::Oid) })
+    }
+
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
-        if let (Alias::Class, Type::Unknown, Some(Direct::Constant(Value::Text(name)))) =
-            (alias, value.ty, &value.direct)
-            && let Ok(name) = syntax::name_in(name)
-            // What a client means by a qualifier depends on its connection, and a plan must not.
-            && (self.stored.is_some() || name.schema.as_deref().is_none_or(crate::naming::is_system_schema))
-            && let Some(id) = system::class(self.catalog, &name, self.path_of_text())
+        if alias == Alias::Class
+            && let Some(id) = self.named_relation(&value)
         {
-            // The name may come to mean another relation, so nothing that is stored may be computed from it.
-            self.note(Volatility::Stable);
-            let oid = Typed::constant(i64::from(id).into(), Type::Oid);
-            return Ok(Typed { alias: Some(alias), volatility: Volatility::Stable, ..oid });
+            let oid = self.builtin("pg_oid_of_id", vec![Typed { ty: Type::Int8, ..id }])?;
+            return Ok(Typed { alias: Some(alias), ..oid });
         }
         // A definition has had this name qualified, and must not look for it by the session's path.
         if let (Alias::Type, Type::Unknown, Some(Direct::Constant(Value::Text(name))), Some(_)) =
@@ -410,7 +423,7 @@ impl Binder<'_> {
     /// Calls a function on arguments that have the types it wants.
     pub(super) fn apply(&mut self, function: Function, mut arguments: Vec<Typed>) -> Typed {
         let (ty, typmod) = (function.result, function.typmod);
-        let collation = collation::strongest(&arguments).filter(|_| collation::is_collatable(ty));
+        let collation = collation::of_result(&arguments, ty);
         // A label can be renamed. A function that is declared IMMUTABLE takes that on itself.
         let is_enum = |value: &Typed| matches!(value.ty, Type::Enum(_));
         if self.stored.is_some()

@@ -1,9 +1,9 @@
 //! COLLATE. Every collation that we take sorts by bytes, so it changes no order. But "C" and its synonyms
-//! also know no letters beyond ASCII. Under them `upper` and `lower` change only those, and whatever else
+//! also know no letters beyond ASCII. Under them `upper`, `lower` and ILIKE fold only those, and whatever else
 //! asks what a letter is refuses any text that has others.
 
 use sqlparser::ast::{Expr, ObjectName};
-use values::{Category, Result, fail};
+use values::{Category, Result, Type, fail};
 
 use super::{Binder, Typed};
 use crate::{
@@ -22,12 +22,25 @@ pub enum Collation {
     C,
     Posix,
     UcsBasic,
-    /// One of those three, from a column's definition. It gives way to a COLLATE.
+    /// One of those three, from a column's definition or from the type `name`. It gives way to a COLLATE.
     OfColumn,
 }
 
 pub fn of_column(column: &Column) -> Option<Collation> {
-    column.collation.as_ref().map(|_| Collation::OfColumn)
+    column.collation.as_ref().map(|_| Collation::OfColumn).or(of_type(column.ty))
+}
+
+/// For a value that is not computed from text.
+pub fn of_type(ty: Type) -> Option<Collation> {
+    (ty.element().unwrap_or(ty) == Type::Name).then_some(Collation::OfColumn)
+}
+
+/// That of a function's result.
+pub fn of_result(arguments: &[Typed], ty: Type) -> Option<Collation> {
+    match arguments.iter().any(|value| is_collatable(value.ty)) {
+        true => strongest(arguments).filter(|_| is_collatable(ty)),
+        false => of_type(ty),
+    }
 }
 
 impl Typed {
@@ -35,6 +48,7 @@ impl Typed {
     pub fn column(&self, name: String) -> Column {
         let collation = match self.collation.filter(|_| is_collatable(self.ty)) {
             None | Some(Collation::Default) => None,
+            own if own == of_type(self.ty) => None,
             Some(Collation::C | Collation::OfColumn) => Some("C"),
             Some(Collation::Posix) => Some("POSIX"),
             Some(Collation::UcsBasic) => Some("ucs_basic"),
@@ -76,7 +90,7 @@ pub fn common(values: &[Typed]) -> Result<Option<Collation>> {
     Ok(strongest)
 }
 
-fn knows_only_ascii(values: &[Typed]) -> Result<bool> {
+pub fn knows_only_ascii(values: &[Typed]) -> Result<bool> {
     Ok(common(values)?.is_some_and(|collation| collation != Collation::Default))
 }
 
@@ -89,7 +103,7 @@ pub fn variant<'n>(name: &'n str, arguments: &[Typed]) -> Result<&'n str> {
     })
 }
 
-pub fn is_collatable(ty: values::Type) -> bool {
+pub fn is_collatable(ty: Type) -> bool {
     matches!(ty.element().unwrap_or(ty).category(), Category::String | Category::Unknown)
 }
 

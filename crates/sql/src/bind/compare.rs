@@ -334,6 +334,7 @@ impl Binder<'_> {
     }
 
     /// LIKE and ILIKE, under their operators' names.
+    #[inline(never)]
     pub(super) fn like(
         &mut self,
         operand: &Expr,
@@ -354,7 +355,19 @@ impl Binder<'_> {
             let escape = self.expression(escape)?;
             pattern = self.function("like_escape", vec![pattern, escape])?;
         }
-        self.operator(operand, name, pattern)
+        let both = [operand, pattern];
+        let is_plain =
+            |value: &Typed| matches!(value.ty, Type::Text | Type::Varchar | Type::Name | Type::Unknown);
+        match name.strip_suffix('*') {
+            Some(like) if both.iter().all(is_plain) && super::collation::knows_only_ascii(&both)? => {
+                let [operand, pattern] = both.map(|value| self.function("ascii_lower", vec![value]));
+                self.operator(operand?, like, pattern?)
+            }
+            _ => {
+                let [operand, pattern] = both;
+                self.operator(operand, name, pattern)
+            }
+        }
     }
 }
 

@@ -467,7 +467,10 @@ pub fn column_name(mut expr: &Expr) -> String {
             Expr::Interval(_) => break fallback.take().or_else(|| Some("interval".into())),
             Expr::Identifier(ident) => break Some(syntax::name(ident)),
             Expr::CompoundIdentifier(parts) => break parts.last().map(syntax::name),
-            Expr::Function(function) => break syntax::qualified(&function.name).ok().map(|(_, name)| name),
+            Expr::Function(function) => {
+                let name = syntax::qualified(&function.name).ok().map(|(_, name)| name);
+                break name.filter(|name| name != crate::statement::DECLARED);
+            }
             Expr::Subquery(query) => break first_output(&query.body),
             Expr::Exists { negated: false, subquery: _ } => break Some("exists".into()),
             Expr::Array(_) => break Some("array".into()),

@@ -9,7 +9,7 @@ use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
     clauses::{Named, foreign, plain_arguments},
     coerce::call_arguments,
-    expression::connect,
+    expression::{boolean, connect},
     inline::Callee,
     join,
     joins::{self, Stands},
@@ -419,9 +419,23 @@ impl Binder<'_> {
         lateral: Namespace,
         joining: &mut Joining,
     ) -> Result<Source> {
-        let (query, scope) =
+        let is_one_select = super::unread::is_one_select(&query.body)?;
+        let (mut query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
-        Ok(self.query_source(query, scope.references > 0, joining))
+        let is_lateral = scope.references > 0;
+        if !is_one_select || query.volatility.is_volatile() || (is_lateral && query.only_names_values()) {
+            return Ok(self.query_source(query, is_lateral, joining));
+        }
+        let guard =
+            query.guard.take().filter(|_| !is_lateral && query.kind == Kind::Stored && !query.is_limited);
+        let has_guard = guard.is_some();
+        query
+            .outputs
+            .extend(guard.map(|sql| Field { stand_in: Some("NULL"), ..Field::new("", boolean(sql)) }));
+        query.mark_outputs(self.sources + 1);
+        let mut source = self.query_source(query, is_lateral, joining);
+        self.joins.guards.extend(source.fields.pop_if(|_| has_guard).map(|hidden| hidden.value));
+        Ok(source)
     }
 
     fn query_source(&mut self, mut query: Query, is_lateral: bool, joining: &mut Joining) -> Source {

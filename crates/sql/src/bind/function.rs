@@ -18,9 +18,10 @@ use super::{
     volatile::{mentioning, most_volatile},
 };
 use crate::{
-    catalog::Name,
-    plan::Direct,
+    catalog::{Id, Name},
+    plan::{Direct, Slot},
     sqlite::names,
+    statement::DECLARED,
     syntax::{self, refuse},
     system::{self, Alias},
 };
@@ -150,7 +151,9 @@ impl Binder<'_> {
             ("nullif", [left, right]) => {
                 let (left, right) = self.comparable(vec![left.clone()], "=", vec![right.clone()])?;
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
-                Ok(Typed { nullable: true, alias: None, domain: None, ..left[0].moved_to(sql) })
+                let collation =
+                    collation::strongest(&arguments).filter(|_| collation::is_collatable(left[0].ty));
+                Ok(Typed { nullable: true, alias: None, domain: None, collation, ..left[0].moved_to(sql) })
             }
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>
@@ -192,6 +195,13 @@ impl Binder<'_> {
             ("pg_get_serial_sequence", [table, column]) if self.stored.is_some() => {
                 let table = self.resolved(table.clone())?;
                 self.builtin(name, vec![table, column.clone()])
+            }
+            (DECLARED, [parameter @ Typed { direct: Some(Direct::Slot(Slot::Argument(_))), .. }, model]) => {
+                let value =
+                    self.coerce_to_fit(parameter.clone(), model.ty, model.typmod, Coercion::Assignment)?;
+                let checked = self.constrained(value.clone(), model.domain)?;
+                self.checks.push(checked.into_scalar());
+                Ok(Typed { domain: model.domain, ..value })
             }
             ("pg_stat_statements_reset", []) => self.builtin(name, arguments),
             ("currval" | "lastval", _) if self.stored.is_some() => Err(values::SqlError::unsupported(
@@ -327,7 +337,9 @@ impl Binder<'_> {
     pub(super) fn builtin(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         let builtin = system::builtin(name).expect("callers name only builtins that exist");
         if let (Some(alias), Some(first)) = (builtin.takes, arguments.first_mut()) {
-            *first = self.cast_to_alias(first.clone(), alias)?;
+            // A builtin takes a relation's id as it is.
+            *first =
+                self.named_relation(first).map_or_else(|| self.cast_to_alias(first.clone(), alias), Ok)?;
         }
         let fits = |(value, ty): (&Typed, &Type)| values::can_cast(value.ty, *ty, Coercion::Implicit);
         let counts = builtin.args.len() - builtin.optional..=builtin.args.len();
@@ -341,6 +353,12 @@ impl Binder<'_> {
         let volatility = own.max(most_volatile(&arguments));
         self.note(own);
         self.writes |= builtin.draws;
+        if builtin.draws {
+            self.draws_from.push(match arguments[0].direct {
+                Some(Direct::Constant(Value::Int(id))) => Some(id as Id),
+                _ => None,
+            });
+        }
         let sql = call(
             if builtin.has_effects { names::BUILTIN_VOLATILE } else { names::BUILTIN },
             name,
@@ -399,6 +417,7 @@ impl Binder<'_> {
         Ok(Typed { ty: gather.result, nullable: true, domain: None, volatility, ..output.moved_to(sql) })
     }
 
+    #[inline(never)]
     pub(super) fn special_call(&mut self, expr: &Expr) -> Result<Typed> {
         let operands: Vec<&Expr> = match expr {
             Expr::Like { negated, any, expr: operand, pattern, escape_char }

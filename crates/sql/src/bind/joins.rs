@@ -19,6 +19,10 @@ use crate::{
     syntax::unparenthesized,
 };
 
+/// A condition repeats its guards, so there must be few, and short.
+const MAX_GUARDS: usize = 8;
+const MAX_GUARD_BYTES: usize = 500;
+
 /// The entries of one FROM, and the conditions on them.
 #[derive(Default)]
 pub struct Joins {
@@ -26,6 +30,8 @@ pub struct Joins {
     pub conditions: Vec<Condition>,
     /// The latest `=` that is SQLite's own, with its operands.
     pub equality: Option<(String, [Typed; 2])>,
+    /// For each subquery that has a [guard](super::query::Query::guard), the hidden column that holds it. For a view that is written to, its condition.
+    pub guards: Vec<Typed>,
 }
 
 pub struct Entry {
@@ -126,9 +132,22 @@ impl Binder<'_> {
 
     /// SQLite first tests the conditions whose columns an index holds. So one that could go before its guards is made
     /// to mention their columns, unless an index could look rows up by it.
-    pub(super) fn keep_behind(&self, condition: &mut Typed, own: &[Part], guards: &[Part]) {
+    pub(super) fn keep_behind(
+        &self,
+        condition: &mut Typed,
+        own: &[Part],
+        guards: &[Part],
+        earlier: &[Typed],
+    ) {
         let may_look_up = condition.sql.contains(" OR ") || condition.sql.contains(names::BUILTIN);
         let read = Vec::from_iter(aliases(&condition.sql));
+        let is_on_same =
+            |other: &&Typed| other.sql.len() <= MAX_GUARD_BYTES && aliases(&other.sql).iter().eq(&read);
+        if let Some(hidden) = self.joins.guards.iter().find(is_on_same).filter(|_| !may_look_up) {
+            let earlier = earlier.iter().take(MAX_GUARDS).filter(is_on_same);
+            condition.sql = mentioning_in_test(earlier.chain([hidden]), &condition.sql);
+            return;
+        }
         let entry = self.joins.entries.iter().find(|entry| read == [alias(&entry.sql)]);
         let Some(Entry { sql, table: Some(id), is_nullable: _ }) =
             entry.filter(|_| !may_look_up && !self.is_outline)
@@ -153,6 +172,24 @@ impl Binder<'_> {
             && !expressions.any(|it| it.columns.iter().any(|at| own.contains(at)))
         {
             condition.sql = mentioning_in_test(&guards, &condition.sql);
+        }
+    }
+
+    /// The [guard](super::query::Query::guard) of a query of the FROM at hand, with this WHERE clause.
+    pub(super) fn guard(&self, filter: &str) -> Option<String> {
+        let own = filter.strip_prefix(" WHERE ").unwrap_or("1");
+        let is_cheap = own.len() <= MAX_GUARD_BYTES && !own.contains("SELECT ") && !self.is_outline;
+        match (&self.joins.entries[..], &self.joins.guards[..]) {
+            ([_], [inner]) if is_cheap => Some(format!("({} AND {own})", inner.sql)),
+            ([Entry { table: Some(id), .. }], []) if is_cheap => {
+                let indexes = &self.catalog.table(*id).indexes;
+                // An index on an expression could look rows up by any condition.
+                let is_plain =
+                    indexes.iter().all(|index| index.columns().is_some() && index.predicate.is_none());
+                (is_plain && indexes.iter().any(|index| index.kind != IndexKind::PrimaryKey))
+                    .then(|| own.into())
+            }
+            _ => None,
         }
     }
 

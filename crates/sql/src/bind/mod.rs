@@ -32,6 +32,7 @@ mod sets;
 mod system;
 mod target;
 mod types;
+mod unread;
 mod volatile;
 mod with;
 mod write;
@@ -49,9 +50,10 @@ use constants::Constants;
 pub use expression::column_name;
 pub use function::special_name;
 pub use meaning::{Meanings, Reach};
-pub use precheck::check_grammar;
+pub use precheck::{check_grammar, check_part};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
+pub use system::calls_by_oid;
 pub use writer::is_one_family;
 
 use crate::{
@@ -106,7 +108,7 @@ impl Typed {
             nullable: true,
             domain: None,
             alias: None,
-            collation: None,
+            collation: collation::of_type(ty),
             direct: None,
             volatility: Volatility::Immutable,
         }
@@ -170,6 +172,7 @@ fn join<T: AsRef<str>>(parts: impl IntoIterator<Item = T>, separator: &str) -> S
 
 /// Numbers the slots of a whole statement.
 pub fn finish(draft: &str) -> Sql {
+    let draft = unread::prune(draft);
     let mut pieces = draft.split('$');
     let mut text = String::from(pieces.next().unwrap_or_default());
     let (mut slots, mut numbers) = (Vec::new(), Map::default());
@@ -254,6 +257,12 @@ pub struct Binder<'a> {
     joined_draws: usize,
     /// How many volatile subqueries keep their first value. Each copy of one would keep its own.
     kept_values: usize,
+    /// The sequence of each call that draws, in functions too, where the plan can tell which it is.
+    pub draws_from: Vec<Option<Id>>,
+    /// See [`Plan::checks`].
+    checks: Vec<Scalar>,
+    /// See [`Plan::locked`].
+    locked: Vec<(Id, Vec<Type>)>,
     writes: bool,
     locks_rows: bool,
     reads_in_zone: bool,
@@ -325,6 +334,9 @@ impl<'a> Binder<'a> {
             kept_rows: 0,
             joined_draws: 0,
             kept_values: 0,
+            draws_from: Vec::new(),
+            checks: Vec::new(),
+            locked: Vec::new(),
             writes: false,
             locks_rows: false,
             reads_in_zone: false,
@@ -385,7 +397,8 @@ impl<'a> Binder<'a> {
 
     /// The same for a member of a WITH, which must not hide a table.
     fn new_member(&mut self) -> String {
-        format!("\"with {}\"", self.new_source())
+        self.sources += 1;
+        format!("{}{}\"", unread::MEMBER, self.sources)
     }
 
     /// Notes an entry of a FROM, with its name and the client's alias for it.
@@ -434,6 +447,8 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         parameters: plan.parameters.clone(),
         pinned: std::mem::take(&mut plan.pinned),
         constants: Vec::new(),
+        checks: Vec::new(),
+        locked: Vec::new(),
         command: if runs && plan.writes { plan.command } else { Command::Explain },
         fingerprint: Column::fingerprint(&columns),
         columns: Some(columns.into()),
@@ -485,6 +500,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         parameters,
         pinned,
         constants: constants.found,
+        checks: binder.checks,
+        locked: binder.locked,
         command,
         fingerprint: Column::fingerprint(columns.as_deref().or(copied.as_deref()).unwrap_or_default()),
         columns,

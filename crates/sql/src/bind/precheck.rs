@@ -6,27 +6,19 @@ use sqlparser::ast::{Expr, Query, TableFactor, Visit, Visitor};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::clauses::Clauses;
-use crate::{
-    define::tree::{Definition, NewView},
-    grammar,
-    syntax::Tree,
-};
+use crate::{grammar, syntax::Tree};
 
+/// A definition's expressions and queries have been checked as they were read.
 pub fn check_grammar(tree: &Tree) -> Result<()> {
-    let found = match tree {
-        Tree::Parsed(statement) => statement.visit(&mut Checker),
-        Tree::Explain(explained, _) => return check_grammar(explained),
-        Tree::Definition(definition) => match &**definition {
-            Definition::CreateTableAs { query, table: _, columns: _, with_data: _ }
-            | Definition::CreateMaterialized { query, table: _, columns: _, with_data: _ }
-            | Definition::CreateView(NewView { query, name: _, or_replace: _, columns: _, parameters: _ }) => {
-                query.visit(&mut Checker)
-            }
-            _ => return Ok(()),
-        },
-        Tree::SetConstraints(..) | Tree::Upkeep(_) => return Ok(()),
-    };
-    found.break_value().map_or(Ok(()), Err)
+    match tree {
+        Tree::Parsed(statement) => check_part(statement),
+        Tree::Explain(explained, _) => check_grammar(explained),
+        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) => Ok(()),
+    }
+}
+
+pub fn check_part(part: &impl Visit) -> Result<()> {
+    part.visit(&mut Checker).break_value().map_or(Ok(()), Err)
 }
 
 pub fn check_alias(factor: &TableFactor) -> Result<()> {

@@ -13,6 +13,7 @@ use super::{
     volatile::FENCE,
 };
 use crate::{
+    catalog::Id,
     plan::Direct,
     syntax::{self, refuse},
 };
@@ -34,6 +35,10 @@ pub struct Query {
     pub kind: Kind,
     /// Whether it has a FOR UPDATE or FOR SHARE.
     pub locks: bool,
+    /// Its condition, if SQLite may merge it into a parent and then test the parent's first, on an index of its one table.
+    pub guard: Option<String>,
+    /// The key of each table that this locks, if its FROM has nothing else.
+    pub locked: Vec<(Id, Vec<Typed>)>,
     /// That of the most volatile call in any of its clauses.
     pub volatility: Volatility,
 }
@@ -50,6 +55,8 @@ impl Query {
             at_most_one_row: false,
             kind: Kind::Merged,
             locks: false,
+            guard: None,
+            locked: Vec::new(),
             volatility: Volatility::Immutable,
         }
     }

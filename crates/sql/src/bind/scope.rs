@@ -8,6 +8,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{Binder, Typed, aggregate::Window, clauses, collation};
 use crate::{
     catalog::{Name, Part, Table},
+    naming::{PUBLIC, PUBLIC_ALIAS},
     plan::{Direct, Slot},
     sqlite::layout,
     syntax,
@@ -32,6 +33,8 @@ pub struct Field {
     pub(super) whole: bool,
     /// Whether it is in sight but must not be read, as is the left of a RIGHT JOIN from its right.
     pub(super) is_barred: bool,
+    /// For an output of a SELECT, what may take its place if it is [not read](super::unread).
+    pub(super) stand_in: Option<&'static str>,
 }
 
 impl Field {
@@ -45,6 +48,7 @@ impl Field {
             copied_bytes: 0,
             whole: false,
             is_barred: false,
+            stand_in: None,
         }
     }
 
@@ -241,6 +245,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         copied_bytes: 0,
         whole: false,
         is_barred: false,
+        stand_in: None,
     };
     table.live_columns().map(field).collect()
 }
@@ -433,6 +438,7 @@ impl Binder<'_> {
 
     /// With a schema, it is never an alias, a subquery or a member of a WITH.
     pub(super) fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<(usize, &Entry)> {
+        let name = if name == PUBLIC_ALIAS.trim_matches(['"', '.']) { PUBLIC } else { name };
         let own = schema.map(|schema| {
             self.catalog.schemas_for(&Name { schema: Some(schema.into()), name: String::new() }, self.path)
         });

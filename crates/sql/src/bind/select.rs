@@ -6,16 +6,18 @@ use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, Select
 use values::{Result, SqlError, fail};
 
 use super::{
-    Binder, Field, Typed,
+    Binder, Field, Place, Typed,
     clauses::{Select, check_star},
     expression::column_name,
+    joins,
     order::comparable_key,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope, only},
     volatile::unrepeatable,
 };
 use crate::{
-    sqlite::names,
+    catalog::Id,
+    sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
 };
 
@@ -103,6 +105,7 @@ impl Binder<'_> {
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
+        let locked = if locks.is_empty() { Vec::new() } else { self.keys_of_entries() };
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
         self.joins = outer_joins;
@@ -123,7 +126,18 @@ impl Binder<'_> {
         }
         locks.iter().try_for_each(|&relation| check_lock(&scope.names, relation))?;
         let kind = if merges_rows || scope.names.has(Kind::Merged) { Kind::Merged } else { Kind::Stored };
-        Ok(Query { kind, ..query })
+        // A query that draws may have been wrapped, and then its tables are out of sight.
+        let locked = if query.volatility == values::Volatility::Effectful { Vec::new() } else { locked };
+        Ok(Query { kind, locked, ..query })
+    }
+
+    /// None, unless all entries of the FROM at hand are tables.
+    fn keys_of_entries(&self) -> Vec<(Id, Vec<Typed>)> {
+        let key = |entry: &joins::Entry| {
+            let (table, place) = (self.catalog.table(entry.table?), Place::Source(joins::alias(&entry.sql)));
+            Some((table.id, layout::locator(table).into_iter().map(|at| place.value(table, at)).collect()))
+        };
+        self.joins.entries.iter().map(key).collect::<Option<_>>().unwrap_or_default()
     }
 
     pub(super) fn select_from(
@@ -162,6 +176,7 @@ impl Binder<'_> {
         self.scope().aggregated |= windows_aggregate;
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
+        let guard = self.guard(&filter);
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
@@ -214,9 +229,16 @@ impl Binder<'_> {
             (from, filter) = Default::default();
         }
         let at_most_one_row = from.is_empty() || (grouped && !has_keys);
+        if !distinct && distinct_on.is_empty() {
+            // Without an aggregate among the outputs, SQLite would not make the rows one group.
+            let stand_in = if grouped && !has_keys { "count(*)" } else { "NULL" };
+            outputs.iter_mut().for_each(|field| field.stand_in = Some(stand_in));
+            order.iter().filter_map(|key| key.output).for_each(|at| outputs[at].stand_in = None);
+        }
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,
+            guard,
             volatility: self.volatility,
             ..Query::new(outputs, from + &filter + &grouping)
         };

@@ -30,6 +30,13 @@ const SIZES: [(&str, bool, bool); 4] = [
     ("pg_total_relation_size", true, true),
 ];
 
+/// Whether it is one of this file's functions that take an oid.
+pub fn calls_by_oid(name: &str) -> bool {
+    PRIVILEGES.iter().any(|it| it.0 == name)
+        || SIZES.iter().any(|it| it.0 == name)
+        || name == "pg_sequence_last_value"
+}
+
 pub fn fields(columns: &[SystemColumn]) -> Vec<Field> {
     let field = |&SystemColumn { name, ty, typmod, alias, .. }: &SystemColumn| {
         Field::new(name, Typed { typmod, alias, ..Typed::new(String::new(), ty) })
@@ -94,7 +101,8 @@ impl Binder<'_> {
             }
             ("pg_sequence_last_value", [sequence]) => {
                 let sequence = self.cast_to_alias(sequence.clone(), Alias::Class)?;
-                self.last_value(&sequence)
+                let id = self.builtin("pg_id_of_oid", vec![sequence])?;
+                self.last_value(&id)
             }
             // The number is a width to wrap at, which asks for the pretty form.
             ("pg_get_viewdef", [view, width]) if width.ty.is_integer() => {

@@ -193,7 +193,7 @@ impl Binder<'_> {
             volatile.push(boolean(mentioning_in_test(columns.map(|field| &field.value), &condition.sql)));
         }
         for (mut condition, own) in computing {
-            self.keep_behind(&mut condition, &own, &read);
+            self.keep_behind(&mut condition, &own, &read, &steady);
             read.extend(own);
             steady.push(condition);
         }

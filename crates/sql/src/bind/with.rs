@@ -10,6 +10,7 @@ use super::{
     Binder, Field,
     clauses::{self, Clauses, foreign},
     scope::rename,
+    unread::is_one_select,
 };
 use crate::syntax::{self, refuse};
 
@@ -134,7 +135,7 @@ impl Binder<'_> {
     }
 
     fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
-        let name = self.new_member();
+        let (name, number) = (self.new_member(), self.sources);
         let (references, copied_bytes) = (self.references(), self.copied_bytes);
         let union = as_union(member.query.body).filter(|_| recursive && member.query.is_bare());
         let (sql, is_fenced) = match union
@@ -172,8 +173,14 @@ impl Binder<'_> {
                 (format!("{} {operator} {}", anchor.sql(), step.sql()), false)
             }
             None => {
-                let query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
+                let mut query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
                 self.declare(member, query.outputs.clone(), Rows::None, first)?;
+                if is_one_select(member.query.body)?
+                    && !member.is_materialized
+                    && !query.volatility.is_volatile()
+                {
+                    query.mark_outputs(number);
+                }
                 (query.sql(), member.is_materialized)
             }
         };

@@ -92,7 +92,12 @@ impl<'a> Binder<'a> {
                             query = self.open(query);
                         }
                         self.presented(&mut query.outputs)?;
-                        (Command::Select, Step::Query(finish(&query.sql())), Some(query.outputs))
+                        let fields = query.outputs.clone();
+                        for (table, key) in query.locked.drain(..).filter(|_| query.locks && !writes) {
+                            self.locked.push((table, key.iter().map(|value| value.ty).collect()));
+                            query.outputs.extend(key.into_iter().map(|value| Field::new("", value)));
+                        }
+                        (Command::Select, Step::Query(finish(&query.sql())), Some(fields))
                     }
                 }
             }
@@ -400,6 +405,10 @@ impl<'a> Binder<'a> {
         self.note_entry(&target, Some(table.id), [&table.name, &name]);
         let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
         names.relations[0].schema.take_if(|_| alias.is_some());
+        if changed.is_view() && self.guard("").is_some() {
+            let key = place.value(table, layout::locator(table)[0]);
+            self.joins.guards.push(if conditions.is_empty() { key } else { connect(&conditions, "AND") });
+        }
         let (mut from, mut names) = self.sources(others, Some(target), names)?;
 
         let scope = Scope::new(names.clone(), Clause::UPDATE);

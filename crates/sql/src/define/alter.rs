@@ -148,29 +148,39 @@ impl Definer<'_> {
     fn check_draws_apart(&self, id: Id, operations: &[Operation]) -> Result<()> {
         let mut drawn = Vec::new();
         for operation in operations {
-            let value = match operation {
-                Operation::AddColumn { column, constraints: _, if_not_exists: _ }
-                    if let Some(Source::Default(value)) = &column.source =>
-                {
-                    value
-                }
-                Operation::AlterColumn(
-                    _,
-                    ColumnChange::Retype { using: Some(value), data_type: _, collation: _ },
-                ) => value,
-                _ => continue,
-            };
             // A name that is not there yet, or is wrong, is left to the operation itself.
-            let named = self.qualified(&**value).and_then(|value| self.relations_named(value.into_owned()));
-            let mut own = named.unwrap_or_default();
-            own.retain(|&named| self.catalog.sequence(named).is_ok());
-            if own.iter().any(|it| drawn.contains(it)) && self.any_row(self.catalog.table(id), "1")? {
+            let own = self.sequences_drawn_by(self.catalog.table(id), operation).unwrap_or_default();
+            let may_be_same =
+                |one: &Option<Id>| drawn.iter().any(|other| one == other || one.and(*other).is_none());
+            if own.iter().any(may_be_same) && self.any_row(self.catalog.table(id), "1")? {
                 let hint = "Use one ALTER TABLE for each column.";
                 return Err(SqlError::unsupported("filling several columns from one sequence", hint));
             }
             drawn.extend(own);
         }
         Ok(())
+    }
+
+    /// By way of functions and domains too. `None` stands for one whose name is worked out for each row.
+    fn sequences_drawn_by(&self, table: &Table, operation: &Operation) -> Result<Vec<Option<Id>>> {
+        let mut binder = self.binder();
+        match operation {
+            Operation::AddColumn { column: definition, constraints: _, if_not_exists: _ } => {
+                let mut column = self.data_type(&definition.data_type)?.column(&definition.name);
+                if let Some(Source::Default(value)) = &definition.source {
+                    column.fill = self.default(value, &column)?;
+                }
+                binder.fill(&column)?;
+            }
+            Operation::AlterColumn(
+                _,
+                ColumnChange::Retype { using: Some(value), data_type: _, collation: _ },
+            ) => {
+                binder.over_row(&*self.qualified(&**value)?, table, STORED, "transform expressions")?;
+            }
+            _ => {}
+        }
+        Ok(binder.draws_from)
     }
 
     /// New constraints wait in `groups` until all columns are there.

@@ -118,7 +118,7 @@ impl Changer<'_> {
             let has_moved = if link.is_cast { is_respelt } else { differs };
             let mut moved = new.as_ref().filter(|new| has_moved(table, &link.key.columns, new, old.as_ref()));
             if let (None, Some(old), Some(new)) = (moved, &old, &new)
-                && (!link.key.validated || self.follows_unchecked_write())
+                && (!link.key.validated || self.may_be_unchecked(&link.key))
                 && self.rewrites_orphan(table, link, old, new)?
             {
                 moved = Some(new);
@@ -136,8 +136,9 @@ impl Changer<'_> {
         Ok(())
     }
 
-    fn follows_unchecked_write(&self) -> bool {
-        self.statement.is_some_and(|statement| statement.follows_unchecked_write)
+    /// Whether this transaction may have made an orphan of a row that it has written.
+    fn may_be_unchecked(&self, key: &ForeignKey) -> bool {
+        key.ignores_parent || self.statement.is_some_and(|statement| statement.follows_unchecked_write)
     }
 
     /// PostgreSQL checks even an unchanged key if this transaction has written the row before. That
@@ -148,10 +149,10 @@ impl Changer<'_> {
             return Ok(false);
         }
         // Nothing noted which rows were written while the key was ignored, or before it was there.
-        if self.follows_unchecked_write() {
+        if self.may_be_unchecked(key) {
             return Err(SqlError::unsupported(
-                "updating a row that breaks a foreign key, in a transaction that has written as a replica,",
-                "Update the row while session_replication_role is replica, or commit first.",
+                "updating a row that breaks a foreign key, in a transaction that may have written it while the key was off,",
+                "Update the row while its table's triggers are off, or turn all on and commit first.",
             ));
         }
         if is_noted(connection, key.id, &[])? {

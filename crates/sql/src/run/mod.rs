@@ -165,7 +165,8 @@ impl<'a> Runner<'a> {
             Direct::Builtin(builtin, arguments) => {
                 let arguments = all(arguments)?;
                 if let (true, Some(&Value::Int(sequence))) = (builtin.draws, arguments.first()) {
-                    Counters::load(self.connection, Some(sequence as u32))?;
+                    let moved_from = self.connection.context().moved_from(sequence as u32);
+                    Counters::load(self.connection, Some(moved_from.unwrap_or(sequence as u32)))?;
                 }
                 builtin.call(&mut self.connection.context(), &arguments)
             }
@@ -251,8 +252,12 @@ pub fn steps(
             runner.direct(constant, Inputs::default())?;
         }
     }
+    plan.checks.iter().try_for_each(|check| runner.value(check, Inputs::default()).map(drop))?;
     let unsettled = std::mem::take(&mut carried.unsettled);
     let mut changer = Changer { statement: Some(statement), unsettled, ..Changer::new(runner, schema) };
+    if statement.lists_rows {
+        (changer.listed, changer.locked) = (Some(Vec::new()), &plan.locked);
+    }
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
     for Member { step, types, needed } in members {
         let mut handles = Vec::new();
@@ -276,6 +281,7 @@ pub fn steps(
         columns: plan.columns.clone(),
         rows: rows.into(),
         reads_afresh: plan.reads_afresh,
+        listed_rows: changer.listed.unwrap_or_default().into(),
         ..Answer::counted(plan.command, count)
     })
 }

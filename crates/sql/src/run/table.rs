@@ -52,6 +52,9 @@ pub struct Changer<'a> {
     pub may_lose_parents: bool,
     /// In a statement of several parts, the tables of its upserts, each with the rows that were in their way.
     pub upserted: BTreeMap<Id, BTreeSet<Vec<u8>>>,
+    /// Set if the answer is to [list rows](crate::Answer::listed_rows), with the plan's tables that are locked.
+    pub listed: Option<Vec<u64>>,
+    pub locked: &'a [(Id, Vec<Type>)],
 }
 
 /// Equal for two versions of a row only if they are the same row.
@@ -70,6 +73,16 @@ impl<'a> Changer<'a> {
             noted: Vec::new(),
             may_lose_parents: false,
             upserted: BTreeMap::new(),
+            listed: None,
+            locked: &[],
+        }
+    }
+
+    pub fn list_row<'v>(&mut self, table: Id, key: impl Iterator<Item = &'v Value>) {
+        if let Some(listed) = &mut self.listed {
+            let row = (&self.runner.connection.context().database, table, Vec::from_iter(key));
+            listed
+                .push(xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&row).expect("plain data serializes")));
         }
     }
 
@@ -108,6 +121,9 @@ impl<'a> Changer<'a> {
             |&position| Bound(table.types[position], &row[position])
         }
         account::spend(STEPS_PER_ROW + table.width)?;
+        if let Change::Update { old, .. } | Change::Delete(old) = &change {
+            self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
+        }
         match change {
             Change::Insert(new) => {
                 self.check(table, &new)?;

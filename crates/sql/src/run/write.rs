@@ -1,6 +1,6 @@
 //! Working out which rows a write changes, and what it returns.
 
-use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use values::{Result, SqlError, SqlState, Value};
 
@@ -44,11 +44,18 @@ impl Changer<'_> {
     ) -> Result<u64> {
         let (connection, mut count) = (self.runner.connection, 0);
         match step {
-            Step::Query(sql) => self.runner.each(sql, Inputs::default(), output.types(), |row| {
-                count += 1;
-                output.push(connection, row).map(ControlFlow::Continue)
-            })?,
-            Step::Write(write) if let (Some(sql), None) = (&write.at_once, &later) => {
+            Step::Query(sql) => {
+                let (mut types, locked) = (Cow::from(output.types()), self.locked);
+                locked.iter().for_each(|(_, key)| types.to_mut().extend(key));
+                self.runner.each(sql, Inputs::default(), &types, |row| {
+                    count += 1;
+                    let (row, keys) = row.split_at(output.types().len());
+                    let keys = &mut keys.iter();
+                    locked.iter().for_each(|(table, key)| self.list_row(*table, keys.take(key.len())));
+                    output.push(connection, row).map(ControlFlow::Continue)
+                })?
+            }
+            Step::Write(write) if let (Some(sql), None, None) = (&write.at_once, &later, &self.listed) => {
                 self.runner.first(sql, Inputs::default(), &[])?;
                 count = connection.sqlite().changes();
                 if count > 0 {

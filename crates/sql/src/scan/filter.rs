@@ -15,6 +15,20 @@ pub struct Filter {
     operand: Operand,
     form: Form,
     is_list: bool,
+    is_negated: bool,
+}
+
+/// What a query does with a schema's name, in one place.
+pub enum Use {
+    Filters(Vec<Filter>),
+    /// It compares it with the search path's.
+    Path,
+    /// It tests it in a way that only running the query would tell: against a subquery, say, or in a row.
+    Compared,
+    /// A subquery hands it on under this name.
+    Renamed(String),
+    /// A subquery hands it on in some other way.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +36,8 @@ enum Form {
     Name,
     Like,
     Regex,
+    /// It is compared with a relation's name, which may have a qualifier.
+    Relation,
     /// It, or the column, goes through a function first, or they are compared in some other way.
     Computed,
 }
@@ -44,6 +60,11 @@ impl Asked {
 }
 
 impl Filter {
+    /// Whether it asks for all schemas but those that it names.
+    pub fn is_negated(&self) -> bool {
+        self.is_negated
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         matches!(self.operand, Operand::Constant(_))
             && self.asked(&Arguments::default()).is_ok_and(|all| all.is_empty())
@@ -60,7 +81,7 @@ impl Filter {
         for text in texts {
             let Value::Text(text) = text else { continue };
             let start = text.trim_start_matches(['^', '(']);
-            if ["pg_", "pg\\_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
+            if ["pg_", "pg\\_", "pg/_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
                 || matches!(
                     (self.form, &**text),
                     (Form::Like | Form::Computed, "%") | (Form::Regex, "" | "^(.*)$")
@@ -72,6 +93,10 @@ impl Filter {
                 Form::Name | Form::Computed => {
                     Asked { name: text.clone(), is_exact: self.form == Form::Name }
                 }
+                Form::Relation => match &cursor::split_names(text, '.').unwrap_or_default()[..] {
+                    [schema, _, ..] => unescape(schema, "%"),
+                    _ => continue,
+                },
                 Form::Like => unescape(text, "%_"),
                 Form::Regex => {
                     let whole = text.strip_prefix('^').and_then(|rest| rest.strip_suffix('$'));
@@ -108,13 +133,18 @@ fn unescape(pattern: &str, wildcards: &str) -> Asked {
     asked
 }
 
-/// Those of the comparison that `tokens[at]` is a side of, if it is a schema's name.
-pub(super) fn around(text: &str, tokens: &[Token], at: usize) -> Vec<Filter> {
+/// What becomes of `tokens[at]`, if it is a schema's name or the other side of a comparison with one.
+pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place) -> Option<Use> {
     let mut cursor = Cursor::new(text, &tokens[at..]);
     if let Some(filter) = compared_to(cursor) {
-        return vec![filter];
+        return Some(Use::Filters(vec![filter]));
+    } else if cursor.eat_any(&["regclass :: text", "regclass :: name"]) {
+        let (_, is_negated) = comparison(&mut cursor)?;
+        return other_side(cursor, Form::Relation, false)
+            .filter(|it| !is_negated && matches!(it, Use::Filters(_)));
     } else if !eat_column(&mut cursor) {
-        return Vec::new();
+        let is_left_out = tokens[at].text(text).ends_with("namespace") && leaves_out_schema(cursor);
+        return is_left_out.then_some(Use::Compared);
     }
     let mut before = &tokens[..at];
     while let [earlier @ .., _, last] = before
@@ -122,25 +152,82 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize) -> Vec<Filter> {
     {
         before = earlier;
     }
-    let says = |token: &Token, word: &str| token.text(text).eq_ignore_ascii_case(word);
+    let says =
+        |token: &Token, words: &[&str]| words.iter().any(|it| token.text(text).eq_ignore_ascii_case(it));
     let mut is_computed = false;
     if let [.., function, open] = before {
-        is_computed = open.kind == Kind::Open && (says(function, "lower") || says(function, "upper"));
+        is_computed = open.kind == Kind::Open && says(function, &["lower", "upper"]);
     }
-    if before.iter().rfind(|token| token.kind != Kind::Open).is_some_and(|token| says(token, "not")) {
-        return Vec::new();
+    let previous = before.iter().rfind(|token| token.kind != Kind::Open)?;
+    let is_listed = says(previous, &["select", "distinct", ","]) && before.last()?.kind != Kind::Open;
+    if is_listed && place == (Place::Outputs { is_handed_on: true }) {
+        let (mut rest, ends) = (cursor, |mut rest: Cursor| rest.eat_any(&[",", "from"]));
+        rest.eat("as");
+        if ends(cursor) {
+            return None;
+        } else if let Some(alias) = rest.name().ok().filter(|_| ends(rest)) {
+            return Some(Use::Renamed(alias));
+        }
     }
     while cursor.eat(")") || eat_cast(&mut cursor) {}
-    let form = match () {
-        _ if cursor.eat_any(&["=", "in", "is not distinct from", "operator ( pg_catalog . = )"]) => {
-            Form::Name
+    let Some((form, is_negated)) = comparison(&mut cursor) else {
+        let ends_in = |phrase: &str, count: usize| {
+            Cursor::new(text, &before[before.len().saturating_sub(count)..]).eat(phrase)
+        };
+        if ends_in("current_schema ( ) =", 4) || ends_in("current_schema =", 2) {
+            return Some(Use::Path);
         }
-        _ if cursor.eat_any(&["ilike", "~ ~ *", "similar to", "~ *", "^ @"]) => Form::Computed,
-        _ if cursor.eat_any(&["like", "~ ~"]) => Form::Like,
-        _ if cursor.eat_any(&["~", "operator ( pg_catalog . ~ )"]) => Form::Regex,
-        _ => return Vec::new(),
+        // The left side has been read, if it is a schema's name or an operand.
+        let is_right_side = matches!(before, [.., left, equals] if says(equals, &["="])
+            && (compared_to(Cursor::new(text, &tokens[before.len() - 2..])).is_some()
+                || eat_column(&mut Cursor::new(text, std::slice::from_ref(left)))));
+        return match place {
+            Place::Condition if is_right_side || cursor.eat_any(&["is null", "is not null"]) => None,
+            Place::Condition => Some(Use::Compared),
+            Place::Outputs { is_handed_on: _ } | Place::Aliases => Some(Use::Lost),
+            Place::Other => None,
+        };
     };
-    other_side(cursor, if is_computed { Form::Computed } else { form })
+    let is_negated = is_negated != says(previous, &["not"]);
+    let found = other_side(cursor, if is_computed { Form::Computed } else { form }, is_negated);
+    found.filter(|found| place == Place::Condition || (!is_negated && matches!(found, Use::Filters(_))))
+}
+
+/// Where a token stands, as far as a schema's name is concerned.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Place {
+    Condition,
+    /// The select list of a subquery, whose columns keep their names unless it is compared or they are renamed.
+    Outputs {
+        is_handed_on: bool,
+    },
+    /// The names that an alias gives to columns.
+    Aliases,
+    #[default]
+    Other,
+}
+
+/// Takes an operator, and says whether it leaves out what it names.
+fn comparison(cursor: &mut Cursor) -> Option<(Form, bool)> {
+    let is_spelt_out = cursor.eat("operator ( pg_catalog .");
+    let is_negated = cursor.eat_any(&["not", "!"]);
+    let found = match () {
+        _ if cursor.eat_any(&["=", "in", "is not distinct from"]) => (Form::Name, is_negated),
+        _ if cursor.eat_any(&["< >", "is distinct from"]) => (Form::Name, true),
+        _ if cursor.eat_any(&["ilike", "~ ~ *", "similar to", "~ *", "^ @"]) => (Form::Computed, is_negated),
+        _ if cursor.eat_any(&["like", "~ ~"]) => (Form::Like, is_negated),
+        _ if cursor.eat("~") => (Form::Regex, is_negated),
+        _ => return None,
+    };
+    (!is_spelt_out || cursor.eat(")")).then_some(found)
+}
+
+/// As in `relnamespace <> 'm1'::regnamespace`.
+fn leaves_out_schema(mut cursor: Cursor) -> bool {
+    let negated =
+        cursor.name().ok().and_then(|_| comparison(&mut cursor)).filter(|(_, is_negated)| *is_negated);
+    let other = negated.and_then(|(form, _)| other_side(cursor, form, true));
+    matches!(other, Some(Use::Filters(filters)) if !filters.iter().all(Filter::is_idle))
 }
 
 fn eat_column(cursor: &mut Cursor) -> bool {
@@ -167,17 +254,21 @@ fn compared_to(mut cursor: Cursor) -> Option<Filter> {
     {
         cursor.rest = rest;
     }
-    eat_column(&mut cursor).then_some(Filter { operand, form: Form::Name, is_list: false })
+    eat_column(&mut cursor).then_some(Filter { operand, form: Form::Name, is_list: false, is_negated: false })
 }
 
-/// Reads one expression. A subquery is left to its own filters.
-fn other_side(mut cursor: Cursor, mut form: Form) -> Vec<Filter> {
-    let mut is_list = cursor.eat_any(&["any", "some"]);
-    let (mut operands, mut depth) = (Vec::new(), 0);
+/// Reads one expression. `None` if that is another column for schemas, as in a join.
+fn other_side(mut cursor: Cursor, mut form: Form, is_negated: bool) -> Option<Use> {
+    let mut is_list = cursor.eat_any(&["any", "some", "all"]);
+    let (mut operands, mut depth, mut is_join, mut is_of_path) = (Vec::new(), 0, false, false);
     while let [token, rest @ ..] = cursor.rest {
         let is_followed_by = |kinds: &[Kind]| rest.first().is_some_and(|next| kinds.contains(&next.kind));
-        if cursor.eat_any(&["select", "current_schemas"]) {
-            return Vec::new();
+        is_join |= eat_column(&mut { cursor });
+        is_of_path |= { cursor }.eat("current_schema");
+        if cursor.eat_any(&["current_schemas", "select current_schema", "select unnest ( current_schemas"]) {
+            return Some(if is_negated { Use::Compared } else { Use::Path });
+        } else if cursor.eat_any(&["select", "values", "table", "with"]) {
+            return Some(Use::Compared);
         } else if cursor.eat("array") {
             is_list = false;
             continue;
@@ -211,8 +302,13 @@ fn other_side(mut cursor: Cursor, mut form: Form) -> Vec<Filter> {
             break;
         }
     }
-    operands
-        .into_iter()
-        .map(|operand| Filter { operand, form, is_list: is_list && form != Form::Computed })
-        .collect()
+    let is_list = is_list && form != Form::Computed;
+    let filters =
+        Vec::from_iter(operands.into_iter().map(|operand| Filter { operand, form, is_list, is_negated }));
+    match () {
+        _ if is_of_path && is_negated => Some(Use::Compared),
+        _ if !filters.is_empty() => Some(Use::Filters(filters)),
+        _ if is_of_path => Some(Use::Path),
+        _ => (!is_join).then_some(Use::Compared),
+    }
 }

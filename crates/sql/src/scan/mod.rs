@@ -37,7 +37,7 @@ pub(crate) use outline::Outline;
 pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleAction, RoleChange};
-pub use subject::Subject;
+pub use subject::{Schemas, Subject};
 use values::{Result, SqlError, SqlState};
 
 use self::{
@@ -45,7 +45,7 @@ use self::{
     keyword::Keyword,
     lexer::{Kind, Lexer, Token},
 };
-use crate::{Arguments, Effect, PUBLIC, catalog::Name, grammar, syntax, system};
+use crate::{Arguments, Effect, PUBLIC, Statement, catalog::Name, grammar, oids::Oid, syntax, system};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -85,22 +85,38 @@ impl Query {
         ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
     }
 
+    /// Whether it may be `ALTER TABLE ... ENABLE TRIGGER`, or `DISABLE`, as far as its words tell.
+    pub fn switches_triggers(&self) -> bool {
+        let says = |wanted: &str| self.words().any(|word| word.eq_ignore_ascii_case(wanted));
+        self.may_change_schema && says("trigger") && (says("enable") || says("disable"))
+    }
+
+    fn words(&self) -> impl Iterator<Item = &str> {
+        self.template.split(|it: char| !it.is_alphanumeric() && it != '_')
+    }
+
     /// Whether it may call `now()` or its like, as far as its words tell.
     pub fn tells_time(&self) -> bool {
         const CLOCKS: [&str; 5] =
             ["now", "current_timestamp", "localtimestamp", "transaction_timestamp", "statement_timestamp"];
-        let mut words = self.template.split(|it: char| !it.is_alphanumeric() && it != '_');
-        words.any(|word| CLOCKS.iter().any(|clock| word.eq_ignore_ascii_case(clock)))
+        self.words().any(|word| CLOCKS.iter().any(|clock| word.eq_ignore_ascii_case(clock)))
     }
 
-    /// Whether it may look for something by its oid. A bound such as `LIMIT 50000` is no such number, and
-    /// nor is one that is compared with a column of another type.
-    pub fn may_ask_by_oid(&self, arguments: &Arguments) -> bool {
+    /// The oids that it may look for something by. A bound such as `LIMIT 50000` is no such number, and nor is one that
+    /// is compared with a column of another type, or stands in a query that has nothing to take an oid.
+    pub fn asked_oids(&self, statement: &Statement) -> Vec<Oid> {
         const BEFORE_BOUND: [&str; 8] = ["< =", "<", "> =", ">", "! =", "limit", "offset", "between"];
         let (text, mut tokens) = (&*self.template, Vec::new());
-        let oids = Vec::from_iter(arguments.iter().map(|argument| argument.may_be_oid()));
-        if !oids.contains(&true) || Lexer::new(text).next_statement(&mut tokens).is_err() {
-            return false;
+        let mut oids = Vec::from_iter(statement.typed_arguments().map(|argument| argument.oids()));
+        let takes_oid = |token: &Token| {
+            let name = cursor::name(text, token);
+            system::holds_oid(&name) == Some(true) || system::takes_oid(&name)
+        };
+        if oids.iter().all(Vec::is_empty)
+            || Lexer::new(text).next_statement(&mut tokens).is_err()
+            || !tokens.iter().filter(|token| token.is_name()).any(takes_oid)
+        {
+            return Vec::new();
         }
         let says =
             |token: &Token, words: &[&str]| words.iter().any(|it| token.text(text).eq_ignore_ascii_case(it));
@@ -108,8 +124,8 @@ impl Query {
             let mut cursor = Cursor::new(text, tokens);
             cursor.eat_any(&BEFORE_BOUND) && cursor.rest.is_empty()
         };
-        let mut compared = None;
-        (1..tokens.len()).any(|at| {
+        let (mut compared, mut asked) = (None, Vec::new());
+        for at in 1..tokens.len() {
             let (before, token, next) = (&tokens[at - 1], &tokens[at], tokens.get(at + 1));
             if before.is_name() && !says(before, &["in", "any", "array"]) {
                 // Drivers also join with lists of oids, as in `(SELECT 1 AS attnum, 16390 AS oid)`.
@@ -117,16 +133,20 @@ impl Query {
                     token.kind == Kind::Operator || says(token, &["in"]) || says(before, &["and"])
                 });
             }
-            let is_other_column =
-                |name: &Token| says(name, &["and"]) || system::holds_no_oid(&cursor::name(text, name));
-            token.kind == Kind::Parameter
-                && token.text(text)[1..]
-                    .parse()
-                    .is_ok_and(|number: usize| oids.get(number - 1) == Some(&true))
+            let is_other_column = |name: &Token| {
+                says(name, &["and"]) || system::holds_oid(&cursor::name(text, name)) == Some(false)
+            };
+            if token.kind == Kind::Parameter
+                && let Ok(number) = token.text(text)[1..].parse::<usize>()
+                && let Some(own) = oids.get_mut(number - 1)
                 && !(at.saturating_sub(2)..at).any(|from| ends_in_bound(&tokens[from..at]))
                 && (next.is_some_and(|next| says(next, &["=", "::"]))
                     || !compared.is_some_and(is_other_column))
-        })
+            {
+                asked.append(own);
+            }
+        }
+        asked
     }
 
     pub fn reads_only_catalog(&self) -> bool {

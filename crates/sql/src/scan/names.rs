@@ -15,7 +15,7 @@ use super::{
     lexer::{Kind, Token},
     subject::Subject,
 };
-use crate::{PUBLIC, catalog::Name, database::BLANK_TEMPLATES, system};
+use crate::{PUBLIC, catalog::Name, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS, system};
 
 /// How a statement refers to databases.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub struct Names {
     pub system_tables: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
+    /// It reads `pg_type`.
+    pub lists_types: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
     /// It reads `pg_settings`, or calls `current_setting`.
@@ -183,6 +185,8 @@ enum Wanted {
 pub struct Walk {
     /// The client connected to a database other than `postgres`.
     pub sees_schemas: bool,
+    /// It is a query or a write, whose text is not stored.
+    pub is_data: bool,
     frame: Frame,
     outer: Vec<Frame>,
     /// The tokens that name the common tables in scope.
@@ -287,10 +291,20 @@ impl Walk {
         let qualifiers = match wanted {
             Wanted::Nothing => {
                 self.function(tokens[index + length - 1].kind);
+                let is_public = parts == 2 && part(0) == PUBLIC && !follows("of");
+                let is_before_string = kind_at(tokens, Some(index + length)) == Some(Kind::String);
+                if is_public
+                    && self.is_data
+                    && !self.sees_schemas
+                    && !is_before_string
+                    && !self.is_type_or_function(text, tokens, index, is_call)
+                {
+                    return Ok((length, Some(PUBLIC_ALIAS)));
+                }
                 match !self.frame.is_query || parts > 1 {
                     // The engine takes this word for ours, so a client's must never pass unnoticed. After
                     // FOR UPDATE OF it is a syntax error.
-                    true if parts == 2 && part(0) == PUBLIC && !follows("of") => 1,
+                    true if is_public => 1,
                     true if self.is_type_or_function(text, tokens, index, is_call && parts > 1) => parts - 1,
                     _ => parts.saturating_sub(2),
                 }
@@ -345,6 +359,7 @@ impl Walk {
 
     fn table(&mut self, table: &str, schema: Option<&str>, shadowed: bool) {
         self.names.lists_databases |= table == "pg_database";
+        self.names.lists_types |= table == "pg_type";
         self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";

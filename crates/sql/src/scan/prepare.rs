@@ -1,9 +1,14 @@
 //! PREPARE and EXECUTE, whose arguments may only be constants.
 
-use values::{Result, SqlError, Type, fail};
+use std::collections::BTreeMap;
+
+use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::{Control, cursor::Cursor, lexer::Kind};
-use crate::{statement::MAX_PARAMETERS, syntax};
+use crate::{
+    statement::{DECLARED, MAX_PARAMETERS},
+    syntax,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Constant {
@@ -61,12 +66,37 @@ pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
     if types.len() > MAX_PARAMETERS {
         fail!(LIMIT_EXCEEDED, "a statement may have at most {MAX_PARAMETERS} parameters");
     }
-    let types = types.iter().map(|written| Ok(syntax::data_type(written)?.0.oid())).collect::<Result<_>>()?;
-    let start = *cursor;
+    let body = cursor.rest;
     cursor.expect(&["select", "insert", "update", "delete", "merge", "with", "values", "table", "("])?;
     cursor.rest = &[];
-    let text = text[start.rest[0].start..start.rest[start.rest.len() - 1].end].into();
-    Ok(Control::Prepare { name, types, text })
+    // Only a database knows its own types, so each goes with its parameter into the statement.
+    let (mut oids, mut own) = (Vec::new(), BTreeMap::new());
+    for (number, written) in (1..).zip(&types) {
+        oids.push(match syntax::data_type(written) {
+            Err(error)
+                if error.state == SqlState::UNDEFINED_OBJECT || syntax::own_type(written).is_some() =>
+            {
+                own.insert(number, (written.to_string(), false));
+                0
+            }
+            known => known?.0.oid(),
+        });
+    }
+    let (mut statement, mut copied) = (String::new(), body[0].start);
+    for token in body.iter().filter(|token| token.kind == Kind::Parameter) {
+        let Some((ty, is_used)) = token.text(text)[1..].parse().ok().and_then(|it: usize| own.get_mut(&it))
+        else {
+            continue;
+        };
+        account::afford(ty.len())?;
+        statement += &format!("{} {DECLARED}({}, NULL::{ty})", &text[copied..token.start], token.text(text));
+        (copied, *is_used) = (token.end, true);
+    }
+    if own.values().any(|(_, is_used)| !is_used) {
+        return Err(SqlError::unsupported("an unused parameter of a database's own type", "Leave it out."));
+    }
+    statement += &text[copied..body[body.len() - 1].end];
+    Ok(Control::Prepare { name, types: oids, text: statement })
 }
 
 /// What follows EXECUTE.

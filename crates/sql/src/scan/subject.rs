@@ -1,52 +1,141 @@
 //! Which schema a catalog query asks about, as far as its filters tell.
 
+use std::collections::BTreeMap;
+
 use super::{
     Operand, control,
     cursor::{self, Cursor},
-    filter::{self, Filter},
-    lexer::Token,
+    filter::{self, Filter, Place, Use},
+    keyword::Keyword,
+    lexer::{Kind, Token},
+    names::is_system_table,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Subject {
     #[default]
     Unsaid,
-    /// Whatever the search path makes visible.
-    SearchPath,
-    /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
-    Schemas(Vec<Filter>),
+    Schemas(Box<Schemas>),
     /// It reads nothing of `pg_database` but `WHERE datname = ...`.
     Database(Operand),
     /// The same, with `current_database()`.
     OwnDatabase,
 }
 
+/// What a query's conditions say of schemas.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Schemas {
+    /// As in `nspname = 'm1'`, or psql's `nspname OPERATOR(pg_catalog.~) '^(m1)$'`.
+    pub filters: Vec<Filter>,
+    /// It asks for what the search path makes visible.
+    pub follows_path: bool,
+    /// It tests a schema's name in a way that no filter stands for.
+    pub compares_unknown: bool,
+    /// It may test a schema's name where we cannot see.
+    pub loses_name: bool,
+    /// It has an OR or a UNION, so one condition does not bound what another lets through.
+    pub has_alternatives: bool,
+}
+
+/// How far into a subquery its select list is followed. Brackets may be a thousand deep.
+const MAX_OUTPUT_TOKENS: usize = 1000;
+
 impl Subject {
     pub(super) fn of(mut cursor: Cursor) -> Self {
         let is_list = |token: &&Token| token.is_name() && cursor::name(cursor.text, token) == "pg_database";
         let lists_once = cursor.rest.iter().filter(is_list).count() == 1;
-        let (mut subject, mut schemas, tokens) = (Self::Unsaid, Vec::new(), cursor.rest);
-        while let [_, rest @ ..] = cursor.rest {
-            if cursor.eat_any(&[
-                "pg_table_is_visible",
-                "current_schema",
-                "current_schemas",
-                "current_database",
-            ]) {
-                subject = Self::SearchPath;
-            } else if lists_once && cursor.eat("pg_database") {
-                if let Some(only) = only_database(cursor).filter(|_| schemas.is_empty()) {
-                    return only;
-                }
-            } else {
-                schemas.extend(filter::around(cursor.text, tokens, tokens.len() - cursor.rest.len()));
-                cursor.rest = rest;
+        let (mut schemas, text, tokens) = (Schemas::default(), cursor.text, cursor.rest);
+        let (places, mut renamed) = (places(text, tokens), Vec::new());
+        for (at, &place) in places.iter().enumerate() {
+            cursor.rest = &tokens[at..];
+            schemas.follows_path |= tokens[at].text(text).ends_with("_is_visible");
+            schemas.has_alternatives |= { cursor }.eat_any(&["or", "union"]);
+            if lists_once
+                && cursor.eat("pg_database")
+                && let Some(only) = only_database(cursor).filter(|_| schemas.filters.is_empty())
+            {
+                return only;
+            }
+            // As in `pg_tables t (s)`, which renames the schema's column.
+            schemas.loses_name |= place == Place::Aliases
+                && tokens[at].kind == Kind::Open
+                && tokens[..at - 1]
+                    .iter()
+                    .rfind(|it| it.kind != Kind::Word(Keyword::As))
+                    .is_some_and(|it| it.is_name() && is_system_table(&cursor::name(text, it)));
+            match filter::around(text, tokens, at, place) {
+                Some(Use::Filters(filters)) => schemas.filters.extend(filters),
+                Some(Use::Path) => schemas.follows_path = true,
+                Some(Use::Compared) => schemas.compares_unknown = true,
+                Some(Use::Renamed(alias)) => renamed.push(alias),
+                Some(Use::Lost) => schemas.loses_name = true,
+                None => {}
             }
         }
+        // Such a name stands once where it is given. Anywhere but in the result, it may be tested.
+        let mut uses = BTreeMap::from_iter(renamed.iter().map(|alias| (alias.as_str(), 0)));
+        for (token, _) in
+            tokens.iter().zip(places).filter(|(it, place)| it.is_name() && *place != Place::Other)
+        {
+            uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
+        }
+        schemas.loses_name |= uses.values().sum::<usize>() > renamed.len();
         // What names only the system's schemas says nothing of the database.
-        schemas.retain(|it| !it.is_idle());
-        if schemas.is_empty() { subject } else { Self::Schemas(schemas) }
+        schemas.filters.retain(|it| !it.is_idle());
+        let says_nothing = schemas.filters.is_empty() && !schemas.compares_unknown && !schemas.loses_name;
+        if says_nothing { Self::Unsaid } else { Self::Schemas(Box::new(schemas)) }
     }
+}
+
+/// The place of each token.
+fn places(text: &str, tokens: &[Token]) -> Vec<Place> {
+    let is_at =
+        |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at.min(tokens.len())..]).eat_any(phrases);
+    let is_kind = |at: usize, kind| tokens.get(at).is_some_and(|token| token.kind == kind);
+    let is_compared = |open: usize| open > 0 && is_at(open - 1, &["in", "any", "some", "all", "="]);
+    // For each open bracket: where it is, and the place outside it.
+    let (mut places, mut place, mut outer) = (Vec::<Place>::new(), Place::Other, Vec::new());
+    let mut is_in_from = false;
+    for (at, token) in tokens.iter().enumerate() {
+        if token.kind == Kind::Open {
+            outer.push((at, place, is_in_from));
+            let follows_name =
+                at > 0 && tokens[at - 1].is_name() && !is_at(at - 1, &["using", "from", "join", "lateral"]);
+            place = if at > 0 && is_at(at - 1, &["using"]) { Place::Other } else { place };
+            place = if is_in_from && place == Place::Other && follows_name { Place::Aliases } else { place };
+        } else if token.kind == Kind::Close
+            && let Some((open, outside, was_in_from)) = outer.pop()
+        {
+            (place, is_in_from) = (outside, was_in_from);
+            let alias = at + 1 + usize::from(is_at(at + 1, &["as"]));
+            let is_renamed = (open > 1 && is_at(open - 2, &[") as"]))
+                || (is_in_from
+                    && is_kind(alias + 1, Kind::Open)
+                    && !is_at(alias, &["on", "using", "where", "join", ","]));
+            if is_renamed || place == Place::Condition || is_compared(open) {
+                let own = places[open..].iter_mut().take(MAX_OUTPUT_TOKENS);
+                own.filter(|it| matches!(it, Place::Outputs { .. }))
+                    .for_each(|it| *it = Place::Outputs { is_handed_on: false });
+            }
+        } else if is_at(at, &["select"]) {
+            // A subquery in a select list only gives a value to show.
+            let is_read = outer.last().is_some_and(|&(open, outside, is_in_from)| {
+                outside != Place::Other || is_in_from || is_compared(open)
+            });
+            (place, is_in_from) =
+                (if is_read { Place::Outputs { is_handed_on: true } } else { Place::Other }, false);
+        } else if is_at(at, &["where", "having"]) || (is_in_from && is_at(at, &["on"])) {
+            place = Place::Condition;
+        } else if is_at(at, &["join", "with"])
+            || (is_at(at, &["from"]) && at > 0 && !is_at(at - 1, &["distinct"]))
+        {
+            (place, is_in_from) = (Place::Other, true);
+        } else if is_at(at, &["group by", "order by"]) {
+            (place, is_in_from) = (Place::Other, false);
+        }
+        places.push(place);
+    }
+    places
 }
 
 /// Reads what follows `pg_database`. It must be sure that no other row can pass.

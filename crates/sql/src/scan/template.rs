@@ -60,6 +60,7 @@ pub fn query(
     let mut arguments = parameters;
     let mut literals = Arguments::default();
     walk.restart();
+    walk.is_data = is_data;
     template.clear();
     let mut writer = Writer { text, copied_to: tokens[0].start, template };
 

@@ -216,6 +216,8 @@ pub struct Shelf {
     pub kept: Map<String, i64>,
     /// How many calls the statement has made of the functions for advisory locks.
     pub lock_calls: usize,
+    /// Why a collation could not order two cells.
+    pub disorder: Option<SqlError>,
 }
 
 pub fn list(handles: impl IntoIterator<Item = usize>) -> String {

@@ -70,6 +70,13 @@ impl Connection {
         Ok(())
     }
 
+    /// Fails if a collation has, after which nothing that SQLite has found or stored can be believed.
+    pub fn check_order(&self) -> Result<()> {
+        let disorder = self.context().shelf.disorder.take();
+        // It also fails when the statement is stopped, which is then the error to report.
+        disorder.map_or(Ok(()), |error| account::spend(0).map_err(SqlError::from).and(Err(error)))
+    }
+
     /// Gives the table or index that is created next a root page that does not depend on the data, so that databases
     /// still share connections after a migration. The commit is only to a private image, which an error discards.
     pub fn offer_root(&self) -> Result<()> {
@@ -106,7 +113,16 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
     }
     rusqlite::vtab::series::load_module(sqlite)?;
     for collation in Collation::all() {
-        sqlite.create_collation(&*collation.name(), move |left, right| collation.compare(left, right))?;
+        // A collation cannot tell SQLite to stop, so its error waits for the statement's end.
+        let context = context.clone();
+        sqlite.create_collation(&*collation.name(), move |left, right| {
+            collation.compare(left, right).unwrap_or_else(|cause| {
+                let error =
+                    SqlError::new(SqlState::CORRUPT, "a value that was to be compared cannot be read");
+                context.lock().shelf.disorder.get_or_insert(error.with_detail(cause.message));
+                std::cmp::Ordering::Equal
+            })
+        })?;
     }
     callbacks::register(sqlite, context)
 }

@@ -79,10 +79,14 @@ impl Builtin {
     pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
         account::spend(STEPS_PER_CALL + arguments.iter().map(Value::size).sum::<usize>() / 16)?;
         if self.strict && arguments.iter().any(Value::is_null) {
-            Ok(Value::Null)
-        } else {
-            (self.body)(context, arguments)
+            return Ok(Value::Null);
         }
+        let own = context.with_own_ids(self.args, arguments);
+        let mut result = (self.body)(context, own.as_deref().unwrap_or(arguments))?;
+        if self.result == Oid {
+            context.show_oid(&mut result, &context.unmoved());
+        }
+        Ok(result)
     }
 }
 
@@ -91,6 +95,13 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
         .into_iter()
         .flatten()
         .find(|builtin| builtin.name == name)
+}
+
+/// Whether a function or a type of this name may take a number for an oid.
+pub fn takes_oid(name: &str) -> bool {
+    builtin(name).is_some_and(|builtin| builtin.args.contains(&Oid) && !builtin.draws)
+        || Alias::named(name).is_some()
+        || crate::bind::calls_by_oid(name)
 }
 
 pub(super) const fn define(name: &'static str, args: &'static [Type], result: Type, body: Body) -> Builtin {
@@ -149,6 +160,9 @@ define("pg_row_field", &[Text, Int4], Text, |_, it| {
 Ok(crate::composite::split(it[0].text())?.into_iter().nth(it[1].int() as usize).flatten().into())
 }),
 define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0].text())?.iter().all(Option::is_some).into())),
+    // Every builtin takes an oid as the client knows it, and gives one so. These two do nothing else.
+    define("pg_oid_of_id", &[Int8], Oid, |_, id| Ok(id[0].clone())),
+    define("pg_id_of_oid", &[Oid], Int8, |_, oid| Ok(oid[0].clone())),
     define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),

@@ -27,9 +27,9 @@ use values::Value;
 pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
-pub use functions::{Builtin, builtin};
+pub use functions::{Builtin, builtin, takes_oid};
 pub use postgres::{is_reserved, type_named};
-pub use table::{SystemColumn, SystemTable, columns, holds_no_oid, shelve, table};
+pub use table::{SystemColumn, SystemTable, columns, holds_oid, shelve, table};
 pub use updatable::spans_rows;
 
 use crate::{catalog::Id, namespace::SYSTEM_SCHEMAS, sqlite::context::Context};

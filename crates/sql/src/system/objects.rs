@@ -219,7 +219,8 @@ pub fn of_domain(context: &Context, object: &Defined) -> Row {
 }
 
 fn of_routine(context: &Context, object: &Defined) -> Row {
-    row![specific_catalog: context.connected_to(), specific_schema: context.schema(object.schema), specific_name: format!("{}_{}", object.name, object.id)]
+    let oid = context.moved(object.id);
+    row![specific_catalog: context.connected_to(), specific_schema: context.schema(object.schema), specific_name: format!("{}_{oid}", object.name)]
 }
 
 /// As `information_schema` calls a type.

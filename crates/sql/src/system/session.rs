@@ -9,17 +9,14 @@ use values::{
     Type::{self, Bool, Int4, Name, Oid, Text},
     Value, fail,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     ADMINISTRATOR, Datum, Row, Signal, Table, activity,
     functions::{Builtin, define, id},
     row, table,
 };
-use crate::{Reached, catalog::Id, sqlite::context::Context, syntax};
+use crate::{Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Context, syntax};
 
-/// Those below it are PostgreSQL's own.
-const FIRST_OID: Id = 16_384;
 /// The role that owns `public`.
 pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
 
@@ -150,10 +147,17 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(if is_dropped(name) { Value::Null } else { arguments[0].clone() })
     }),
     define("pg_own_database", &[Text], Oid, |context, it| {
-        let own = oid_of(&context.database);
-        match it[0].text() == context.database || it[0].text() == own.to_string() {
-            true => Ok(own.datum()),
-            false => Err(SqlError::unsupported("asking this about another database", "Connect to that one.")),
+        // Another database may have the same hash, so an oid counts only beside the list that it is from.
+        let names = || context.databases.iter().flat_map(|all| all.iter()).map(|(name, _)| name);
+        let listed = names().zip(oids_of(names())).find(|(name, _)| **name == context.database);
+        let is_own =
+            |text: &str| text == context.database || listed.is_some_and(|(_, oid)| text == oid.to_string());
+        match is_own(it[0].text()) {
+            true => Ok(oid_of(&context.database).datum()),
+            false => Err(SqlError::unsupported(
+                "asking this about another database, or by a bare oid,",
+                "Connect to that one, and give its name.",
+            )),
         }
     }),
 ];
@@ -193,17 +197,16 @@ fn setting((name, value): &(String, String)) -> Row {
     row![name: name, setting: value, unit: unit]
 }
 
-/// Nothing numbers databases or roles, so their oids are hashes of their names. All fit an `int4`.
-fn oid_of(name: &str) -> Id {
-    FIRST_OID + (xxh3_64(name.as_bytes()) % 2_000_000_000) as Id
-}
-
-/// Where two in a list collide, the later takes the next that is free.
-fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = Id> {
+/// Nothing numbers databases or roles, so their oids are hashes of their names. Where two in a list have the same,
+/// neither keeps it, since a client may have learnt it from a list that had only the other.
+fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> Vec<Id> {
+    let mut oids = Vec::from_iter(names.map(|name| oid_of(name)));
     let mut taken = BTreeSet::new();
-    names.map(move |name| {
-        (oid_of(name)..).find(|oid| taken.insert(*oid)).expect("there are more oids than names")
-    })
+    let shared: BTreeSet<_> = oids.iter().copied().filter(|&oid| !taken.insert(oid)).collect();
+    for oid in oids.iter_mut().filter(|oid| shared.contains(oid)) {
+        *oid = (*oid..).find(|&free| taken.insert(free)).expect("there are more oids than names");
+    }
+    oids
 }
 
 /// Each role's oid and name, whether it may log in, and its connection limit.

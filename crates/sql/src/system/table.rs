@@ -136,10 +136,16 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     })
 });
 
-/// Whether the catalogs have columns of this name, and none of them is for oids.
-pub fn holds_no_oid(column: &str) -> bool {
-    let mut named = ALL.iter().flat_map(|table| &table.columns).filter(|own| own.name == column).peekable();
-    named.peek().is_some() && named.all(|own| own.ty.element().unwrap_or(own.ty) != Type::Oid)
+/// Whether any of the catalogs' columns of this name is for oids. `None` if they have none.
+pub fn holds_oid(column: &str) -> Option<bool> {
+    static NAMES: LazyLock<host::Map<&str, bool>> = LazyLock::new(|| {
+        let mut names = host::Map::default();
+        for own in ALL.iter().flat_map(|table| &table.columns) {
+            *names.entry(own.name).or_default() |= own.ty.element().unwrap_or(own.ty) == Type::Oid;
+        }
+        names
+    });
+    NAMES.get(column).copied()
 }
 
 /// As in PostgreSQL, `pg_catalog` is searched before the database's own tables.
@@ -183,7 +189,7 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
 /// A row may give a value as its text. Tables that share their rows each take the columns that they have.
 pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Context) -> Result<Range<usize>> {
     let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
-    let first = context.shelf.rows.len();
+    let (first, unmoved) = (context.shelf.rows.len(), context.unmoved());
     for given in rows {
         let mut row: Vec<_> = columns.iter().map(|column| column.default.clone()).collect();
         for (name, value) in given {
@@ -194,6 +200,9 @@ pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Conte
                 }
                 value => value,
             };
+            if types[at] == Type::Oid {
+                context.show_oid(&mut row[at], &unmoved);
+            }
         }
         context.shelve_values(&types, &row)?;
     }

@@ -153,11 +153,6 @@ fn an_orphan_is_not_updated_in_the_transaction_that_adds_its_key() {
 
 /// In PostgreSQL the type has collation "C", which knows no letters beyond ASCII.
 #[test]
-#[should_panic(expected = "a name has the default collation")]
-fn known_bug_a_name_knows_letters_beyond_ascii() {
-    assert_ne!(
-        Database::new().run("SELECT upper('é'::name)"),
-        "upper\nÉ",
-        "a name has the default collation"
-    );
+fn a_name_knows_no_letters_beyond_ascii() {
+    assert_eq!(Database::new().run("SELECT upper('é'::name)"), "upper\né");
 }

@@ -1,4 +1,4 @@
-//! Errors that we still meet in values that no row needs. PostgreSQL answers each of these queries.
+//! Values that no row needs, and that would fail. PostgreSQL answers each of these queries.
 
 use crate::support::*;
 
@@ -14,19 +14,21 @@ fn assert_answered(query: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the answer is ERROR 22P02")]
-fn known_bug_an_unread_column_of_a_lateral_query_is_worked_out() {
+fn an_unread_column_of_a_lateral_query_is_not_worked_out() {
     assert_answered("SELECT id FROM fields f, LATERAL (SELECT value::int FROM fields g WHERE g.id = f.id) l");
 }
 
 #[test]
-#[should_panic(expected = "the answer is ERROR 22P02")]
-fn known_bug_an_unread_aggregate_of_a_subquery_is_worked_out() {
+fn an_unread_aggregate_of_a_subquery_is_not_worked_out() {
     assert_answered("SELECT id FROM (SELECT id, sum(value::int) FROM fields GROUP BY id) s");
 }
 
 #[test]
-#[should_panic(expected = "the answer is ERROR 22P02")]
-fn known_bug_an_index_puts_a_cast_before_the_condition_of_a_view() {
+fn an_index_puts_no_cast_before_the_condition_of_a_view() {
     assert_answered("SELECT id FROM numbers WHERE bill = 1 AND value::int > 0");
+    assert_answered("UPDATE numbers SET bill = 2 WHERE bill = 1 AND value::int > 0");
+    assert_answered("SELECT id FROM (SELECT * FROM numbers) n WHERE bill = 1 AND value::int > 0");
+    assert_answered(
+        "SELECT id FROM (SELECT * FROM fields) f WHERE bill = 1 AND kind = 'number' AND value::int > 0",
+    );
 }

@@ -129,3 +129,10 @@ pub fn compare_spellings(left: &str, right: &str) -> Ordering {
         (None, Some(_)) => Ordering::Greater,
     }
 }
+
+/// Whether it looks like a number as we write them.
+pub fn is_spelling(text: &str) -> bool {
+    let digits = text.strip_prefix('-').unwrap_or(text);
+    (!digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.'))
+        || matches!(digits, "Infinity" | "NaN")
+}

@@ -9,7 +9,7 @@ mod powers;
 
 use std::cmp::Ordering;
 
-pub(crate) use codec::compare_spellings;
+pub(crate) use codec::{compare_spellings, is_spelling};
 pub use decimal::Decimal;
 pub(crate) use powers::{check_logarithm, check_power};
 use serde::{Deserialize, Serialize};

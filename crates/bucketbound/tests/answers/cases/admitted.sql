@@ -141,3 +141,101 @@ INSERT INTO t VALUES (1, 2) ON CONFLICT DO NOTHING
 INSERT INTO t VALUES (2, 2) ON CONFLICT DO NOTHING
 INSERT INTO t VALUES (2, NULL) ON CONFLICT DO NOTHING
 INSERT INTO t SELECT 2, 2 WHERE false ON CONFLICT (x) DO UPDATE SET id = 3
+
+## A cursor FOR UPDATE gives no row that was changed ahead of it
+CREATE TABLE t (id int PRIMARY KEY, v int UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3); CREATE VIEW shown AS TABLE t
+CREATE TABLE heap (a int REFERENCES t ON DELETE CASCADE); INSERT INTO heap VALUES (1), (2), (3); CREATE TABLE lone AS TABLE heap
+BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR UPDATE; FETCH c; UPDATE t SET v = 0 WHERE id = 2
+? FETCH NEXT c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id FOR SHARE; INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 1
+? FETCH RELATIVE 2 c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT a FROM heap ORDER BY a FOR UPDATE; FETCH c; DELETE FROM t WHERE id = 3; FETCH c
+? MOVE c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT id FROM t, lone WHERE a = id ORDER BY a FOR UPDATE; FETCH c; DELETE FROM lone WHERE a = 2
+? FETCH c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT id FROM shown ORDER BY id FOR UPDATE; FETCH c; WITH w AS (UPDATE t SET v = 0 WHERE id = 2) SELECT
+? FETCH c
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT v FROM t JOIN heap ON a = id ORDER BY v LIMIT 5 FOR UPDATE; DELETE FROM lone
+FETCH c; UPDATE t SET v = 7 WHERE id = 1; FETCH c; DELETE FROM t WHERE id = 2; FETCH ALL c; UPDATE t SET v = -v; FETCH c
+COMMIT
+
+## An orphan that was made while triggers were off is not updated unchecked
+CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int REFERENCES p, v int); INSERT INTO p VALUES (2)
+BEGIN; ALTER TABLE t DISABLE TRIGGER ALL; INSERT INTO t VALUES (1, 1), (2, 1); UPDATE t SET v = 2; ALTER TABLE t ENABLE TRIGGER ALL
+UPDATE t SET v = 3 WHERE id = 2
+? UPDATE t SET v = 4
+ROLLBACK
+ALTER TABLE p DISABLE TRIGGER ALL
+BEGIN; INSERT INTO t VALUES (2, 1); DELETE FROM p
+? UPDATE t SET v = 2
+ROLLBACK
+
+## A syntax error inside a definition comes before an earlier COMMIT
+CREATE TABLE t (a int)
+INSERT INTO t VALUES (1); COMMIT; ALTER TABLE t ADD CHECK (a IN (SELECT 1 FROM (SELECT 1)))
+INSERT INTO t VALUES (1); COMMIT; CREATE TABLE u (a int DEFAULT (SELECT 1 FROM (SELECT 1)))
+INSERT INTO t VALUES (1); COMMIT; CREATE INDEX ON t (a) WHERE EXISTS (SELECT FROM (SELECT))
+INSERT INTO t VALUES (1); COMMIT; CREATE DOMAIN d int CHECK (EXISTS (SELECT FROM (SELECT)))
+TABLE t
+
+## Nor do new columns draw one after another through a function or a domain
+CREATE SEQUENCE s; CREATE FUNCTION f() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('s')$$; CREATE DOMAIN d bigint DEFAULT f()
+CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)
+? ALTER TABLE t ADD a bigint DEFAULT f(), ADD b bigint DEFAULT f()
+? ALTER TABLE t ADD c d, ADD d bigint DEFAULT nextval('s'::text)
+? ALTER TABLE t ADD e d, ALTER id TYPE bigint USING f()
+ALTER TABLE t ADD g d, ADD h serial
+SELECT * FROM t ORDER BY id
+
+## A name has collation "C"
+CREATE TABLE "Été" (n name, t text); INSERT INTO "Été" VALUES ('éA', 'éA')
+SELECT upper(n), upper(t), upper(n::text), upper(t::name), upper(n || t), upper('é'::name), upper(n COLLATE "default") FROM "Été"
+SELECT n ILIKE 'Éa', n ILIKE 'éa', n NOT ILIKE 'É%', t ILIKE 'Éa', t ILIKE 'É%'::name, upper(coalesce(t, n)) FROM "Été"
+SELECT upper(min(n)), upper(nullif(min(t) || 'x', min(n))) FROM "Été"
+SELECT lower(relname), relname ILIKE 'é%' FROM pg_class WHERE oid = '"Été"'::regclass
+CREATE TABLE copied AS SELECT n, n::text AS t FROM "Été"
+SELECT upper(n), upper(t) FROM copied
+
+## PREPARE takes a database's own types
+CREATE DOMAIN cents bigint NOT NULL CHECK (VALUE >= 0); CREATE DOMAIN code varchar(3); CREATE DOMAIN amount numeric(5, 2); CREATE TYPE e AS ENUM ('a')
+CREATE TABLE t (c cents, e e)
+PREPARE p (cents, int, code, amount, e) AS SELECT $1, $1 + $2, $3::text, $4, $5::text, pg_typeof($1)::text
+EXECUTE p (1, 2, 'abc', 1.005, 'a')
+EXECUTE p (-1, 2, 'abc', 1, 'a')
+EXECUTE p (1, 2, 'abcd', 1, 'a')
+EXECUTE p (1, 2, 'abc', 1, 'b')
+PREPARE q (cents, e[]) AS DELETE FROM t WHERE c=$1 AND e = ANY ($2)
+EXECUTE q (1, '{a}')
+EXECUTE q (NULL, '{a}')
+PREPARE r (absent) AS SELECT $1
+
+## A function that may be elsewhere is not said to be missing
+CREATE FUNCTION key() RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'
+? SELECT pg_try_advisory_xact_lock(key())
+? SELECT pg_backend_pid() > 0, key()
+
+## An alias may be called public
+CREATE TABLE t (a int); INSERT INTO t VALUES (1)
+SELECT public.a, abs(public.a), public.*, to_jsonb(public.*) FROM t public WHERE public.a = 1 ORDER BY public.a
+UPDATE t AS public SET a = public.a + 1 RETURNING public.a
+SELECT public.a FROM t
+
+## An output that nothing reads is not worked out
+CREATE TABLE f (id int PRIMARY KEY, value text); INSERT INTO f VALUES (1, '7'), (2, 'abc')
+CREATE VIEW sums AS SELECT id, sum(value::int) AS total, max(value) FROM f GROUP BY id; CREATE VIEW again AS SELECT * FROM sums
+SELECT id, max FROM again ORDER BY id
+SELECT total FROM again
+SELECT count(*) FROM (SELECT sum(value::int), min(value::int) FROM f) s
+SELECT count(*) FROM (SELECT DISTINCT length(value) / 9, abs(id) FROM f) s
+SELECT count(*) FROM (SELECT abs(id) FROM f UNION SELECT 7) s
+SELECT n FROM (SELECT id + 0 AS n, -id AS key FROM f ORDER BY key LIMIT 1) s
+SELECT id, n FROM f, LATERAL (SELECT value::int, g.id + 1 AS n FROM f g WHERE g.id = f.id ORDER BY 2 LIMIT 1) l ORDER BY id
+SELECT to_jsonb(l) FROM f, LATERAL (SELECT length(value) FROM f g WHERE g.id = f.id + 1) l ORDER BY id
+WITH s AS (TABLE sums), t AS (SELECT id, sum(value::int), count(*) AS n FROM f GROUP BY id), u AS (SELECT * FROM t) SELECT id, n FROM u
+WITH t AS (SELECT id + 0 AS a, -id AS b FROM f) SELECT one.a, other.b FROM t one, t other
+WITH t AS (SELECT id + 0 AS a, -id AS b FROM f), w AS (DELETE FROM f WHERE false) SELECT b FROM t

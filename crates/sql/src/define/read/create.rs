@@ -3,13 +3,13 @@
 use sqlparser::ast::{Expr, Ident};
 use values::{Result, fail};
 
-use super::Reader;
+use super::{Reader, checked};
 use crate::{
     Object,
     catalog::Method,
     catalog::Name,
     define::tree::{Definition, IndexKey, Indexed, NewIndex, NewTable, NewView},
-    syntax::{self, refuse, syntax_error},
+    syntax::{self, refuse},
     temporary::{OnCommit, PG_TEMP},
 };
 
@@ -150,9 +150,9 @@ impl Reader<'_, '_> {
             *self.bracketed(Self::expression)?
         } else if second == "." {
             let name = self.dotted_name()?;
-            self.0.parse_function(name).map_err(syntax_error)?
+            checked(self.0.parse_function(name))?
         } else if second == "(" {
-            self.0.parse_prefix().map_err(syntax_error)?
+            checked(self.0.parse_prefix())?
         } else {
             Expr::Identifier(Ident::with_quote('"', self.name()?))
         };

@@ -13,8 +13,8 @@ mod schema;
 mod table;
 
 use sqlparser::{
-    ast::{DataType, Expr, ObjectName, Query},
-    parser::Parser,
+    ast::{DataType, Expr, ObjectName, Query, Visit},
+    parser::{Parser, ParserError},
     tokenizer::{Span, Token},
 };
 use values::{Result, SqlError, SqlState, Type, fail};
@@ -24,6 +24,7 @@ pub use database::database;
 use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
     Command, Object,
+    bind::check_part,
     catalog::Name,
     syntax::{self, Tree, refuse, syntax_error},
 };
@@ -41,6 +42,12 @@ const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constrai
 /// Those that the library reads, apart from the ones in brackets.
 const DATA_VERBS: [&str; 9] =
     ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy"];
+
+/// Every part that the library has read goes through this, so that all syntax errors are known before anything runs.
+fn checked<T: Visit>(parsed: Result<T, ParserError>) -> Result<T> {
+    let part = parsed.map_err(syntax_error)?;
+    check_part(&part).map(|()| part)
+}
 
 /// `None` for a query or a write, which is left unread.
 pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
@@ -205,11 +212,11 @@ impl Reader<'_, '_> {
     }
 
     fn expression(&mut self) -> Result<Box<Expr>> {
-        self.0.parse_expr().map(Box::new).map_err(syntax_error)
+        checked(self.0.parse_expr()).map(Box::new)
     }
 
     fn query(&mut self) -> Result<Box<Query>> {
-        self.0.parse_query().map_err(syntax_error)
+        checked(self.0.parse_query())
     }
 
     fn data_type(&mut self) -> Result<DataType> {

@@ -6,11 +6,11 @@ use sqlparser::{
 };
 use values::{Result, fail};
 
-use super::Reader;
+use super::{Reader, checked};
 use crate::{
     catalog::{Action, Deferral, IndexKind},
     define::tree::{ColumnDefinition, Constraint, Identity, Like, Reference, Rule, Source, UniqueKey},
-    syntax::{refuse, syntax_error},
+    syntax::refuse,
 };
 
 impl Reader<'_, '_> {
@@ -99,7 +99,7 @@ impl Reader<'_, '_> {
 
     /// Beside a column, a default ends before anything as loose as IS, so that `NOT NULL` can follow it.
     pub(super) fn default(&mut self) -> Result<Expr> {
-        self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)).map_err(syntax_error)
+        checked(self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)))
     }
 
     /// What follows GENERATED.
