@@ -37,7 +37,8 @@ const SHORT_READ_PAGES: usize = 64;
 /// Pages kept in memory for one transaction's next attempt, so that it makes progress. Bounded.
 #[derive(Default)]
 pub struct Held {
-    holds: VecDeque<(Hold, Option<OwnedSemaphorePermit>)>,
+    /// Each with its parts of the allowances for guesses and for lookups.
+    holds: VecDeque<(Hold, [Option<OwnedSemaphorePermit>; 2])>,
     pages: usize,
     misses: usize,
     overflowed: bool,
@@ -61,9 +62,20 @@ impl Held {
         }
     }
 
-    fn add(&mut self, hold: Hold, permit: Option<OwnedSemaphorePermit>) {
+    /// A few lookups that find no room rely on the cache. If that fails them, they are soon more than a few.
+    fn add(&mut self, store: &PageStore, hold: Hold, guessed: Option<OwnedSemaphorePermit>) {
+        let needed = hold.len().saturating_sub(guessed.as_ref().map_or(0, OwnedSemaphorePermit::num_permits));
+        let room = store
+            .looked_up
+            .clone()
+            .try_acquire_many_owned(needed as u32)
+            .ok()
+            .filter(|_| self.misses <= PATIENT_MISSES);
+        if room.is_none() && self.misses <= PATIENT_MISSES {
+            return;
+        }
         self.pages += hold.len();
-        self.holds.push_back((hold, permit));
+        self.holds.push_back((hold, [guessed, room]));
         while self.pages > MAX_HELD_PAGES && self.holds.len() > 2 {
             self.pages -= self.holds.pop_front().expect("pages are held").0.len();
             self.overflowed = true;
@@ -173,10 +185,10 @@ impl Image {
         let (pages, way) = futures::try_join!(pages, way)?;
         base.shelf.fetched[0].fetch_add(pages.len() as u64, Relaxed);
         base.shelf.fetched[1].fetch_add((store.host.now() - began).as_micros() as u64, Relaxed);
-        held.add(base.shelf.hold(way), None);
+        held.add(store, base.shelf.hold(way), None);
         let stored = pages.iter().find(|(key, _)| key.1 == page).expect("it was demanded").1.clone();
         let entries = pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect();
-        held.add(base.shelf.hold(entries), permit);
+        held.add(store, base.shelf.hold(entries), permit);
         self.0.on_top_of(page, stored)
     }
 

@@ -39,6 +39,8 @@ use crate::{
 const DISK_READERS: usize = 8;
 const DISK_WRITERS: usize = 2;
 const COMPUTERS: usize = 6;
+/// Room for the pages of a few dozen lookups, however small the cache is.
+const LEAST_LOOKED_UP_PAGES: usize = 512;
 /// At 8 MB each.
 const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
@@ -121,6 +123,8 @@ pub struct PageStore {
     pub(crate) read_ahead: Arc<Semaphore>,
     /// Pages held for the next attempts of transactions that have missed often, as permits.
     pub(crate) held: Arc<Semaphore>,
+    /// The same for those that have missed only a few times.
+    pub(crate) looked_up: Arc<Semaphore>,
     pub(crate) prefetcher: Prefetcher,
     pub(crate) folder: Option<PathBuf>,
     disk: Option<Arc<Disk>>,
@@ -162,6 +166,7 @@ impl PageStore {
             // With less than a neighbourhood no guess is worth its request, and a large write goes page by page.
             read_ahead: Arc::new(Semaphore::new(read_ahead_pages.max(tuning.neighbourhood_pages as usize))),
             held: Arc::new(Semaphore::new((2 * read_ahead_pages).max(crate::fetch::MAX_HELD_PAGES))),
+            looked_up: Arc::new(Semaphore::new(read_ahead_pages.max(LEAST_LOOKED_UP_PAGES))),
             prefetcher: Prefetcher::new((config.memory_bytes / 4).min(MOST_DISK_BACKLOG / 2)),
             folder,
             disk,

@@ -319,8 +319,7 @@ async fn many_cold_runs_together_are_told_so_long_before_each_is_full() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "cold lookups hold more than four times the cache")]
-async fn known_bug_cold_lookups_hold_pages_that_nothing_bounds() {
+async fn cold_lookups_together_hold_a_bounded_amount() {
     let (_world, runs) = cold_runs(600, 6).await;
     // A measurement is never negative, so it starts from a sum that dropping them cannot use up.
     let ((), left) = account::measure(|| {
