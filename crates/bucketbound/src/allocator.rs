@@ -11,9 +11,18 @@ use host::Usage;
 
 /// With this much, what the allocator leaves idle fits in the quarter that we allow it.
 const AMPLE_MEMORY: u64 = 4 << 30;
+/// With less, what a few dozen threads keep for themselves would take most of that quarter.
+const TIGHT_MEMORY: u64 = 1 << 30;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// A node that has used under a twentieth of a core for so many checks is idle.
 const IDLE_CHECKS: u32 = 30;
+
+/// The part of [`tune_for_node`] that cannot wait until the threads have started.
+pub fn prepare_for_node(memory_bytes: u64) {
+    if memory_bytes < TIGHT_MEMORY {
+        pages::heap::make_tight();
+    }
+}
 
 /// Sets the allocator up for a node that was given `memory_bytes`. It may start the process again.
 pub fn tune_for_node(memory_bytes: u64) {

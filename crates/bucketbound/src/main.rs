@@ -113,6 +113,9 @@ impl Command {
 
 fn main() -> ExitCode {
     let Cli { command, process } = Cli::parse();
+    if let Command::Node(args) = &command {
+        allocator::prepare_for_node(args.memory);
+    }
     let code = match process.run(command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<migrate::OnlyBehind>() => migrate::OnlyBehind::EXIT_CODE.into(),

@@ -45,7 +45,7 @@ pub struct Args {
     cache_size: Option<u64>,
     /// Memory for cached pages, unsnapshotted changes and buffers
     #[arg(long, env = "BUCKETBOUND_MEMORY", default_value = "4GiB", value_parser = units::size)]
-    memory: u64,
+    pub memory: u64,
     /// The administrator's password
     #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
     password: Option<String>,

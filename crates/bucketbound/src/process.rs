@@ -56,7 +56,8 @@ impl Args {
         let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
         // The workers start first. The threads after them are for blocking work, and there may be many.
         let started = AtomicUsize::new(0);
-        let keep = move || if started.fetch_add(1, Relaxed) < threads { Keep::Much } else { Keep::Little };
+        let roomy = if heap::is_tight() { 0 } else { threads };
+        let keep = move || if started.fetch_add(1, Relaxed) < roomy { Keep::Much } else { Keep::Little };
         builder
             .on_thread_start(move || heap::start_keeping_blocks(keep()))
             .on_thread_stop(heap::stop_keeping_blocks);

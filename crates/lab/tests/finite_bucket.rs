@@ -60,6 +60,15 @@ fn body(length: usize) -> Bytes {
 }
 
 #[tokio::test]
+async fn large_reads_leave_the_buffers_of_other_connections_small() {
+    let rig = Rig::start(Capacity::default()).await;
+    rig.store.put("a", body(MB)).await.unwrap();
+    let usual = rig.await_stats(|_| true).await.connections;
+    rig.store.get("a", Some(0..MB as u64)).await.unwrap();
+    assert_eq!(rig.await_stats(|_| true).await.connections, usual + 1);
+}
+
+#[tokio::test]
 async fn connections_share_the_bandwidth_each_way() {
     let (rig, body) = (Rig::start(link(8 * MB)).await, body(MB));
     let keys = ["a", "b", "c", "d"];

@@ -152,7 +152,7 @@ impl<'a> Draft<'a> {
                 uploader.add(packed, Some(page)).await;
             }
         }
-        // Compaction reads whole objects, so it waits for the link until there are twice as many dead pages as allowed.
+        // Compaction reads whole objects, so it waits for the link and for memory until there are twice as many dead pages as allowed.
         let stored = image.0.stored_pages();
         if let Some(purge) = self.purge {
             let (victims, before) = (purge.victims(self.shelf, &self.root), self.root.objects.len());
@@ -160,7 +160,7 @@ impl<'a> Draft<'a> {
             self.rescue(victims, &placeless, uploader).await;
             // If none could be read, it is given up, and still owed.
             self.purge.take_if(|_| !is_idle && self.root.objects.len() == before);
-        } else if !store.is_rationed() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
+        } else if store.may_compact() || compact::excess(&self.root, stored.saturating_mul(2)) > 0 {
             self.rescue(compact::victims(&self.root, stored, changed, &store.tuning), &placeless, uploader)
                 .await;
         }
@@ -186,7 +186,7 @@ impl<'a> Draft<'a> {
         let displaced = &displaced.iter().copied().chain(self.spare_pages()).collect();
         let reads: Vec<_> =
             victims.iter().map(|victim| survivors(previous, victim, displaced, page_count)).collect();
-        let mut reads = stream::iter(reads).buffered(PARALLEL_BATCHES);
+        let mut reads = stream::iter(reads).buffered(uploader.make_room_for(&victims).await);
         for victim in &victims {
             match reads.next().await.expect("one for each victim") {
                 Ok(survivors) => {

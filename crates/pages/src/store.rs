@@ -41,6 +41,9 @@ const DISK_WRITERS: usize = 2;
 const COMPUTERS: usize = 6;
 /// Room for the pages of a few dozen lookups, however small the cache is.
 const LEAST_LOOKED_UP_PAGES: usize = 512;
+/// Compactions hold half as much as the cache, within these. The least is for one object, which is read, copied and packed.
+pub(crate) const LEAST_COMPACTING: usize = 32 << 20;
+const MOST_COMPACTING: usize = 1 << 30;
 /// At 8 MB each.
 const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
@@ -134,6 +137,8 @@ pub struct PageStore {
     overdue_read: Mutex<Weak<OwnedSemaphorePermit>>,
     disk_writers: Arc<Semaphore>,
     computers: Semaphore,
+    /// Bytes that compactions have read and not yet stored again, as permits, and how many there are in all.
+    pub(crate) compacting: (Semaphore, usize),
     /// Objects that are on their way from another bucket.
     pub(crate) copying: Semaphore,
     flights: Mutex<Flights>,
@@ -159,6 +164,7 @@ impl PageStore {
             disk
         });
         let read_ahead_pages = config.memory_bytes / 8 / PAGE_FOOTPRINT;
+        let compacting = (config.memory_bytes / 2).clamp(LEAST_COMPACTING, MOST_COMPACTING);
         let memory = cache::memory(config.memory_bytes - read_ahead_pages * PAGE_FOOTPRINT);
         Arc::new(Self {
             full_capacity: memory.capacity(),
@@ -177,6 +183,7 @@ impl PageStore {
             overdue_read: Mutex::default(),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
             computers: Semaphore::new(COMPUTERS),
+            compacting: (Semaphore::new(compacting), compacting),
             copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
             shelves: AtomicU64::new(0),
@@ -207,6 +214,10 @@ impl PageStore {
     /// Whether transactions are queueing for the link, so that any fetch that can wait should.
     pub fn is_rationed(&self) -> bool {
         self.prefetcher.is_rationed(self.host.now())
+    }
+
+    pub(crate) fn may_compact(&self) -> bool {
+        !self.is_rationed() && self.compacting.0.available_permits() > 0
     }
 
     /// How large to make an object. On a slow link it is smaller, but not so small that compaction rewrites it.

@@ -1,9 +1,9 @@
 //! Writing the objects of one snapshot, in bounded memory.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 
 use crate::{
     Staging, btree,
@@ -12,9 +12,12 @@ use crate::{
     index::Extent,
     manifest::{self, Object, ObjectNumber, Origin},
     page::{Page, PageNumber},
+    store::LEAST_COMPACTING,
 };
 
 const PARALLEL_UPLOADS: usize = 8;
+/// For room to compact. Whoever has it may be stuck on one of the bucket's servers.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Uploader<'a> {
     shelf: &'a Arc<Shelf>,
@@ -25,6 +28,8 @@ pub struct Uploader<'a> {
     waiting: Vec<(Packed, Option<Page>)>,
     waiting_bytes: usize,
     in_flight: VecDeque<oneshot::Receiver<()>>,
+    most_in_flight: usize,
+    _room: Option<SemaphorePermit<'a>>,
     objects: Vec<Object>,
     extents: Vec<Extent>,
 }
@@ -32,7 +37,42 @@ pub struct Uploader<'a> {
 impl<'a> Uploader<'a> {
     pub fn new(shelf: &'a Arc<Shelf>, staging: &'a Staging, wide: bool, section_pages: u32) -> Self {
         let (waiting, in_flight, objects, extents) = Default::default();
-        Self { shelf, staging, wide, section_pages, waiting, waiting_bytes: 0, in_flight, objects, extents }
+        let (waiting_bytes, most_in_flight, _room) = (0, PARALLEL_UPLOADS, None);
+        Self {
+            shelf,
+            staging,
+            wide,
+            section_pages,
+            waiting,
+            waiting_bytes,
+            in_flight,
+            most_in_flight,
+            _room,
+            objects,
+            extents,
+        }
+    }
+
+    /// Waits for the memory that rewriting `victims` takes, and says how many may be read at once. Changed pages are
+    /// counted by their owner, but dozens of snapshots may each compact many times as much.
+    pub async fn make_room_for(&mut self, victims: &[Object]) -> usize {
+        let (store, most_at_once) = (&self.shelf.store, PARALLEL_UPLOADS / 2);
+        let (room, all_bytes) = &store.compacting;
+        let cost =
+            |it: &Object| it.bytes as usize * (it.pages + 2 * it.live) as usize / it.pages.max(1) as usize;
+        let (bytes, at_once) =
+            (victims.iter().map(cost).sum::<usize>(), most_at_once.min(all_bytes / LEAST_COMPACTING));
+        let allowed = at_once * LEAST_COMPACTING;
+        if bytes > 0 {
+            self._room = store
+                .host
+                .timeout(PATIENCE, room.acquire_many(bytes.min(allowed) as u32))
+                .await
+                .and_then(Result::ok);
+        }
+        let at_once = if bytes <= allowed { most_at_once } else { at_once };
+        self.most_in_flight = 2 * at_once;
+        at_once
     }
 
     pub async fn add(&mut self, packed: Packed, page: Option<Page>) {
@@ -78,7 +118,7 @@ impl<'a> Uploader<'a> {
 
     /// Starts the PUT. Nobody else ever writes this key, so it needs no condition.
     async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
-        self.drain_to(PARALLEL_UPLOADS - 1).await;
+        self.drain_to(self.most_in_flight - 1).await;
         let (epoch, lane, bytes) = (self.staging.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
         let object =
             Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, origin: Origin::Snapshot };

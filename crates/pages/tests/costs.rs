@@ -330,6 +330,31 @@ async fn cold_lookups_together_hold_a_bounded_amount() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn snapshots_together_compact_no_more_than_the_node_has_room_for() {
+    let world = World::new(1, Tuning::default());
+    let (node, mut owners) = (world.node(64 * MIB), Vec::new());
+    let fill = "CREATE TABLE t (id INTEGER PRIMARY KEY, v BLOB); PRAGMA user_version = 1;
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1200)
+        INSERT INTO t (v) SELECT randomblob(3900) FROM n";
+    for shard in 0..8 {
+        let owner = owners.push_mut(world.open_at(&node, &format!("7f/shard/m{shard}/"), 1).await.unwrap());
+        for change in [fill, "UPDATE t SET v = randomblob(3900) WHERE id % 5 < 2"] {
+            owner.write(change).await;
+            owner.publish().await;
+        }
+        owner.write("UPDATE t SET v = randomblob(3900) WHERE id % 5 > 2").await;
+    }
+    let before = node.stats().bucket_bytes_read;
+    let first_reads = async {
+        world.host.sleep(ROUND_TRIP * 3 / 2).await;
+        node.stats().bucket_bytes_read - before
+    };
+    let (bytes, _) =
+        tokio::join!(first_reads, futures::future::join_all(owners.iter_mut().map(|it| it.publish())));
+    assert!((4 << 20..32 << 20).contains(&bytes), "{bytes} bytes were read at once");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_load_in_large_transactions_is_sent_once() {
     let world = World::new(1, Tuning::default());
     let node = world.node(256 * MIB);

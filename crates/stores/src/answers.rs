@@ -15,6 +15,9 @@ use object_store::{
 use quick_xml::{Reader, events::Event};
 use serde::{Deserialize, de::IgnoredAny};
 
+/// Lookups and takeovers read less, so they share their connections with all other requests.
+const LARGE_READ_BYTES: u64 = 128 << 10;
+
 /// One answer to a LIST, with whole keys. It passes through the library as an extension of an empty listing.
 #[derive(Clone)]
 pub struct Page {
@@ -28,19 +31,31 @@ pub struct Connector;
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Checked(ReqwestConnector::default().connect(options)?)))
+        let client = || ReqwestConnector::default().connect(options);
+        Ok(HttpClient::new(Checked { usual: client()?, for_large_reads: client()? }))
     }
 }
 
 #[derive(Debug)]
-struct Checked(HttpClient);
+struct Checked {
+    usual: HttpClient,
+    /// A connection that has carried one keeps a buffer of 400 KB. Among the usual ones, hundreds soon would.
+    for_large_reads: HttpClient,
+}
+
+fn range_bytes(request: &HttpRequest) -> Option<u64> {
+    let (first, last) =
+        request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
+    last.parse::<u64>().ok()?.checked_sub(first.parse().ok()?)
+}
 
 #[async_trait]
 impl HttpService for Checked {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
         let is_download = request.method() == "GET" && !is_listing;
-        let response = self.0.execute(request).await?;
+        let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);
+        let response = if is_large { &self.for_large_reads } else { &self.usual }.execute(request).await?;
         // An object may hold anything, and may be large.
         if !response.status().is_success() || (is_download && response.headers().contains_key("etag")) {
             return Ok(response);

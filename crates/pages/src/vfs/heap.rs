@@ -9,8 +9,12 @@ use std::{
     alloc::{self, GlobalAlloc, Layout},
     cell::Cell,
     ffi::{c_int, c_void},
+    ops::RangeInclusive,
     ptr,
-    sync::Once,
+    sync::{
+        Once,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use account::Use;
@@ -20,14 +24,35 @@ use rusqlite::ffi;
 use super::recent::{self, Class};
 pub use super::recent::{Keep, start_keeping_blocks, stop_keeping_blocks};
 
+/// mimalloc cuts blocks of these sizes from pages of 4 MiB, and frees nothing of a page while one of its blocks is in use.
+/// Each thread has such a page for each of a dozen sizes. A larger block has a page to itself.
+const SHARING_A_LARGE_PAGE: RangeInclusive<usize> = (64 << 10) + 1..=512 << 10;
+
+static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+
+/// Makes the process keep less of what it has freed, at the price of faulting it in again. It must come before the threads start.
+pub fn make_tight() {
+    IS_TIGHT.store(true, Relaxed);
+}
+
+pub fn is_tight() -> bool {
+    IS_TIGHT.load(Relaxed)
+}
+
+/// What is added is never touched, so it takes no memory.
+#[inline]
+fn padded(bytes: usize) -> usize {
+    if SHARING_A_LARGE_PAGE.contains(&bytes) && is_tight() { SHARING_A_LARGE_PAGE.end() + 1 } else { bytes }
+}
+
 struct Measured;
 
 #[global_allocator]
 static ALLOCATOR: Measured = Measured;
 
 // SAFETY: every block is mimalloc's. One that has a class is always made at the size of that class, which
-// is a multiple of its alignment, so it may be used again for any layout of the class. The account only
-// adds to a thread-local number.
+// is a multiple of its alignment, so it may be used again for any layout of the class. mimalloc knows
+// the size of a block, so it may be larger than its layout. The account only adds to a thread-local number.
 unsafe impl GlobalAlloc for Measured {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -36,7 +61,9 @@ unsafe impl GlobalAlloc for Measured {
             // Asking for an alignment that the block has anyway takes a slower path.
             Some(class) => recent::take(class)
                 .unwrap_or_else(|| unsafe { libmimalloc_sys::mi_malloc(class.bytes).cast() }),
-            None => unsafe { MiMalloc.alloc(layout) },
+            None => unsafe {
+                MiMalloc.alloc(Layout::from_size_align_unchecked(padded(layout.size()), layout.align()))
+            },
         }
     }
 
@@ -54,7 +81,7 @@ unsafe impl GlobalAlloc for Measured {
         let resized = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
         if Class::of(resized).is_none() {
             account::allocated(size as isize - layout.size() as isize);
-            return unsafe { MiMalloc.realloc(block, layout, size) };
+            return unsafe { MiMalloc.realloc(block, layout, padded(size)) };
         }
         unsafe {
             let moved = self.alloc(resized);
