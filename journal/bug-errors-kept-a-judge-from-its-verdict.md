@@ -10,3 +10,11 @@ Also, a replaced node's peers hang up on it. If it was slow to find its seals, i
 no longer takes the place of a recent one of the bucket.
 
 **Tests.** `the_only_judge_meets_many_errors`, and `one_nodes_bucket_is_slow`.
+
+## At a third of all requests
+
+**How it showed.** The story failed 4 seeds of 600 when a third of the requests failed, so it had been landed with a fifth. It has a third again.
+
+**Cause.** Trials went one after another, and each that was lost took its whole limit of a second. So each of the two comparisons could take 3 s, and one in six failed.
+
+**Fix.** Four small trials are in flight at a time, and four must be prompt before eight are not. A judge sends seven where it sent four. Large trials are as before.

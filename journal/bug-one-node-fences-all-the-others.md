@@ -6,9 +6,9 @@
 
 **The fix.** After a refusal, a node tries to reach the peer through a third (`rpc/witness.rs`), which adds a few round trips to noticing a crash. With no third node in
 reach, it gives the peer 2.5 s to call, and then checks that it has not been given up itself. So a lone survivor of several crashes, or the first node to start after them, waits 2.5 s longer.
-Two cases are believed at once: a node's own predecessor, and the only peer of a pair, if it has answered before. A firewall that comes between a pair therefore still costs one lease, once.
-A node that refuses all its peers' calls still passes for dead.
+A node's own predecessor is believed dead at once. The only peer of a pair, if it has answered before, gets 200 ms to call again, which each crash in a pair now costs.
+The node that cannot dial then gives way, as in any one-way cut. Among three or more, a node that refuses all its peers' calls still passes for dead.
 
 A heartbeat expires only if the bucket also dates it 6 s apart from the observer's own, or else after two minutes, or [if the bucket's clock has stopped](bug-a-stopped-bucket-clock-kept-dead-nodes.md).
 
-**The test.** The stories `one_nodes_calls_are_refused` and `one_nodes_clock_races`.
+**The test.** The stories `one_nodes_calls_are_refused`, `a_firewall_comes_between_a_pair` and `one_nodes_clock_races`.

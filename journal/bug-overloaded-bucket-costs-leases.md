@@ -5,7 +5,11 @@
 **The cause.** A judge looked only at itself, and one that happened to hold a connection was prompt.
 
 **The fix.** A node tells all its peers of a stall, with a new notice in the peer format. Nobody judges while three or more other nodes, and over a third, have stalled in the
-last 16 s. **That is not a full cure:** one run of that case then lost no lease, and another lost six.
-An overload that starves only a third of the nodes at a time passes this rule. The cost is that so many nodes that really are sick at once keep their databases. With fewer than five nodes, nothing changes.
+last 16 s. The cost is that so many nodes that really are sick at once keep their databases.
 
-**The test.** The story `the_bucket_is_slow_for_most_nodes`. What is left: `known_bug_an_overload_that_moves_from_node_to_node_costs_leases`.
+That alone lost no lease in one run, and six in another, since it does nothing until enough nodes have stalled. So there are two more rules.
+
+- If two other nodes have stalled, a node is replaced only 14 s after its first report, and not 4. Three nodes that really are sick at once are therefore replaced 10 s later.
+- If any other has, the judge ends by sending 24 small trials at once, of which over a third must be prompt. One that merely holds a connection or two fails that, and starts again.
+
+**The tests.** `the_bucket_is_slow_for_most_nodes`, `an_overload_moves_from_node_to_node` and `a_server_of_the_bucket_runs_out_of_connections`.

@@ -9,3 +9,16 @@ recover that peer's log, which gives the peer up once most uncordoned nodes have
 given databases again, and lose them again. This adds a notice to the peer format.
 
 **The test.** The story `an_owner_stutters`.
+
+## Three cases that this missed
+
+**How they showed.** A node that stuttered while it left kept its databases for 37 s. If half of the nodes stuttered, none was replaced. And `storm_of_sick_nodes` found that pauses of 1 to 3 s
+were never enough, and that such nodes then replaced the one healthy node for its slow links.
+
+**The cause.** Silence does not say whose fault it is, so it took a majority, and a cordoned node was excused. A short pause hardly counts as silence at all.
+
+**The fix.** A node that wakes from a pause of half a second tells its peers how much more time it has lately lost than it has run (`rpc/pauses.rs`). Any peer that runs steadily then gives it up
+by itself, at 14 s of silence or at 9 s lost. No pause counts for over 7 s, so one pause or one jump of the clock is not enough. Such a node judges nobody, is on neither side of a split,
+and comes back cordoned until it has run for 8 s. That is one more notice in the peer format. A node whose clock stops with it cannot tell, and is left to the majority and to its lease.
+
+**The tests.** `a_node_stutters_while_it_leaves`, `half_of_the_nodes_stutter` and `an_owner_is_paused_for_two_seconds_at_a_time`.

@@ -44,6 +44,10 @@ impl Likeness {
         self.of_size(0)
     }
 
+    pub fn is_small(&self) -> bool {
+        self.bytes <= SMALL_BYTES
+    }
+
     pub(crate) fn of_size(&self, bytes: usize) -> Self {
         Self { bytes, ..self.clone() }
     }

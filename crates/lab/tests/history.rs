@@ -67,13 +67,14 @@ impl Story {
     }
 
     /// On a connection that was open from second `since` on.
-    fn hears_now(mut self, moment: u64, node: usize, second: u64, since: u64) -> Self {
-        let [since, second, end] = [since, second, 100].map(Duration::from_secs);
+    fn hears_now(mut self, moment: u64, node: usize, second: u64, next_start: u64) -> Self {
+        let [second, next_start, connected_until] = [second, next_start, 100].map(Duration::from_secs);
         self.0.past.nows.push(Now {
             moment: Moment(moment),
             node,
             asked: second..second,
-            connected: since..end,
+            connected_until,
+            next_start,
         });
         self
     }
@@ -358,17 +359,20 @@ fn the_past_holds_only_what_has_committed() {
 }
 
 #[test]
-fn now_divides_what_went_through_its_node() {
+fn now_divides_what_went_through_any_node() {
     let missed = || paid((2, 3)).looks_back(5, &[balance(BOB, &[], 0)]);
     missed().hears_now(5, 0, 1, 0).passes();
     missed().hears_now(5, 0, 4, 0).shows(&[WrongNow]);
-    // Through another node, or perhaps through an earlier process on this one.
-    missed().hears_now(5, 1, 4, 0).passes();
-    missed().hears_now(5, 0, 4, 4).passes();
+    missed().hears_now(5, 1, 4, 0).shows(&[WrongNow]);
+    missed().hears_now(6, 0, 4, 0).hears_now(7, 1, 5, 0).passes();
+    missed().hears_now(6, 0, 4, 0).hears_now(5, 1, 5, 0).hears_now(7, 1, 6, 0).shows(&[WrongNow]);
 
     let seen = || paid((2, 3)).looks_back(5, &[balance(BOB, &[102], 600)]);
     seen().hears_now(5, 0, 4, 0).passes();
     seen().hears_now(5, 0, 1, 0).shows(&[WrongNow]);
+    seen().hears_now(5, 1, 1, 9).shows(&[WrongNow]);
+    // Through a node that may have started since.
+    seen().hears_now(5, 1, 1, 2).passes();
 }
 
 #[test]

@@ -246,13 +246,13 @@ impl Incarnation {
 
     /// The one periodic check. It finds the peers that have gone quiet, and releases what we keep for them.
     async fn tick(self: Arc<Self>, cx: Context, is_cut_off: bool) {
-        let mut isolation = Isolation::new(&cx, &self.peers, is_cut_off);
+        let mut isolation = Isolation::new(&cx, &self.peers, &self.absence, is_cut_off);
         for round in 1.. {
             let due = self.host.now() + TICK;
             self.host.sleep_until(due).await;
             let now = self.host.now();
             self.peers.check_links(round, now, now - due);
-            self.absence.count(now);
+            self.absence.count(now, now - due);
             self.participant.holds.lapse(now, &self.peers);
             self.turns.lapse(now);
             // These are in no hurry, and take longer.

@@ -44,6 +44,8 @@ pub struct Cluster {
     pub executor: Executor,
     pub(crate) harms: Harms,
     pub(crate) speeds: Speeds,
+    /// When each process was started, by the workload's clock.
+    pub(crate) starts: Mutex<Vec<Duration>>,
     machines: Machines,
 }
 
@@ -60,7 +62,20 @@ impl Cluster {
         };
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
         let (executor, harms, speeds) = (executor.clone(), Harms::default(), Speeds::default());
-        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
+        Self {
+            setup,
+            dice,
+            world,
+            bucket,
+            wires,
+            traps,
+            workload,
+            executor,
+            harms,
+            speeds,
+            starts: Mutex::default(),
+            machines,
+        }
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -138,6 +153,7 @@ impl Cluster {
             return;
         }
         tracing::info!(node, "starting");
+        self.starts.lock().push(self.workload.now());
         let (setup, process) = (&self.setup, self.executor.start_process(node));
         let (host, advertise) = (process.host(), format!("node{node}:{}", self.dice.pick(&[7000, 7001])));
         let bucket = Bucket::new(host.clone(), self.bucket.store(node, &process));
@@ -195,6 +211,10 @@ impl Cluster {
         tracing::info!(node, "denounced");
         self.wires.set_refusing(node, true);
         self.machines().for_each(|peer| self.wires.reset(node, peer));
+        // One of a pair would see it call again.
+        if self.alive().len() <= 2 {
+            self.wires.delay_calls(node, millis(500));
+        }
     }
 
     /// Ends a pause, and what [`Cluster::denounce`] began.

@@ -40,6 +40,8 @@ pub enum Effect {
     },
     /// It moves this many bytes a second.
     Crawl(u32),
+    /// The node has this many connections, and a request that finds them all in use fails.
+    Ration(usize),
     /// 500, with no effect.
     Fail,
     /// No effect, and no answer.
@@ -51,6 +53,7 @@ struct Impairment {
     effect: Effect,
     since: Instant,
     hits: AtomicUsize,
+    in_flight: Arc<()>,
 }
 
 /// The impairment ends when this is dropped.
@@ -75,7 +78,13 @@ impl Impairments {
 
     pub fn add(&self, requests: Requests, effect: Effect) -> Impaired {
         tracing::info!(?requests, ?effect, "impaired");
-        let impairment = Arc::new(Impairment { requests, effect, since: self.world.now(), hits: 0.into() });
+        let impairment = Arc::new(Impairment {
+            requests,
+            effect,
+            since: self.world.now(),
+            hits: 0.into(),
+            in_flight: Arc::default(),
+        });
         self.current.lock().push(Arc::downgrade(&impairment));
         Impaired(impairment)
     }
@@ -86,16 +95,22 @@ impl Impairments {
             let mut current = self.current.lock();
             current.retain(|impairment| impairment.strong_count() > 0);
             let met = current.iter().filter_map(Weak::upgrade).filter(|it| it.meets(event, bytes));
-            met.map(|it| (it.effect, self.world.now() - it.since)).collect()
+            met.map(|it| (it.effect, self.world.now() - it.since, Arc::downgrade(&it.in_flight))).collect()
         };
-        for (effect, age) in effects {
+        for (effect, age, in_flight) in effects {
             match effect {
                 Effect::Delay(delay) => self.world.sleep(delay).await,
                 Effect::Ramp { to, over } => {
                     self.world.sleep(to.mul_f64(age.div_duration_f64(over).min(1.0))).await
                 }
                 Effect::Crawl(rate) => self.world.sleep(Duration::from_secs(bytes as u64) / rate).await,
-                Effect::Fail => return Err(Fault::Unknown("500 Internal Server Error".into())),
+                Effect::Ration(connections) if in_flight.strong_count() <= connections => {
+                    let _connection = in_flight.upgrade();
+                    self.world.sleep(Duration::from_millis(100)).await;
+                }
+                Effect::Fail | Effect::Ration(_) => {
+                    return Err(Fault::Unknown("500 Internal Server Error".into()));
+                }
                 Effect::Lose => std::future::pending().await,
             }
         }

@@ -28,6 +28,7 @@ mod partial;
 mod past;
 mod run;
 mod setup;
+mod sickness;
 mod speeds;
 mod store;
 mod stories;

@@ -43,6 +43,7 @@ fn story(name: &str) -> Result<Story, String> {
 struct Totals {
     runs: u64,
     failed: Vec<u64>,
+    astray: u64,
     simulated: Duration,
     committed: usize,
     refused: usize,
@@ -56,6 +57,7 @@ struct Totals {
 impl Totals {
     fn add(&mut self, report: Report) {
         self.runs += 1;
+        self.astray += u64::from(report.went_astray);
         self.simulated += report.simulated;
         report.census.iter().for_each(|(&kind, count)| *self.census.entry(kind).or_default() += count);
         match report.result {
@@ -77,6 +79,7 @@ impl fmt::Display for Totals {
         let Self {
             runs,
             failed,
+            astray,
             simulated,
             committed,
             refused,
@@ -100,7 +103,7 @@ impl fmt::Display for Totals {
         }
         write!(
             f,
-            "{runs} seeds, {simulated:.0?} simulated, {} failed {:?}",
+            "{runs} seeds, {simulated:.0?} simulated, {astray} astray, {} failed {:?}",
             failed.len(),
             &failed[..failed.len().min(20)]
         )

@@ -55,6 +55,8 @@ struct State {
     rejected: Set<(usize, usize)>,
     filtered: Set<usize>,
     lags: Map<usize, Duration>,
+    /// Until when a node's attempts to connect are held up.
+    delayed: Map<usize, Duration>,
 }
 
 pub struct Wires {
@@ -120,6 +122,11 @@ impl Wires {
         let _ = if is_filtered { filtered.insert(node) } else { filtered.remove(&node) };
     }
 
+    /// Holds up a node's attempts to connect, for so long from now.
+    pub fn delay_calls(&self, node: usize, time: Duration) {
+        self.state.lock().delayed.insert(node, self.executor.now() + time);
+    }
+
     /// Adds this much to every message between a node and its peers, each way.
     pub fn set_lag(&self, node: usize, lag: Duration) {
         tracing::info!(node, ?lag, "links");
@@ -166,7 +173,8 @@ impl Network for Port {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Box<dyn Stream>, ConnectError>> {
         Box::pin(async move {
             let (wires, world) = (&self.wires, self.wires.executor.world().host());
-            world.sleep(wires.delay() * 2).await;
+            let delayed_until = wires.state.lock().delayed.get(&self.node).copied().unwrap_or_default();
+            world.sleep(wires.delay() * 2 + delayed_until.saturating_sub(wires.executor.now())).await;
             let callee = wires.state.lock().listeners.get(address).ok_or(ConnectError::Unreachable)?.node;
             let is_filtered = || wires.state.lock().filtered.contains(&callee);
             while wires.is_cut(self.node, callee) || wires.is_cut(callee, self.node) || is_filtered() {

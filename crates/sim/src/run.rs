@@ -41,6 +41,8 @@ pub enum Halt {
 pub struct Report {
     pub seed: u64,
     pub result: Result<Findings, Failure>,
+    /// The run was judged, but did not reach the race that its story is for.
+    pub went_astray: bool,
     pub trace: u64,
     pub simulated: Duration,
     pub census: Census,
@@ -81,20 +83,22 @@ impl Story {
             executor.make_work_free();
         }
         let (cluster, earlier_panics) = (Cluster::new(&executor, setup), account::all_panics());
-        let result = match (executor.block_on(self.unfold(&cluster)), executor.first_panic()) {
-            (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
-            (_, Some(message)) => Err(Failure::Panic(message)),
-            _ if account::all_panics() > earlier_panics && cluster.setup.node.planted_bug.is_none() => {
-                Err(Failure::Panic("in a statement".into()))
-            }
-            (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
-        };
+        let mut went_astray = false;
+        let result =
+            match (executor.block_on(self.unfold(&cluster, &mut went_astray)), executor.first_panic()) {
+                (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
+                (_, Some(message)) => Err(Failure::Panic(message)),
+                _ if account::all_panics() > earlier_panics && cluster.setup.node.planted_bug.is_none() => {
+                    Err(Failure::Panic("in a statement".into()))
+                }
+                (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
+            };
         let (trace, simulated, census) = (executor.trace(), executor.now(), cluster.bucket.census());
         executor.clear();
-        Report { seed, result, trace, simulated, census }
+        Report { seed, result, went_astray, trace, simulated, census }
     }
 
-    async fn unfold(&self, cluster: &Cluster) -> Result<Findings, Failure> {
+    async fn unfold(&self, cluster: &Cluster, went_astray: &mut bool) -> Result<Findings, Failure> {
         tracing::info!(setup = ?cluster.setup);
         let start = async |node| {
             if !cluster.setup.stagger.is_zero() {
@@ -106,7 +110,10 @@ impl Story {
         cluster.workload.create().await.map_err(|error| Failure::Stuck(error.to_string()))?;
         match (self.play)(cluster).await {
             Ok(()) => {}
-            Err(Halt::Astray) => tracing::info!("the story has gone astray"),
+            Err(Halt::Astray) => {
+                tracing::info!("the story has gone astray");
+                *went_astray = true;
+            }
             Err(Halt::Wrong(problem)) => return Err(Failure::Wrong(problem)),
         }
 
@@ -121,6 +128,10 @@ impl Story {
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
         let mut history = cluster.workload.finish().await;
         history.excused.push(Duration::ZERO..faults_ended);
+        for now in &mut history.past.nows {
+            let next = cluster.starts.lock().iter().copied().find(|&at| at >= now.asked.start);
+            now.next_start = next.unwrap_or(Duration::MAX);
+        }
         cluster.speeds.explain_timeouts(&mut history);
 
         let findings = check(&history);

@@ -9,7 +9,7 @@ use futures::{FutureExt, future::join_all};
 
 use crate::{
     Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather, liveness::ANSWERED_WITHIN, millis,
-    network::CLIENTS, partial::PARTIAL_FAULTS, secs, store::KINDS,
+    network::CLIENTS, partial::PARTIAL_FAULTS, secs, sickness::SICKNESSES, store::KINDS,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -116,6 +116,39 @@ pub async fn storm_of_lasting_faults(cluster: &Cluster) -> Result<(), Halt> {
     cluster.keep_serving(join_all(faults).map(Ok)).await.map(drop)
 }
 
+/// Some verdicts take many nodes.
+pub fn make_room_for_verdicts(setup: &mut Setup) {
+    make_faults_last(setup);
+    (setup.running, setup.shape.nodes) = match setup.shape.nodes {
+        6 => (7, 7),
+        nodes => (setup.running, nodes),
+    };
+}
+
+/// One of the [`SICKNESSES`], far longer than clients may wait. Half of the time, any other fault comes with it.
+pub async fn storm_of_sick_nodes(cluster: &Cluster) -> Result<(), Halt> {
+    let (dice, length) = (&cluster.dice, cluster.setup.storm);
+    let (sickness, node) = (dice.pick(&SICKNESSES), cluster.owner(0).ok_or(Halt::Astray)?);
+    cluster.workload.start();
+    let sicken = async {
+        cluster.sleep(dice.up_to(length / 4)).await;
+        sickness.inflict(cluster, node, length).await;
+        Ok(())
+    };
+    if dice.chance(0.5) {
+        let spared = cluster.alive().into_iter().filter(|&peer| peer != node && sickness.spares_peers());
+        return cluster.keep_leases_of(&Vec::from_iter(spared), cluster.keep_serving(sicken)).await;
+    }
+    let climate = Weather::draw(dice, dice.pick(&[0.0, 0.02]));
+    cluster.bucket.set_weather(climate);
+    let other = async {
+        let delay = dice.up_to(length / 2);
+        cluster.sleep(delay).await;
+        inflict(cluster, dice.pick(&FAULTS), dice.up_to(length - delay), climate).await;
+    };
+    cluster.keep_serving(async { futures::join!(sicken, other).0 }).await
+}
+
 pub async fn storm(cluster: &Cluster) -> Result<(), Halt> {
     // In a shorter storm nobody can wait for too long, and more clients would only disturb its races.
     match cluster.setup.storm > ANSWERED_WITHIN {
@@ -158,10 +191,9 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         set(false);
     };
     let _harm = match fault {
-        Fault::Denounce | Fault::CutFromBucket | Fault::ShutDown => Some(Harm::Node(node)),
+        Fault::Denounce | Fault::CutFromBucket | Fault::Drift | Fault::ShutDown => Some(Harm::Node(node)),
         Fault::Cut | Fault::Isolate | Fault::Reset => Some(Harm::Links(node)),
-        // A clock that runs fast has every other node's lease expire.
-        Fault::KillAll | Fault::Outage | Fault::Squall | Fault::Drift => Some(Harm::Everyone),
+        Fault::KillAll | Fault::Outage | Fault::Squall => Some(Harm::Everyone),
         // These say whom they harm once they know, or harm nobody.
         _ => None,
     }

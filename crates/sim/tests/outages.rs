@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use futures::{
-    future::{LocalBoxFuture, join_all},
-    join,
-};
+use futures::{future::LocalBoxFuture, join};
 use sim::{Cluster, Effect, Halt, Point, Requests, Story, Verb};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
@@ -16,28 +13,6 @@ fn holds(cluster_of: &str, play: Play) {
     for seed in 0..40 {
         story.run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
     }
-}
-
-/// Fails with `problem` unless every database serves through `healthy` in time, while `sick` nodes run for a tenth
-/// of a second in every nine.
-async fn outlast_stutters(
-    cluster: &Cluster,
-    sick: &[usize],
-    healthy: usize,
-    problem: &str,
-) -> Result<(), Halt> {
-    let stutter = async {
-        for _ in 0..6 {
-            sick.iter().for_each(|&node| cluster.pause(node));
-            cluster.sleep(Duration::from_secs(9)).await;
-            sick.iter().for_each(|&node| cluster.wake(node));
-            cluster.sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let is_back =
-        |it| cluster.until(Duration::from_secs(30), async move || cluster.serves(healthy, it).await);
-    let ((), are_back) = join!(stutter, join_all(cluster.databases().map(is_back)));
-    are_back.iter().all(|&it| it).then_some(()).ok_or(Halt::Wrong(problem.into()))
 }
 
 /// Gives two databases a table, and returns a transaction that inserts `rows` into both.
@@ -64,118 +39,6 @@ fn known_bug_a_log_is_not_moved_off_a_slow_server() {
             cluster.sleep(Duration::from_secs(8)).await;
             let is_back = cluster.until(Duration::from_secs(30), serves).await;
             is_back.then_some(()).ok_or(Halt::Wrong("its log stays on the slow server".into()))
-        })
-    });
-}
-
-/// A pair has no third node to ask, and takes the first refusal for a crash.
-#[test]
-#[should_panic(expected = "one refusal cost a healthy node its lease")]
-fn known_bug_a_firewall_that_comes_between_a_pair_costs_one_lease() {
-    holds("one_of_two_nodes_cannot_dial_the_other", |cluster| {
-        Box::pin(async move {
-            let incarnation = || cluster.status(1).map(|status| status.incarnation);
-            let before = incarnation();
-            cluster.wires.set_rejected(0, 1, true);
-            cluster.wires.reset(0, 1);
-            cluster.sleep(Duration::from_secs(5)).await;
-            let problem = Halt::Wrong("one refusal cost a healthy node its lease".into());
-            (incarnation() == before).then_some(()).ok_or(problem)
-        })
-    });
-}
-
-/// An overload that starves a third of the nodes at a time has replaced the first before it reaches the rest.
-#[test]
-#[should_panic(expected = "an overloaded bucket cost a healthy node its lease")]
-fn known_bug_an_overload_that_moves_from_node_to_node_costs_leases() {
-    holds("the_bucket_is_slow_for_most_nodes", |cluster| {
-        Box::pin(async move {
-            let incarnation = |node| cluster.status(node).map(|status| status.incarnation);
-            let before = Vec::from_iter(cluster.machines().map(incarnation));
-            cluster.workload.start();
-            for first in cluster.machines().step_by(3) {
-                let starve = |node| {
-                    let requests = Requests { node: Some(node), ..Requests::default() };
-                    cluster.bucket.impairments.add(requests, Effect::Delay(Duration::from_secs(2)))
-                };
-                let _starved = Vec::from_iter((first..first + 3).map(starve));
-                cluster.sleep(Duration::from_secs(15)).await;
-            }
-            let problem = Halt::Wrong("an overloaded bucket cost a healthy node its lease".into());
-            cluster.machines().map(incarnation).eq(before).then_some(()).ok_or(problem)
-        })
-    });
-}
-
-/// A silent node is given up on the word of over half of the cluster.
-#[test]
-#[should_panic(expected = "two stuttering nodes keep their databases")]
-fn known_bug_half_of_the_nodes_stutter_and_none_is_replaced() {
-    holds("the_bucket_is_erratic_for_four_nodes", |cluster| {
-        Box::pin(async move {
-            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
-            let problem = "two stuttering nodes keep their databases";
-            outlast_stutters(cluster, &[owner, (owner + 1) % 4], (owner + 2) % 4, problem).await
-        })
-    });
-}
-
-/// A node that is leaving is cordoned, and a cordoned node's silence is not judged.
-#[test]
-#[should_panic(expected = "a stuttering node that is leaving keeps its databases")]
-fn known_bug_a_node_that_stutters_while_it_leaves_is_not_replaced() {
-    holds("one_nodes_bucket_is_slow", |cluster| {
-        Box::pin(async move {
-            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
-            cluster.workload.start();
-            cluster.sleep(Duration::from_secs(1)).await;
-            let stutters = async {
-                cluster.sleep(Duration::from_millis(100)).await;
-                let problem = "a stuttering node that is leaving keeps its databases";
-                outlast_stutters(cluster, &[owner], (owner + 1) % 3, problem).await
-            };
-            join!(cluster.shut_down(owner), stutters).1
-        })
-    });
-}
-
-/// A handover waits for its shard to settle, and so for the next sequencer, before it spends its own half second.
-#[test]
-#[should_panic(expected = "a bystander was stalled for over a second")]
-fn known_bug_a_handover_adds_to_the_stall_for_a_lost_sequencer() {
-    holds("a_node_that_is_cut_off_seals_no_term", |cluster| {
-        Box::pin(async move {
-            // There is no sequencer until something has crossed databases.
-            payment(cluster, [0, 1], "").await?;
-            let statuses = Vec::from_iter(cluster.machines().filter_map(|node| cluster.status(node)));
-            let (_, life) = statuses.iter().filter_map(|it| it.term.clone()).max().ok_or(Halt::Astray)?;
-            let sequencer = statuses.iter().position(|it| it.incarnation == life).ok_or(Halt::Astray)?;
-            let owned_outside = |nodes: &[usize]| {
-                let mut owners = cluster.databases().filter_map(|it| Some((it, cluster.owner(it)?)));
-                owners.find(|(_, owner)| !nodes.contains(owner)).ok_or(Halt::Astray)
-            };
-            let (near, giver) = owned_outside(&[sequencer])?;
-            let (far, gateway) = owned_outside(&[sequencer, giver])?;
-            let sql = payment(cluster, [near, far], "VALUES (1)").await?;
-            let pays = async || async { cluster.log_in(gateway).await?.query(&sql).await }.await.is_ok();
-            let is_stalled = async |_| {
-                let mut longest = Duration::ZERO;
-                for _ in 0..20 {
-                    let began = cluster.world.now();
-                    cluster.until(Duration::from_secs(30), pays).await;
-                    longest = longest.max(cluster.world.now() - began);
-                }
-                longest > Duration::from_secs(1)
-            };
-            let faults = async {
-                cluster.sleep(Duration::from_secs(1)).await;
-                cluster.pause(sequencer);
-                cluster.shut_down(giver).await;
-            };
-            let (stalled, ()) = join!(join_all((0..4).map(is_stalled)), faults);
-            let problem = Halt::Wrong("a bystander was stalled for over a second".into());
-            (!stalled.contains(&true)).then_some(()).ok_or(problem)
         })
     });
 }
@@ -228,6 +91,30 @@ fn known_bug_a_setval_lands_after_its_refusal() {
                 true => Err(Halt::Wrong("a setval took effect after its 40001".into())),
                 false => Ok(()),
             }
+        })
+    });
+}
+
+/// Only the nodes that were running have heard of the moment, and none has stored it.
+#[test]
+#[should_panic(expected = "now() holds a later write")]
+fn known_bug_now_holds_a_later_write_after_every_node_has_restarted() {
+    holds("one_nodes_bucket_is_slow", |cluster| {
+        Box::pin(async move {
+            let ask = async |sql: &str| async { cluster.log_in(0).await?.query(sql).await }.await;
+            let insert = payment(cluster, [0, 1], "VALUES (1)").await?;
+            cluster.sleep(Duration::from_secs(5)).await;
+            cluster.process(0, |process| process.jump_clocks(Duration::ZERO, 8_000_000));
+            let now = ask("SELECT now()").await.map_err(|_| Halt::Astray)?;
+            let read_then = format!("SET bucketbound.as_of = '{}'", now[0].rows[0].text(0).unwrap());
+            cluster.machines().for_each(|node| cluster.kill(node));
+            cluster.join(0).await;
+            cluster.until(Duration::from_secs(30), async || ask(&insert).await.is_ok()).await;
+            cluster.sleep(Duration::from_secs(20)).await;
+            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+            client.query(&read_then).await.map_err(|_| Halt::Astray)?;
+            let then = client.query("SELECT n FROM d0.paid").await.map_err(|_| Halt::Astray)?;
+            then[0].rows.is_empty().then_some(()).ok_or(Halt::Wrong("now() holds a later write".into()))
         })
     });
 }

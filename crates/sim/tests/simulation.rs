@@ -16,23 +16,34 @@ fn storm() -> Story {
     Story::named("storm").unwrap()
 }
 
-/// Returns what the runs asked of the bucket.
-fn holds(story: Story, seeds: Range<u64>) -> Census {
-    let (mut census, mut failures) = (Census::new(), Vec::new());
+/// Returns what the runs asked of the bucket, and how many of them went astray.
+fn holds(story: Story, seeds: Range<u64>) -> (Census, u64) {
+    let (mut census, mut astray, mut failures) = (Census::new(), 0, Vec::new());
     story.sweep(seeds, cores(), |report| {
         census.extend(report.census);
+        astray += u64::from(report.went_astray);
         let Err(failure) = report.result else { return ControlFlow::Continue(()) };
         failures
             .push(format!("cargo run -p sim -- --story {} --seed {}\n{failure}", story.name, report.seed));
         ControlFlow::Break(())
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    census
+    (census, astray)
+}
+
+/// A run that goes astray has not tested what its story is about, so another seed takes its place.
+fn holds_at_its_race(story: Story, runs: u64) {
+    const MOST_SEEDS_PER_RUN: u64 = 10;
+    let mut seeds = 0..runs;
+    while !seeds.is_empty() {
+        assert!(seeds.end <= MOST_SEEDS_PER_RUN * runs, "{} nearly always goes astray", story.name);
+        seeds = seeds.end..seeds.end + holds(story, seeds).1;
+    }
 }
 
 #[test]
 fn the_promises_hold_in_a_storm() {
-    let census = holds(storm(), 0..1000);
+    let (census, _) = holds(storm(), 0..1000);
     // Or the rules for deleting would not have been tested.
     for kind in ["/log/", "/truncation/", "/segment/", "/decision/", "/image/", "/db/", "nodes/"] {
         assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
@@ -65,6 +76,7 @@ fn the_promises_hold_in_a_long_storm() {
     for (story, seeds_per_core) in [
         ("storm", 1400),
         ("storm_of_lasting_faults", 60),
+        ("storm_of_sick_nodes", 10),
         ("storm_with_chores", 400),
         ("storm_of_delays", 600),
         ("storm_of_aborts", 100),
@@ -93,7 +105,10 @@ fn the_promises_hold_in_every_story() {
         // A crowd on twenty nodes takes twenty seconds, and one with its bystanders timed takes five.
         let times_bystanders = ["the_sequencer_", "the_busiest_"].iter().any(|it| story.name.starts_with(it));
         let moves_megabytes = setup.memory_bytes >= 1 << 30;
-        holds(story, if setup.running < 20 && !times_bystanders && !moves_megabytes { 0..60 } else { 0..16 });
+        holds_at_its_race(
+            story,
+            if setup.running < 20 && !times_bystanders && !moves_megabytes { 60 } else { 16 },
+        );
     };
     // One story has too few seeds to keep every core busy until its slowest has ended.
     const AT_ONCE: usize = 4;

@@ -3,6 +3,9 @@
 //! A node that runs for a moment now and then, as in a swap storm, can neither serve nor report its own trouble. So
 //! each peer keeps count of its silence. One peer cannot tell whose fault that is, so all tell the node that would
 //! recover its log, which gives it up once most of the cluster agrees.
+//!
+//! Most of the cluster may be in that state, and short pauses hardly show as silence. So a node that wakes from a pause
+//! says so. Then the fault is known to be its own, and any peer that runs steadily may give it up.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +14,11 @@ use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, Roster};
 
 use crate::{
-    rpc::{message::Notice, peers::Peers},
+    rpc::{
+        message::Notice,
+        pauses::{LONG_PAUSE, STUTTERS_AFTER},
+        peers::Peers,
+    },
     shared::Context,
 };
 
@@ -30,17 +37,32 @@ pub struct Absence {
     silences: Mutex<Map<IncarnationId, Duration>>,
     /// When each witness last said that a node is absent, by that node and then the witness.
     words: Mutex<Map<(IncarnationId, IncarnationId), Instant>>,
+    /// When each peer last said that it had been paused.
+    paused_at: Mutex<Map<IncarnationId, Instant>>,
 }
 
 impl Absence {
     pub fn new(cx: &Context, peers: &Arc<Peers>) -> Self {
         let (host, members, peers) = (cx.host.clone(), cx.members.clone(), peers.clone());
-        Self { host, me: cx.me, members, peers, silences: Mutex::default(), words: Mutex::default() }
+        Self {
+            host,
+            me: cx.me,
+            members,
+            peers,
+            silences: Mutex::default(),
+            words: Mutex::default(),
+            paused_at: Mutex::default(),
+        }
     }
 
-    /// To be called at every tick.
-    pub fn count(&self, now: Instant) {
-        let (roster, mut silences) = (self.members.roster(), self.silences.lock());
+    /// To be called at every tick. `lost_time` is how late this one is.
+    pub fn count(&self, now: Instant, lost_time: Duration) {
+        let roster = self.members.roster();
+        if lost_time >= LONG_PAUSE {
+            let notice = || Notice::Paused { node: self.me, lost: self.peers.pauses.lost() };
+            roster.live.keys().for_each(|&peer| self.peers.tell(peer, notice()));
+        }
+        let mut silences = self.silences.lock();
         silences.retain(|node, silence| roster.live.contains_key(node) && !silence.is_zero());
         for &node in roster.live.keys() {
             if self.peers.is_silent(node) {
@@ -62,10 +84,31 @@ impl Absence {
             // races looks the same, so we trust it only against a silent node, and not once we have been cut off.
             if self.members.has_expired_undated(node) && !roster.is_cordoned(self.me) {
                 self.members.declare_gone(node, "its heartbeat has expired");
+            } else if self.has_paused(node) && self.may_judge_pauses() {
+                self.members.declare_gone(node, "it is paused most of the time");
             } else if let Some(judge) = roster.recovery_owner(node, |judge| !self.peers.is_silent(judge)) {
                 self.peers.tell(judge, Notice::Absent { node, witness: self.me });
             }
         }
+    }
+
+    /// `lost` is how much longer it has lately been paused than it has run.
+    pub fn hear_of_pause(&self, node: IncarnationId, lost: Duration) {
+        let (now, mut paused_at) = (self.host.now(), self.paused_at.lock());
+        paused_at.retain(|_, at| now - *at < ABSENT_AFTER);
+        paused_at.insert(node, now);
+        if lost >= STUTTERS_AFTER && self.may_judge_pauses() {
+            self.members.declare_gone(node, "it is paused most of the time");
+        }
+    }
+
+    /// Whether a peer has lately said so, which explains its silence.
+    pub fn has_paused(&self, node: IncarnationId) -> bool {
+        self.paused_at.lock().get(&node).is_some_and(|&at| self.host.now() - at < ABSENT_AFTER)
+    }
+
+    fn may_judge_pauses(&self) -> bool {
+        self.peers.pauses.is_steady() && !self.members.roster().is_cordoned(self.me)
     }
 
     /// Cordoned nodes neither count nor are judged, because they may have been cut off and be waiting for that to end.

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use host::Instant;
 use protocol::{IncarnationId, Roster};
 
+use super::absence::Absence;
 use crate::{
     rpc::{link::HANG_UP_AFTER, peers::Peers},
     shared::Context,
@@ -23,13 +24,14 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(40);
 pub struct Isolation<'a> {
     cx: &'a Context,
     peers: &'a Arc<Peers>,
+    absence: &'a Absence,
     is_cut_off: bool,
     in_majority_at: Instant,
 }
 
 impl<'a> Isolation<'a> {
-    pub fn new(cx: &'a Context, peers: &'a Arc<Peers>, is_cut_off: bool) -> Self {
-        Self { cx, peers, is_cut_off, in_majority_at: cx.host.now() }
+    pub fn new(cx: &'a Context, peers: &'a Arc<Peers>, absence: &'a Absence, is_cut_off: bool) -> Self {
+        Self { cx, peers, absence, is_cut_off, in_majority_at: cx.host.now() }
     }
 
     /// A node on the smaller side of a partition gives its shards up, by ending its own log. It
@@ -56,7 +58,7 @@ impl<'a> Isolation<'a> {
 
     /// The nodes that we reach, ourselves included, and those that live beyond our reach. One that is
     /// silent in the bucket too may simply be dead, so it counts against us only once we are cut off, or if
-    /// we could not see its heartbeat anyway.
+    /// we could not see its heartbeat anyway. One that says that it is being paused is on neither side.
     fn sides(&self, roster: &Roster, now: Instant) -> (Vec<IncarnationId>, Vec<IncarnationId>) {
         let (mut with_us, mut beyond) = (vec![self.cx.me], Vec::new());
         let members = &self.cx.members;
@@ -67,6 +69,8 @@ impl<'a> Isolation<'a> {
             let silent_for = self.peers.silent_for(node, now);
             if self.reaches(node, now) {
                 with_us.push(node);
+            } else if self.absence.has_paused(node) {
+                continue;
             } else if assumes_worst || silent_for > (now - member.beat_at) + STILL_BEATING {
                 beyond.push(node);
             }

@@ -17,7 +17,11 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Likeness, Unanswered};
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, keys};
@@ -43,6 +47,12 @@ const MARGIN: u32 = 4;
 const JUDGES: usize = 3;
 /// If this many other nodes have stalled too, and they are over a third, the fault is the bucket's.
 const MANY: usize = 3;
+/// If this many have, it may be an overload that has yet to reach the rest, and a stall must last for [`LONG_STALL`].
+const SEVERAL: usize = 2;
+/// From its first report. That leaves time for a takeover within the 30 s that several faults are allowed.
+const LONG_STALL: Duration = Duration::from_secs(14);
+/// When more than one node has stalled, a judge also sends this many trials at once. Over a third must be prompt.
+const BURST: usize = 24;
 
 pub struct Watchdog {
     host: Host,
@@ -54,8 +64,8 @@ pub struct Watchdog {
     last_stall: Mutex<Option<(Stall, Instant)>>,
     /// When we first and last did better than each peer that is reporting a stall.
     outdone_at: Mutex<Map<IncarnationId, (Instant, Instant)>>,
-    /// When each peer last reported a stall of its requests to the bucket.
-    stalled_at: Mutex<Map<IncarnationId, Instant>>,
+    /// When each peer first and last reported a stall of its requests to the bucket.
+    stalled_at: Mutex<Map<IncarnationId, (Instant, Instant)>>,
 }
 
 impl Watchdog {
@@ -74,6 +84,9 @@ impl Watchdog {
 
     /// What our next incarnation must get over before it takes shards.
     pub fn stall(&self) -> Option<Stall> {
+        if self.peers.pauses.are_repeated() {
+            return Some(Stall { node: self.me, trial: Trial::Running, delay: STALL });
+        }
         let (stall, at) = self.last_stall.lock().clone()?;
         (self.host.now() - at < 2 * STALL).then_some(stall)
     }
@@ -137,6 +150,7 @@ impl Watchdog {
             Trial::Bucket(request) => self.bucket.time(request, limit).await,
             // A slow link is pinged all the time anyway.
             Trial::Links => Some(self.peers.usual_round_trip()).filter(|&took| took <= limit),
+            Trial::Running => self.peers.pauses.is_steady().then_some(Duration::ZERO),
         }
     }
 
@@ -190,18 +204,27 @@ impl Watchdog {
 
     pub fn note_stalled(&self, node: IncarnationId) {
         let (now, mut stalled_at) = (self.host.now(), self.stalled_at.lock());
-        if stalled_at.insert(node, now).is_none() {
-            stalled_at.retain(|_, at| now - *at < 2 * STALL);
+        let first = stalled_at.get(&node).filter(|(_, last)| now - *last < STALL).map_or(now, |it| it.0);
+        if stalled_at.insert(node, (first, now)).is_none() {
+            stalled_at.retain(|_, (_, last)| now - *last < 2 * STALL);
         }
     }
 
-    /// Whether many of our peers other than `node` have lately stalled. Then we are only lucky, and each
-    /// replacement would add its takeovers to the overload.
+    /// How many of our peers other than `node` have lately stalled.
+    fn others_stalled(&self, node: IncarnationId) -> usize {
+        let (now, stalled_at) = (self.host.now(), self.stalled_at.lock());
+        stalled_at.iter().filter(|(peer, (_, last))| **peer != node && now - *last < 2 * STALL).count()
+    }
+
+    /// Whether so many have that we are only lucky, and each replacement would add its takeovers to the overload.
     fn have_many_stalled(&self, node: IncarnationId) -> bool {
-        let is_another =
-            |(peer, at): &(&IncarnationId, &Instant)| **peer != node && self.host.now() - **at < 2 * STALL;
-        let stalled = self.stalled_at.lock().iter().filter(is_another).count();
+        let stalled = self.others_stalled(node);
         stalled >= MANY && 3 * stalled > self.members.roster().live.len().saturating_sub(2)
+    }
+
+    fn may_be_passing_overload(&self, node: IncarnationId) -> bool {
+        self.others_stalled(node) >= SEVERAL
+            && self.stalled_at.lock().get(&node).is_some_and(|(first, last)| *last - *first < LONG_STALL)
     }
 
     /// Replaces a stalled peer if we are well ourselves, and do much better at its trial.
@@ -223,6 +246,18 @@ impl Watchdog {
         if now - outdone_at < STALL / 2 {
             return;
         }
+        if let Trial::Bucket(request) = &trial
+            && self.others_stalled(node) > 0
+        {
+            if self.may_be_passing_overload(node) {
+                return;
+            }
+            // If we fail, we start again, so that the connections that we have gained go back to those who lack them.
+            let outdone_at = self.outdone_at.lock().remove(&node);
+            if outdone_at.is_none() || !self.has_room(request, limit).await {
+                return;
+            }
+        }
         // If most nodes are stalled, the few that are well could not carry their load.
         let roster = self.members.roster();
         let cordoned = roster.live.values().filter(|member| member.cordoned).count();
@@ -232,17 +267,30 @@ impl Watchdog {
         }
     }
 
-    /// Whether [`MARGIN`] trials end within `limit` before as many do not. A bucket that fails or loses some of
-    /// everyone's requests would seldom let that many pass in a row.
+    /// Whether [`MARGIN`] trials end within `limit` before too many do not. A bucket that fails or loses some of
+    /// everyone's requests would seldom let that many pass in a row. Small ones overlap, so a lost one delays no verdict.
     async fn does_better(&self, trial: &Trial, limit: Duration) -> bool {
-        let (mut prompt, mut missed) = (0, 0);
-        while prompt < MARGIN && missed < MARGIN && self.is_well(trial, limit) {
-            match self.time(trial, limit).await {
+        let is_small = matches!(trial, Trial::Bucket(request) if request.is_small());
+        let (at_once, most_missed) = if is_small { (MARGIN, 2 * MARGIN) } else { (1, MARGIN) };
+        let (mut prompt, mut missed, mut trials) = (0, 0, FuturesUnordered::new());
+        while prompt < MARGIN && missed < most_missed && self.is_well(trial, limit) {
+            while (trials.len() as u32) < at_once {
+                trials.push(self.time(trial, limit));
+            }
+            match trials.next().await.flatten() {
                 Some(_) => prompt += 1,
                 None => missed += 1,
             }
         }
         prompt == MARGIN
+    }
+
+    /// Whether we could take on more work there. A server that has run out of connections is prompt for whoever
+    /// holds one, but only for that many requests at a time.
+    async fn has_room(&self, request: &Likeness, limit: Duration) -> bool {
+        let request = request.small();
+        let times = join_all((0..BURST).map(|_| self.bucket.time(&request, limit.max(SLOW)))).await;
+        3 * times.iter().flatten().count() > BURST
     }
 
     /// A trial can miss what ails every node, but then our own requests show it, now or not long ago.
@@ -252,7 +300,8 @@ impl Watchdog {
             (Trial::Links, Trial::Bucket(_)) => true,
             _ => self.host.now() - *at > STALL / 2,
         };
-        self.last_stall.lock().as_ref().is_none_or(is_past)
+        self.peers.pauses.is_steady()
+            && self.last_stall.lock().as_ref().is_none_or(is_past)
             && self.bucket.any_older_than(SLOW).is_none_or(|it| self.bucket.stalled_for(&it) < limit)
     }
 
@@ -262,7 +311,7 @@ impl Watchdog {
         // A stall that was timed across a jump of the clock can be of any length, and a trial can be lost.
         let limit = match &stall.trial {
             Trial::Bucket(request) => (stall.delay / 2).clamp(SLOW, request.longest_wait()),
-            Trial::Links => SLOW.max(stall.delay / 2),
+            Trial::Links | Trial::Running => SLOW.max(stall.delay / 2),
         };
         let mut prompt = 0;
         while prompt < TRIALS {

@@ -129,7 +129,7 @@ impl Client {
         let host = &self.node.shared.host;
         self.node.current().admit(Stage::Clients, &task).await?;
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
-        let mut losses = 0;
+        let (mut losses, mut last_cause) = (0, None);
         loop {
             let incarnation = self.node.current();
             if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
@@ -176,6 +176,10 @@ impl Client {
                 return Err(cause.into());
             } else if cancel.initialized() {
                 break;
+            }
+            // The abort that ends a stall of the bucket is no reason to back off.
+            if last_cause.replace(cause) == Some(Cause::BucketSlow) && cause == Cause::Rewound {
+                pause = Duration::from_millis(2);
             }
             host.sleep(host.jitter(pause)).await;
             pause = (pause * 2).min(Duration::from_millis(50));

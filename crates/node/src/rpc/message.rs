@@ -257,6 +257,11 @@ pub enum Notice {
     Stalled(Box<Stall>),
     /// This node is reporting a stall of its requests to the bucket, to other judges.
     AlsoStalled(IncarnationId),
+    /// This node has just been paused for long. It has lately `lost` this much more time than it has run.
+    Paused {
+        node: IncarnationId,
+        lost: Duration,
+    },
     /// The node has hardly answered the witness for a long time.
     Absent {
         node: IncarnationId,
@@ -280,11 +285,17 @@ pub enum Trial {
     Bucket(bucket::Likeness),
     /// A round trip to most of its peers.
     Links,
+    /// Running without pauses. Peers [hear of those](Notice::Paused) in another way.
+    Running,
 }
 
 impl std::fmt::Display for Trial {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str(if let Self::Bucket(request) = self { &request.key } else { "peer links" })
+        f.write_str(match self {
+            Self::Bucket(request) => &request.key,
+            Self::Links => "peer links",
+            Self::Running => "running",
+        })
     }
 }
 

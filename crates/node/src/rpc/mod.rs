@@ -9,6 +9,7 @@ pub mod incoming;
 pub mod large;
 pub mod link;
 pub mod message;
+pub mod pauses;
 pub mod peers;
 pub mod place;
 pub mod plan;

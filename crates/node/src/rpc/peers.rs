@@ -17,6 +17,7 @@ use super::{
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
     message::{Handler, Notice, Reply, Request, Response},
+    pauses::Pauses,
     witness::CALLS_WITHIN,
 };
 use crate::shared::{Context, Shared};
@@ -45,6 +46,7 @@ pub struct Peers {
     pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
     /// The connections that peers have made to us.
     callers: Mutex<Vec<Weak<Incoming>>>,
+    pub pauses: Pauses,
 }
 
 impl Peers {
@@ -59,6 +61,7 @@ impl Peers {
             handler,
             links: RwLock::default(),
             callers: Mutex::default(),
+            pauses: Pauses::default(),
         })
     }
 
@@ -261,6 +264,7 @@ impl Peers {
     /// The one liveness check, of our links to peers and of theirs to us. It also enforces their calls' deadlines.
     /// `lost_time` is how late this tick is.
     pub fn check_links(&self, round: usize, now: Instant, lost_time: Duration) {
+        self.pauses.count(lost_time);
         self.callers.lock().retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
 
         let (roster, links) = (self.members.roster(), self.links.read());

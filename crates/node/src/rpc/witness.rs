@@ -35,9 +35,13 @@ impl Peers {
     ) -> Finding {
         let roster = self.members.roster();
         let id = |node| roster.live.get(&node).map(|member| member.node);
-        // A pair has no witness, and must not be slow at every crash. If we are wrong, it is only this once.
-        if id(peer) == id(self.me) || has_answered && roster.live.len() <= 2 {
+        if id(peer) == id(self.me) {
             return Finding::Dead;
+        }
+        // A pair has no witness, and must not be slow at every crash. A peer that knows us calls again at once.
+        if has_answered && roster.live.len() <= 2 {
+            self.host.sleep(self.patience(peer)).await;
+            return if self.is_called_by(peer) { Finding::Alive } else { Finding::Dead };
         }
         let limit = self.usual_patience().mul_f64(SILENT_AFTER_PATIENCES);
         if let Some(finding) = self.host.timeout(limit, self.ask_witness(peer)).await.flatten() {

@@ -4,6 +4,7 @@
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
+    mem,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -12,8 +13,8 @@ use std::{
 };
 
 use bucket::Bucket;
-use futures::{StreamExt, future::join_all, stream};
-use host::{Host, Instant};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use host::{Host, Instant, TICK};
 use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, ShardId, SnapshotId};
 use tokio::sync::oneshot;
 
@@ -54,6 +55,13 @@ const RESIDENCE: Duration = Duration::from_secs(30);
 const SHED_EVERY: Duration = Duration::from_secs(5);
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
+/// A node that is leaving begins with this many handovers at once, and makes more while they are this prompt.
+const FEWEST_AT_ONCE: usize = 16;
+const PROMPT_MOVE: Duration = Duration::from_millis(800);
+/// A shard that takes longer than this to settle, and than a few log writes, has been held up by some fault.
+const SETTLES_WITHIN: Duration = Duration::from_millis(300);
+/// This long after a fault, those whom it stalled have had their answers.
+const STALLS_LAST: Duration = Duration::from_millis(1200);
 
 /// A shard that is in use, and its transactions per second.
 type Active = (Arc<Shard>, f32);
@@ -204,6 +212,7 @@ impl Placement {
         if shard.state.lock().dirty_bytes > 1 << 20 {
             self.snapshotter.snapshot(shard, false).await?;
         }
+        self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
         {
             // A handover goes before other waiters, but does not wait for slow work.
             let wait = Wait::new(Waiter::Last(Rank::SLOW.next(false)));
@@ -216,7 +225,13 @@ impl Placement {
         }
         let settled = async {
             let ticket = shard.state.lock().history.tip().read(&self.log);
+            let began = self.host.now();
             self.prover.settle(ticket, false).await?;
+            // Its clients have waited for the fault, and must not wait for the move straight after.
+            let is_late = self.host.now() - began > SETTLES_WITHIN.max(4 * self.bucket.round_trip());
+            if is_late && !mem::replace(&mut shard.state.lock().was_put_off, true) {
+                return Err(Cause::Moving.into());
+            }
             let snapshot = self.snapshot_in_time(shard).await?;
             // Nobody will read this epoch's log. Another thread may be slow to mark an entry durable.
             let state = shard.state.lock();
@@ -245,6 +260,16 @@ impl Placement {
         Ok(())
     }
 
+    /// A peer that has just stopped answering stalls other shards' payments too, and a handover would add to that.
+    async fn outwait_stalls(&self) {
+        let has_just_failed = |&node: &_| {
+            self.peers.is_unresponsive(node) && self.peers.silent_for(node, self.host.now()) < STALLS_LAST
+        };
+        while self.members.roster().live.keys().any(has_just_failed) {
+            self.host.sleep(TICK).await;
+        }
+    }
+
     /// Nobody serves the shard meanwhile, so the wait has a limit. The snapshot goes on after it, like any other.
     async fn snapshot_in_time(&self, shard: &Arc<Shard>) -> Result<SnapshotId, Refusal> {
         let (snapshotter, shard, (done, published)) =
@@ -255,13 +280,20 @@ impl Placement {
 
     /// Takes no more shards, and gives away those that are in use, busiest first.
     pub async fn hand_everything_over(self: &Arc<Self>) {
+        // Requests would otherwise find us by way of each shard's next home, and so depend on that node too.
+        let held = Vec::from_iter(self.active_shards(self.host.now()).iter().map(|(it, _)| it.id.clone()));
+        let tell = |&node| self.peers.ask_promptly(node, Request::Holding(self.me, held.clone()));
+        join_all(self.members.roster().live.keys().map(tell)).await;
         self.peers.begin_to_leave().await;
         let now = self.host.now();
         let mut shards = self.active_shards(now);
         shards.sort_by_key(|&(_, rate)| Reverse(rate as u32));
         let leave = |(shard, _): Active| async move {
             // A rewind can spoil an attempt.
-            for _ in 0..3 {
+            for attempt in 0..3 {
+                if attempt > 0 {
+                    self.host.sleep(STALLS_LAST).await;
+                }
                 let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node)) else {
                     return;
                 };
@@ -271,7 +303,18 @@ impl Placement {
             }
         };
         // One that was dropped half way would be served by nobody until we had gone.
-        let in_time = shards.into_iter().take_while(|_| self.host.now() - now < LEAVE_WITHIN);
-        stream::iter(in_time).for_each_concurrent(4 * MOVES_PER_ROUND, leave).await;
+        let mut in_time = shards.into_iter().take_while(|_| self.host.now() - now < LEAVE_WITHIN);
+        let (mut moving, mut at_once) = (FuturesUnordered::new(), FEWEST_AT_ONCE);
+        let timed = |shard| {
+            let (began, left) = (self.host.now(), leave(shard));
+            left.map(move |()| self.host.now() - began)
+        };
+        loop {
+            moving.extend(in_time.by_ref().take(at_once.saturating_sub(moving.len())).map(timed));
+            let Some(took) = moving.next().await else { return };
+            // Handovers that wait for the same processors, or the same bucket, only lengthen each other's pauses.
+            at_once = if took < PROMPT_MOVE { at_once + 1 } else { at_once - 1 };
+            at_once = at_once.clamp(FEWEST_AT_ONCE, 4 * MOVES_PER_ROUND);
+        }
     }
 }

@@ -69,6 +69,8 @@ pub struct State {
     pub purge_owed_since: Option<Instant>,
     pub is_purging: bool,
     pub tenure: Tenure,
+    /// A handover was called off because it settled late. The next is not, or a slow shard could never move.
+    pub was_put_off: bool,
     /// A [copy](crate::txn::copy) is on its way, and may take effect at a moment that has passed.
     pub awaits_copy: bool,
     pub traffic: Traffic,
@@ -174,6 +176,7 @@ impl Shard {
             purge_owed_since: archive.holds_deleted().then_some(now),
             is_purging: false,
             tenure: Tenure::Serving,
+            was_put_off: false,
             awaits_copy: false,
             traffic: Traffic { since: now, ..Traffic::default() },
             covered: None,

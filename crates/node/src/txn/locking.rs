@@ -158,6 +158,8 @@ impl Locking {
             if progress.iter().any(|part| part.must_rehearse) {
                 let wait = self.wait(Waiter::First, began, progress);
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
+                // The sequencer may have failed meanwhile, which takes longer to get over once we have prepared.
+                let _ = locks.renew_until(Box::pin(self.sequencing.await_term()), || false).await;
             }
             has_rehearsed |= !locks.rehearsed.is_empty();
 

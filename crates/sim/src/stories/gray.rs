@@ -120,12 +120,12 @@ pub async fn a_node_restarts_on_a_slow_path(cluster: &Cluster) -> Step {
     cluster.keep_serving(fault).await
 }
 
-/// The bucket fails a fifth of everyone's requests, so the judge seldom has several good trials in a row.
+/// The bucket fails a third of everyone's requests, so the judge seldom has several good trials in a row.
 pub async fn the_only_judge_meets_many_errors(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     let owner = cluster.owner(0).ok_or(Halt::Astray)?;
     let first = cluster.incarnation(owner)?;
-    cluster.bucket.set_weather(Weather { error: 0.2, ..Weather::default() });
+    cluster.bucket.set_weather(Weather { error: 1.0 / 3.0, ..Weather::default() });
     let _stuck = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(owner));
     let is_replaced = async || cluster.status(owner).is_some_and(|it| it.incarnation != first);
     let was_replaced = cluster.until(secs(16), is_replaced).await;
@@ -453,7 +453,7 @@ impl Cluster {
         self.keep_leases_of(&Vec::from_iter(self.machines()), story).await
     }
 
-    pub(super) async fn keep_leases_of(&self, nodes: &[usize], story: impl Future<Output = Step>) -> Step {
+    pub(crate) async fn keep_leases_of(&self, nodes: &[usize], story: impl Future<Output = Step>) -> Step {
         let incarnations = || Vec::from_iter(nodes.iter().map(|&node| self.incarnation(node).ok()));
         let before = incarnations();
         story.await?;

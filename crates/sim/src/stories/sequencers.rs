@@ -96,6 +96,34 @@ pub async fn a_node_that_is_cut_off_seals_no_term(cluster: &Cluster) -> Step {
     }
 }
 
+/// A handover that has waited for the next sequencer must not spend its own half second straight after.
+pub async fn a_node_leaves_as_the_sequencer_is_paused(cluster: &Cluster) -> Step {
+    // There is no sequencer until something has crossed databases.
+    cluster.run(0, &[0, 1].map(list).map(Action::Append)).await;
+    let sequencer = cluster.sequencer()?;
+    let owned_outside = |nodes: &[usize]| {
+        let mut owners = cluster.databases().filter_map(|it| Some((it, cluster.owner(it)?)));
+        owners.find(|(_, owner)| !nodes.contains(owner)).ok_or(Halt::Astray)
+    };
+    let (near, giver) = owned_outside(&[sequencer])?;
+    let (far, gateway) = owned_outside(&[sequencer, giver])?;
+    let payers = (0..4).map(|_| time_payments(cluster, gateway, [near, far], secs(8)));
+    let pause = async {
+        cluster.sleep(millis(700) + cluster.dice.up_to(millis(600))).await;
+        cluster.pause(sequencer);
+    };
+    let leave = async {
+        cluster.sleep(secs(1)).await;
+        cluster.shut_down(giver).await;
+    };
+    let (times, (), ()) = join!(join_all(payers), pause, leave);
+    // It was handed to the sequencer, and so is no bystander.
+    if times.concat().iter().any(|&took| took > secs(10)) {
+        return Err(Halt::Astray);
+    }
+    within(BYSTANDERS_STALL, times.concat().into_iter().max().unwrap_or_default())
+}
+
 /// Each half has a sequencer of its own, until one half gives its databases up.
 pub async fn the_cluster_splits_in_two(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -1,17 +1,25 @@
 //! Who is replaced, and on whose word. In each of these a sick node once kept its databases for as long as its
 //! fault lasted, or healthy nodes lost theirs.
 
-use futures::try_join;
+use futures::{future::join_all, join, try_join};
 
 use super::{
     Step,
     gray::{FAULT_LASTS, commit},
 };
-use crate::{Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, secs};
+use crate::{
+    Cluster, Effect, Halt, Harm, Requests, Setup, liveness::ANSWERED_WITHIN, millis, run::RECOVERY_LIMIT,
+    secs, sickness,
+};
 
 pub fn pair(setup: &mut Setup) {
     super::gray::prepare(setup);
     (setup.running, setup.shape.nodes) = (2, 2);
+}
+
+pub fn four_busy_owners(setup: &mut Setup) {
+    super::gray::four(setup);
+    (setup.shape.databases, setup.shape.probe_interval) = (24, secs(1));
 }
 
 pub fn eager_pair_and_spare(setup: &mut Setup) {
@@ -34,6 +42,52 @@ pub async fn an_owner_stutters(cluster: &Cluster) -> Step {
         Ok(())
     };
     cluster.keep_serving(fault).await
+}
+
+/// A node that is leaving is cordoned, like one that has been cut off and holds nothing.
+pub async fn a_node_stutters_while_it_leaves(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    cluster.workload.start();
+    cluster.sleep(secs(1)).await;
+    let stutters = async {
+        cluster.sleep(millis(100)).await;
+        outlast_stutters(cluster, &[owner], other).await
+    };
+    join!(cluster.shut_down(owner), stutters).1
+}
+
+/// The healthy nodes are no majority.
+pub async fn half_of_the_nodes_stutter(cluster: &Cluster) -> Step {
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    outlast_stutters(cluster, &[owner, (owner + 1) % 4], (owner + 2) % 4).await
+}
+
+/// Every database must serve through `healthy` in time, while `sick` nodes run for a tenth of a second in every nine.
+async fn outlast_stutters(cluster: &Cluster, sick: &[usize], healthy: usize) -> Step {
+    let stutter = async {
+        for _ in 0..6 {
+            sick.iter().for_each(|&node| cluster.pause(node));
+            cluster.sleep(secs(9)).await;
+            sick.iter().for_each(|&node| cluster.wake(node));
+            cluster.sleep(millis(100)).await;
+        }
+    };
+    let is_back = |it| cluster.until(RECOVERY_LIMIT, async move || cluster.serves(healthy, it).await);
+    let ((), are_back) = join!(stutter, join_all(cluster.databases().map(is_back)));
+    (!are_back.contains(&false))
+        .then_some(())
+        .ok_or(Halt::Wrong("a stuttering node keeps its databases".into()))
+}
+
+/// No pause is long enough for its peers to hang up.
+pub async fn an_owner_is_paused_for_two_seconds_at_a_time(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, ..] = cluster.cast()?;
+    let fault = async {
+        sickness::stutter(cluster, owner, [secs(2), millis(30)], FAULT_LASTS).await;
+        Ok(())
+    };
+    try_join!(cluster.keep_serving(fault), cluster.stays_away(owner)).map(drop)
 }
 
 /// Each of its requests is answered promptly, and none of its creates stores anything.
@@ -134,6 +188,18 @@ pub async fn one_nodes_calls_are_refused(cluster: &Cluster) -> Step {
     cluster.keep_leases_of(&[one, other], cluster.keep_serving(fault)).await
 }
 
+/// A pair has no third node to ask whether a refusal is a crash.
+pub async fn a_firewall_comes_between_a_pair(cluster: &Cluster) -> Step {
+    let fault = async {
+        cluster.wires.set_rejected(0, 1, true);
+        cluster.wires.reset(0, 1);
+        cluster.sleep(secs(25)).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(&[1], fault).await?;
+    cluster.commit(1).await
+}
+
 /// By its clock, a lease is over before the next heartbeat is due.
 pub async fn one_nodes_clock_races(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
@@ -169,6 +235,41 @@ pub async fn the_bucket_is_slow_for_most_nodes(cluster: &Cluster) -> Step {
             cluster.bucket.impairments.add(requests, Effect::Delay(secs(2)))
         };
         let _slow = Vec::from_iter(cluster.machines().skip(3).map(slow));
+        cluster.sleep(secs(25)).await;
+        Ok(())
+    };
+    cluster.keep_leases(fault).await
+}
+
+/// It starves a third of the nodes at a time, and the first must not be replaced before it reaches the rest.
+pub async fn an_overload_moves_from_node_to_node(cluster: &Cluster) -> Step {
+    cluster.workload.start();
+    let fault = async {
+        for first in cluster.machines().step_by(3) {
+            let starve = |node| {
+                let requests = Requests { node: Some(node), ..Requests::default() };
+                cluster.bucket.impairments.add(requests, Effect::Delay(secs(2)))
+            };
+            let _starved = Vec::from_iter((first..first + 3).map(starve));
+            cluster.sleep(secs(15)).await;
+        }
+        Ok(())
+    };
+    cluster.keep_leases(fault).await
+}
+
+/// Two nodes get no connection to the server that has the logs. The others could not carry their load.
+pub async fn a_server_of_the_bucket_runs_out_of_connections(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    if !(0..2).all(|node| cluster.databases().any(|it| cluster.owner(it) == Some(node))) {
+        return Err(Halt::Astray);
+    }
+    let fault = async {
+        let ration = |node| {
+            let requests = Requests { node: Some(node), about: "/log/", ..Requests::default() };
+            cluster.bucket.impairments.add(requests, Effect::Ration(if node < 2 { 0 } else { 4 }))
+        };
+        let _rationed = Vec::from_iter(cluster.machines().map(ration));
         cluster.sleep(secs(25)).await;
         Ok(())
     };

@@ -78,7 +78,7 @@ impl Workload {
     }
 
     async fn visit(&self, mut session: Session, outlook: Outlook) {
-        let (mut connected, mut nows) = (self.now()..self.now(), Vec::new());
+        let (mut connected_until, mut nows) = (self.now(), Vec::new());
         for _ in 0..VISIT {
             let sent = self.now();
             let now = if self.pick(3) == 0 { self.ask_for_now(&mut session).await } else { None };
@@ -89,12 +89,18 @@ impl Workload {
             if session.is_broken() {
                 break;
             }
-            connected.end = sent;
+            connected_until = sent;
             if !self.rest(self.0.host.jitter(self.0.shape.pause)).await {
                 break;
             }
         }
-        let now = |(moment, asked)| Now { moment, node: session.node(), asked, connected: connected.clone() };
+        let now = |(moment, asked)| Now {
+            moment,
+            node: session.node(),
+            asked,
+            connected_until,
+            next_start: Duration::ZERO,
+        };
         self.0.past.lock().nows.extend(nows.into_iter().map(now));
     }
 

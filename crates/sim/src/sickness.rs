@@ -1,0 +1,147 @@
+//! Faults that test who is replaced, and on whose word. Under each, a sick node once kept its databases for as long as
+//! the fault lasted, or healthy nodes lost theirs.
+
+use std::time::Duration;
+
+use futures::{future::join_all, join};
+
+use crate::{Cluster, Effect, Harm, Requests, millis, secs};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Sickness {
+    /// Some nodes run only for a moment now and then. One of them may be shutting down.
+    Stutter,
+    /// A node cannot store snapshots, and is left with every database until its peers come back.
+    StuckHandover,
+    /// Every link fails, and then all heal but one node's.
+    HealedSplit,
+    /// Each of a node's creates is answered with 409.
+    Conflicts,
+    /// A node reaches its peers, and they cannot dial it.
+    OneWayCut,
+    /// A firewall refuses a node's calls to some of its peers.
+    RefusedCalls,
+    RacingClock,
+    /// The bucket is slow for a few nodes, and then for a few others.
+    Overload,
+}
+
+pub const SICKNESSES: [Sickness; 9] = {
+    use Sickness::*;
+    [Stutter, Stutter, StuckHandover, HealedSplit, Conflicts, OneWayCut, RefusedCalls, RacingClock, Overload]
+};
+
+impl Sickness {
+    /// Whether it ails one node alone, so that all others must keep their leases.
+    pub fn spares_peers(self) -> bool {
+        matches!(self, Self::Conflicts | Self::OneWayCut | Self::RefusedCalls | Self::RacingClock)
+    }
+
+    pub async fn inflict(self, cluster: &Cluster, node: usize, lasts: Duration) {
+        tracing::info!(sickness = ?self, node, ?lasts);
+        let Cluster { dice, wires, bucket, .. } = cluster;
+        let peers = Vec::from_iter(cluster.alive().into_iter().filter(|&peer| peer != node));
+        let some_peers = Vec::from_iter(peers.iter().copied().filter(|_| dice.chance(0.5)));
+        let hold = async |harm, set: &dyn Fn(bool)| {
+            let _harm = cluster.harm(harm);
+            set(true);
+            cluster.sleep(lasts).await;
+            set(false);
+        };
+        match self {
+            Self::Stutter => {
+                let leave = async {
+                    if dice.chance(0.3) {
+                        cluster
+                            .world
+                            .timeout(lasts, cluster.shut_down(node))
+                            .await
+                            .unwrap_or_else(|| cluster.kill(node));
+                    }
+                };
+                let rhythm = || [secs(1) + dice.up_to(secs(11)), millis(dice.pick(&[30, 100, 200]))];
+                let sick = some_peers.iter().skip(1).chain([&node]);
+                join!(leave, join_all(sick.map(|&node| stutter(cluster, node, rhythm(), lasts))));
+            }
+            Self::StuckHandover => {
+                let _harm = cluster.harm(Harm::Node(node));
+                let uploads = Requests {
+                    node: Some(node),
+                    reads: Some(false),
+                    about: "/image/",
+                    ..Requests::default()
+                };
+                let _lost = bucket.impairments.add(uploads, Effect::Lose);
+                let desert = async {
+                    cluster.sleep(dice.up_to(lasts / 2)).await;
+                    peers.iter().for_each(|&peer| cluster.kill(peer));
+                    cluster.sleep(dice.up_to(secs(5))).await;
+                    peers.iter().for_each(|&peer| cluster.start(peer));
+                };
+                join!(desert, cluster.sleep(lasts));
+            }
+            Self::HealedSplit => {
+                let (_harm, split) = (cluster.harm(Harm::Links(node)), cluster.harm(Harm::Everyone));
+                let splits_for = dice.up_to(lasts / 2);
+                cluster.machines().for_each(|node| cluster.set_isolated(node, true));
+                cluster.sleep(splits_for).await;
+                cluster.machines().for_each(|node| cluster.set_isolated(node, false));
+                cluster.set_isolated(node, true);
+                drop(split);
+                cluster.sleep(lasts - splits_for).await;
+                cluster.set_isolated(node, false);
+            }
+            Self::Conflicts => hold(Harm::Node(node), &|is_on| bucket.set_conflicting(node, is_on)).await,
+            Self::OneWayCut => {
+                hold(Harm::Links(node), &|is_on| {
+                    wires.set_filtered(node, is_on);
+                    peers.iter().filter(|_| is_on).for_each(|&peer| wires.reset(node, peer));
+                })
+                .await
+            }
+            Self::RefusedCalls => {
+                hold(Harm::Links(node), &|is_on| {
+                    some_peers.iter().for_each(|&peer| wires.set_rejected(node, peer, is_on));
+                    some_peers.iter().filter(|_| is_on).for_each(|&peer| wires.reset(node, peer));
+                })
+                .await
+            }
+            Self::RacingClock => {
+                let percent = dice.pick(&[200, 500, 1000]);
+                hold(Harm::Node(node), &|is_on| {
+                    cluster.set_clock_speed(node, if is_on { percent } else { 100 })
+                })
+                .await
+            }
+            Self::Overload => {
+                let (delay, spells) = (dice.any_scale(millis(500), secs(2)), dice.within(1..4) as u32);
+                for _ in 0..spells {
+                    let starve = |&node: &usize| {
+                        let requests = Requests { node: Some(node), ..Requests::default() };
+                        (
+                            cluster.harm(Harm::Node(node)),
+                            bucket.impairments.add(requests, Effect::Delay(delay)),
+                        )
+                    };
+                    let _starved = Vec::from_iter(peers.iter().filter(|_| dice.chance(0.5)).map(starve));
+                    cluster.sleep(lasts / spells).await;
+                }
+            }
+        }
+    }
+}
+
+/// Each moment that it runs is enough for a heartbeat, and for little else.
+pub async fn stutter(cluster: &Cluster, node: usize, [paused_for, runs_for]: [Duration; 2], lasts: Duration) {
+    let _harm = cluster.harm(Harm::Node(node));
+    let stutter = async {
+        loop {
+            cluster.sleep(runs_for).await;
+            cluster.pause(node);
+            cluster.sleep(paused_for).await;
+            cluster.wake(node);
+        }
+    };
+    cluster.world.timeout(lasts, stutter).await;
+    cluster.wake(node);
+}
