@@ -9,7 +9,7 @@ prepared again.
 That costs one round trip, once for each such statement.
 A write that has run in its first database needs none, since the commit checks it there.
 
-**Still open.** Types that come from the transaction's own uncommitted definition cannot be confirmed, so a statement that has not written in that
-database still gets 0A000 in another: `known_bug_types_from_a_transactions_own_definition_fail_in_another_database`.
+Types that come from the transaction's own uncommitted definition cannot be confirmed that way. So a step that only checks them joins the transaction in the first
+database, and COMMIT repeats it. That adds a field to the peer format.
 
-**The test.** `types_that_were_described_in_one_database_serve_in_another`.
+**The tests.** `types_that_were_described_in_one_database_serve_in_another` and `types_from_a_transactions_own_definition_serve_in_another_database`.

@@ -6,8 +6,8 @@
 
 **The fix.** They are also set aside once that share has no room for two more slices.
 
-**Still open.** The size of the file says nothing of what defaults and indexes add, so a COPY that is not set aside may still write over 256 MiB and get
-54000: `known_bug_a_lone_copy_that_writes_far_more_than_its_file_is_refused`. Running it again as a staged one is not enough, since a statement spills only
-in a database of over 32 MiB, and only up to four times its size.
+**A second case.** The size of the file says nothing of what defaults and indexes add, so a COPY that was not set aside could write over 256 MiB and get
+54000. Its owner now runs it again when that happens, or when it runs out of memory, and lets it spill as it goes. A COPY may then grow its database by any amount
+up to `bucketbound.max_size`, and not only to five times its size. That costs the first run, and other writers wait during the second.
 
-**The test.** `a_lone_copy_is_set_aside_before_it_outgrows_a_small_node`.
+**The tests.** `a_lone_copy_is_set_aside_before_it_outgrows_a_small_node` and `a_lone_copy_may_write_far_more_than_its_file`.

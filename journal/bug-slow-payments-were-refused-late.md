@@ -9,3 +9,6 @@ a whole aborted chain of brief payments again, which kept their clients waiting 
 
 **Test.** `a_slow_payment_is_run_again_after_an_abort`. The audit has not been run again on a quiet machine. On a busy one, before this fix, 3 refusals in 931 took 5.2 to 6.9 s
 because an owner could not be reached, and this does not mend those.
+
+**A late vote.** Such a payment was still refused if a log stalled for a second just as it prepared. If it is over 4 s old by then, its coordinator now waits a vote's deadline and runs it
+again, within the same three tries. Where the bucket stays slow, that puts its refusal off further. The story is `a_slow_payment_is_run_again_after_a_late_vote`.

@@ -37,9 +37,9 @@ Nothing was found in the new code.
 | Two of three vanish while the bucket's clock stands | **Over 30 s. The fix for racing clocks had caused that, and [it is mended](bug-a-stopped-bucket-clock-kept-dead-nodes.md)** |
 | Two of four stutter | **They are not replaced.** `known_bug_half_of_the_nodes_stutter_and_none_is_replaced` |
 | A node stutters while it leaves | **37 s in two seeds.** `known_bug_a_node_that_stutters_while_it_leaves_is_not_replaced` |
-| A payment works for 6 s, and then its vote is late | **40001 after 6.4 s, of 5 allowed.** `known_bug_a_slow_payment_whose_vote_is_late_is_refused_late` |
+| A payment works for 6 s, and then its vote is late | **40001 after 6.4 s, of 5 allowed.** [Since fixed](bug-slow-payments-were-refused-late.md) |
 | A node leaves just as the sequencer is paused | **Bystanders stall for 1.3 and 3.4 s in two seeds.** `known_bug_a_handover_adds_to_the_stall_for_a_lost_sequencer` |
-| A `setval` is rolled back while the log is stuck | **It lands after its 40001.** `known_bug_a_setval_lands_after_its_refusal` |
+| A `setval` is rolled back while the log is stuck | **It lands after its 40001.** [Since fixed](bug-a-setval-landed-after-its-refusal.md) |
 
 The last five are older than these fixes, or are cases that they did not reach. No cure for them has been tried.
 

@@ -25,7 +25,7 @@ It covered temporary tables, advisory locks, COPY, sequences, pins and guessed t
 - By reading: the check of a session's locks before `setval` is a transaction of its own. If its node is given up between the two, and the `setval` is still
   delivered, it takes effect although the commit is refused. We did not reproduce that.
 - A whole transaction can still conflict, since some statements make those before them run first. The cure is to run the request again while no reply has
-  left, which must undo locks, cursors and settings too: `known_bug_a_whole_transaction_conflicts_if_it_takes_a_lock_after_a_write`.
+  left, which must undo locks, cursors and settings too. [That has since been done](bug-whole-transactions-conflicted.md).
 
 ## The tests
 

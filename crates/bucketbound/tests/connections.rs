@@ -113,20 +113,28 @@ async fn types_that_were_described_in_one_database_serve_in_another() -> Result<
     Ok(())
 }
 
-/// The types come from a definition that is not committed, and the statement never runs there, so nothing checks them.
+/// The types come from a definition that is not committed, and the statement never runs there.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the second database refused the types")]
-async fn known_bug_types_from_a_transactions_own_definition_fail_in_another_database() {
-    let replies = async {
-        let dir = tempfile::tempdir()?;
-        let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
-        let create =
-            "CREATE DATABASE m1; CREATE TABLE m1.t (n int4); CREATE DATABASE m2; CREATE TABLE m2.t (n int4)";
-        insist(&mut connect(&cluster, 0).await?, create).await?;
-        let mut line = open(&cluster, 0).await?;
-        let widen = "Q BEGIN; ALTER TABLE t ALTER n TYPE int8 | P add INSERT INTO t VALUES ($1) | DS add | S";
-        ask(&mut line, widen, 2, "Z").await?;
-        ask(&mut line, "Q SET LOCAL search_path = m2 | B - add 5 | E - | S", 2, "Z").await
-    };
-    assert!(!replies.await.unwrap().contains("E(0A000)"), "the second database refused the types");
+async fn types_from_a_transactions_own_definition_serve_in_another_database() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &[])).await?;
+    let create = "CREATE DATABASE m1; CREATE TABLE m1.t (n int4); CREATE TABLE m1.u (n int8); \
+                  CREATE DATABASE m2; CREATE TABLE m2.t (n int4); CREATE TABLE m2.u (n numeric)";
+    let mut other = connect(&cluster, 0).await?;
+    insist(&mut other, create).await?;
+    let mut line = open(&cluster, 0).await?;
+    let widen = "Q BEGIN; ALTER TABLE t ALTER n TYPE int8 | P add INSERT INTO t VALUES ($1) | DS add | S";
+    ask(&mut line, widen, 2, "Z").await?;
+    let replies =
+        ask(&mut line, "Q SET LOCAL search_path = m2 | B - add 5 | E - | S | Q COMMIT", 3, "Z").await?;
+    assert_eq!(replies, "C(SET) Z(T) 2 C(INSERT 0 1) Z(T) C(COMMIT) Z(I)");
+
+    // Types that only an outdated snapshot has must not be committed with.
+    ask(&mut line, "Q BEGIN; CREATE TABLE v (n int); TABLE v", 1, "Z").await?;
+    insist(&mut other, "ALTER TABLE m1.u ALTER n TYPE numeric").await?;
+    let stale =
+        "P put INSERT INTO u VALUES ($1) | DS put | S | Q SET LOCAL search_path = m2 | B - put 5 | E - | S";
+    ask(&mut line, stale, 3, "Z").await?;
+    assert_ne!(ask(&mut line, "Q COMMIT", 1, "Z").await?, "C(COMMIT) Z(I)");
+    Ok(())
 }

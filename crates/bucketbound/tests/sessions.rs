@@ -109,20 +109,25 @@ async fn a_lone_copy_is_set_aside_before_it_outgrows_a_small_node() -> Result<()
     .await
 }
 
-/// It is set aside by the size of its file, which says nothing of what its defaults and indexes add.
+/// The size of its file says nothing of what its defaults and indexes add.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "transaction writes over 256 MiB")]
-async fn known_bug_a_lone_copy_that_writes_far_more_than_its_file_is_refused() {
+async fn a_lone_copy_may_write_far_more_than_its_file() {
     let dir = tempfile::tempdir().unwrap();
     let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "4GiB"])).await.unwrap();
     insist(&mut client, "CREATE TABLE notes (id int, terms text DEFAULT repeat('x', 500000))").await.unwrap();
-    client.copy_in("COPY notes (id) FROM STDIN", "1\n".repeat(600).as_bytes()).await.unwrap();
+    // A stall of the machine may get it refused with 40001, like any other write.
+    let copy = async || match client.copy_in("COPY notes (id) FROM STDIN", "1\n".repeat(600).as_bytes()).await
+    {
+        Err(failure) if failure.code() == Some("40001") => Ok(false),
+        copied => Ok(copied?[0].count() == Some(600)),
+    };
+    eventually("the rows were copied", copy).await.unwrap();
+    assert_eq!(value(&mut client, "SELECT sum(length(terms)) FROM notes").await.unwrap(), "300000000");
 }
 
-/// A lock function makes the statements before it run, and a conflict with those is not retried.
+/// A lock function makes the statements before it run, and their row changes while it waits.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another transaction changed")]
-async fn known_bug_a_whole_transaction_conflicts_if_it_takes_a_lock_after_a_write() {
+async fn a_whole_transaction_that_takes_a_lock_after_a_write_does_not_conflict() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, mut whole) = shop(without_latency(dir.path(), 1)).await.unwrap();
     let mut other = log_in(&cluster).await.unwrap();
@@ -135,4 +140,34 @@ async fn known_bug_a_whole_transaction_conflicts_if_it_takes_a_lock_after_a_writ
     };
     let pay = "UPDATE t SET n = n + 1 RETURNING n; SELECT pg_advisory_xact_lock(1); SELECT pg_advisory_xact_lock(2)";
     tokio::join!(whole.query(pay), meanwhile).0.unwrap();
+}
+
+/// It may not keep that database's writers waiting, so each of its runs finds the row changed.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another transaction changed")]
+async fn known_bug_a_whole_transaction_conflicts_on_a_busy_row_that_its_role_may_only_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, _) = shop(options(dir.path(), 1, &[])).await.unwrap();
+    let grant = "CREATE DATABASE own; CREATE TABLE own.log (n int); CREATE ROLE clerk LOGIN PASSWORD 'secret'; \
+                 GRANT ALL ON DATABASE own TO clerk; GRANT SELECT ON DATABASE shop TO clerk";
+    insist(&mut connect(&cluster, 0).await.unwrap(), grant).await.unwrap();
+    let login = Login { user: "clerk".into(), password: Some("secret".into()), database: "own".into() };
+    let mut clerk = Connection::connect(&cluster.node(0).sql.to_string(), &login).await.unwrap();
+    let keep_busy = async |_| {
+        let mut writer = log_in(&cluster).await.unwrap();
+        loop {
+            writer.query("UPDATE t SET n = n + 1").await.ok();
+        }
+    };
+    let copy = async {
+        for _ in 0..5 {
+            let whole = "TABLE shop.public.t; INSERT INTO log VALUES (1); SELECT pg_advisory_xact_lock(1)";
+            let failure = clerk.query(whole).await.err().map(|failure| failure.to_string());
+            assert!(failure.as_ref().is_none_or(|it| !it.contains("another transaction")), "{failure:?}");
+        }
+    };
+    tokio::select! {
+        () = copy => {}
+        _ = futures::future::join_all((0..4).map(keep_busy)) => {}
+    }
 }

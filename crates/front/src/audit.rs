@@ -32,6 +32,7 @@ pub trait AuditKeeper: Send + Sync {
 }
 
 /// Something that a transaction will have changed, if it commits.
+#[derive(Clone)]
 pub struct Change {
     pub action: &'static str,
     pub role: Option<String>,

@@ -1,10 +1,10 @@
 //! What a session needs from the cluster behind it.
 
-use std::{num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
-use values::SqlError;
+use values::{SqlError, SqlState};
 
 use crate::{Cancel, Inquiry, Report};
 
@@ -64,6 +64,13 @@ impl Terms {
     }
 }
 
+/// How the message of a 40001 ends if the transaction's answers have gone out of date.
+pub const CONFLICT: &str = "another transaction changed what this one had read";
+
+pub fn is_conflict(error: &SqlError) -> bool {
+    error.state == SqlState::RETRY && error.message.ends_with(CONFLICT)
+}
+
 /// What the client may now be told.
 #[derive(Debug, Default)]
 pub struct Outcome {
@@ -94,6 +101,11 @@ pub trait Backend: Send + 'static {
 
     /// Starts an interactive transaction. Costs nothing until it runs a statement.
     fn begin(&mut self) -> Self::Transaction;
+
+    /// Starts another run of the one that has just been dropped. It makes no `setval` that has been kept already.
+    fn begin_again(&mut self) -> Self::Transaction {
+        self.begin()
+    }
 
     /// With `early`, the types may be given before anything vouches for them.
     fn describe(
@@ -190,6 +202,19 @@ pub trait Transaction: Send + 'static {
         beside: &Arc<str>,
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
+
+    /// Keeps other writers of these databases waiting, so that it meets no conflict there from now on. It fails with
+    /// any that it has met already. Only for a transaction that will not wait for its client.
+    fn go_first(
+        &mut self,
+        _databases: &BTreeSet<Arc<str>>,
+        _: &Cancel,
+    ) -> impl Future<Output = Result<(), SqlError>> + Send {
+        async { Ok(()) }
+    }
+
+    /// Lets those writers go on.
+    fn give_way(&mut self) {}
 
     /// A mark for `rollback_to`, which may be used any number of times.
     fn savepoint(&mut self) -> usize;

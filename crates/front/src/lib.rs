@@ -28,7 +28,7 @@ mod wire;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use audit::AuditKeeper;
-pub use backend::{Backend, Ending, Outcome, Reads, Routed, Terms, Transaction};
+pub use backend::{Backend, CONFLICT, Ending, Outcome, Reads, Routed, Terms, Transaction};
 pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
 pub use lobby::Arrival;

@@ -153,6 +153,10 @@ impl Incarnation {
             Task::Rehearse(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await
             }
+            Task::Precede(claim, wait) => {
+                let precede = self.participant.precede(&shard, claim, wait);
+                Box::pin(self.health.unless_canceled(cancel, precede)).await
+            }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
             Task::Open | Task::OpenToDrop | Task::Coordinate(..) => Ok(Reply::Done),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::{future::LocalBoxFuture, join};
-use sim::{Cluster, Effect, Halt, Point, Requests, Story, Verb};
+use futures::future::LocalBoxFuture;
+use sim::{Cluster, Effect, Halt, Requests, Story};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
 
@@ -39,58 +39,6 @@ fn known_bug_a_log_is_not_moved_off_a_slow_server() {
             cluster.sleep(Duration::from_secs(8)).await;
             let is_back = cluster.until(Duration::from_secs(30), serves).await;
             is_back.then_some(()).ok_or(Halt::Wrong("its log stays on the slow server".into()))
-        })
-    });
-}
-
-/// Its coordinator runs it again after an abort, but not after a late vote, and its gateway has stopped trying by then.
-#[test]
-#[should_panic(expected = "a slow payment was refused after more than 5 s")]
-fn known_bug_a_slow_payment_whose_vote_is_late_is_refused_late() {
-    holds("one_nodes_bucket_is_slow", |cluster| {
-        Box::pin(async move {
-            let far =
-                cluster.databases().find(|&it| cluster.owner(it) != cluster.owner(0)).ok_or(Halt::Astray)?;
-            let sql = payment(cluster, [0, far], "SELECT count(*) FROM generate_series(1, 200000)").await?;
-            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
-            cluster.sleep(Duration::from_secs(2)).await;
-            for node in cluster.machines() {
-                cluster.process(node, |process| process.set_long_work(Duration::from_secs(6)));
-            }
-            let began = cluster.world.now();
-            let pay = async {
-                client.query(&sql).await.is_ok() || cluster.world.now() - began <= Duration::from_secs(5)
-            };
-            let pause = async {
-                cluster.sleep(Duration::from_secs(5)).await;
-                let prepares = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
-                cluster.world.timeout(Duration::from_secs(30), prepares.sprung()).await;
-                cluster.sleep(Duration::from_secs(1)).await;
-            };
-            let problem = Halt::Wrong("a slow payment was refused after more than 5 s".into());
-            join!(pay, pause).0.then_some(()).ok_or(problem)
-        })
-    });
-}
-
-/// The entry that keeps the value is still on its way to the bucket when its client is refused.
-#[test]
-#[should_panic(expected = "a setval took effect after its 40001")]
-fn known_bug_a_setval_lands_after_its_refusal() {
-    holds("one_nodes_bucket_is_slow", |cluster| {
-        Box::pin(async move {
-            let mut client = cluster.log_in_to(0, "d0").await.map_err(|_| Halt::Astray)?;
-            client.query("CREATE SEQUENCE s").await.map_err(|_| Halt::Astray)?;
-            let entry = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
-            let set = client.query("BEGIN; SELECT setval('s', 100); ROLLBACK").await;
-            drop(entry);
-            cluster.sleep(Duration::from_secs(5)).await;
-            let drawn = client.query("ROLLBACK; SELECT nextval('s')").await.map_err(|_| Halt::Astray)?;
-            let has_landed = drawn[1].rows[0].integer(0) > Some(100);
-            match has_landed && set.is_err_and(|failure| failure.code() == Some("40001")) {
-                true => Err(Halt::Wrong("a setval took effect after its 40001".into())),
-                false => Ok(()),
-            }
         })
     });
 }

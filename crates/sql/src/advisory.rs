@@ -88,6 +88,11 @@ impl Change {
     }
 }
 
+/// Goes right before a `setval`, which is kept even if its commit is refused, and so must check these holds itself.
+pub fn guard(check: Vec<Hold>) -> Statement {
+    Statement { effect: Effect::SetSequence, ..Change { check, ..Change::default() }.statement() }
+}
+
 /// A database gets the table with its first lock.
 pub(crate) fn has_table(connection: &Connection) -> Result<bool> {
     let mut query = connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?")?;

@@ -36,8 +36,8 @@ pub struct Answer {
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
     pub(crate) drew: Option<Box<crate::CurrentValues>>,
-    /// The counters of sequences that it read in an interactive transaction.
-    pub(crate) read: Option<Box<crate::Positions>>,
+    /// The counters of sequences that it read as its version has them.
+    pub(crate) read: Option<Box<crate::sequence::readings::Positions>>,
     /// Each row is its length as a big-endian u32, then its fields.
     pub(crate) rows: Bytes,
 }

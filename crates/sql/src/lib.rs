@@ -57,7 +57,7 @@ pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use schema::schema_fingerprint;
-pub use sequence::{CurrentValues, Drawn, Shortage, readings::Positions};
+pub use sequence::{CurrentValues, Drawn, Shortage};
 pub use staging::Staging;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Piece, Settings, Source, Statement};
 pub use system::{Activity, SessionState, Sessions, Signal, usage::Usage};

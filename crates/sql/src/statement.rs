@@ -75,6 +75,8 @@ pub struct Statement {
     /// The types that its parameters were found to have, while nothing vouches for that. They are inferred
     /// again, and if they come out otherwise it fails before it runs.
     pub expected_parameters: Option<Box<[u32]>>,
+    /// It is planned and held to the expected types, and not run.
+    pub only_checks_types: bool,
     /// For a query of `pg_database`: the databases that the client may know of, with their connection limits.
     pub databases: Option<Arc<[(String, i32)]>>,
     /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
@@ -209,6 +211,7 @@ impl Statement {
             result_formats: Formats::All(Format::Text),
             expected_columns: None,
             expected_parameters: None,
+            only_checks_types: false,
             databases: None,
             roles: None,
             sessions: None,
@@ -261,6 +264,16 @@ impl Statement {
     /// Whether it only checks or changes its session's advisory locks.
     pub fn is_for_locks(&self) -> bool {
         *self.template == *crate::advisory::TEMPLATE
+    }
+
+    /// See [`guard`](crate::advisory::guard).
+    pub fn is_guard(&self) -> bool {
+        self.sets_sequence() && self.is_for_locks()
+    }
+
+    /// Whether it is a piece of a COPY FROM.
+    pub fn copies_in(&self) -> bool {
+        self.may_write() && self.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy"))
     }
 
     /// Whether it may build a b-tree from all of a table's rows, as far as its first words tell.

@@ -150,6 +150,9 @@ impl<'a> Transaction<'a> {
         }
         let cached = self.plan(statement)?;
         let plan = &cached.plan;
+        if statement.only_checks_types {
+            return check_types(plan, statement).map(|()| Answer::counted(Command::Select, 0));
+        }
         check(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };

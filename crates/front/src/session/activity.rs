@@ -152,6 +152,9 @@ impl<B: Backend> Session<'_, B> {
             front.inquire(&mut self.backend, Inquiry::Usage { role: role.clone(), resets: true }).await;
         }
         let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
+        if !signals.is_empty() {
+            self.commit_to_this_run().await?;
+        }
         for &(process, signal) in &signals {
             let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };
             front.audit.signal(&self.seat.line, action, process).await;

@@ -4,6 +4,8 @@
 //! about when a row may be removed. A session releases a lock by forgetting it, which costs nothing, and so does one
 //! that dies. Whoever meets the row asks its node whether the session still holds it, and removes it if not, or if
 //! that node has left the cluster. A session that was only cut off finds its row gone when it next commits.
+//!
+//! While its transaction may yet [run again](super::rerun), a session forgets no lock unless it has to wait for another.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,7 +31,7 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(
 /// PostgreSQL's `deadlock_timeout`.
 const BEFORE_SEEKING_DEADLOCK: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Locks {
     holds: BTreeMap<Lock, Hold>,
     /// How many times each has been taken for the session, and not released.
@@ -55,6 +57,15 @@ impl Locks {
                 && !self.of_session.contains_key(&hold.lock)
                 && !of_transaction.contains(&hold.lock)
         })
+    }
+
+    /// Wants the locks that it wanted then, and no others. Refuses if it has forgotten one of them.
+    pub fn go_back_to(&mut self, then: &Self) -> bool {
+        let has_all = then.holds.iter().all(|(lock, hold)| self.holds.get(lock) == Some(hold));
+        if has_all {
+            (self.of_session, self.of_transaction) = (then.of_session.clone(), then.of_transaction.clone());
+        }
+        has_all
     }
 
     /// A mark for [`Session::release_transaction_locks`].
@@ -107,15 +118,24 @@ impl<B: Backend> Session<'_, B> {
     async fn release_unused_holds(&mut self) -> Result<()> {
         let unused = Vec::from_iter(self.locks.unused().filter(|_| self.block.has_written));
         let confirmed = self.confirm(unused).await;
-        self.forget_unused_holds();
+        self.move_checkpoint_on();
+        if self.checkpoint.is_none() {
+            self.forget_unused_holds();
+        }
         // No ROLLBACK TO may spare those writes.
         confirmed.inspect_err(|_| self.block.savepoint = None)
     }
 
-    /// For a `setval`, which takes effect even if its commit is refused.
-    pub(super) async fn confirm_locks(&mut self) -> Result<()> {
+    /// Has the `setval` that is deferred next take effect only while the session has its locks.
+    pub(super) async fn guard_setval(&mut self) -> Result<()> {
         let locks = self.locks.holds.values().filter(|hold| self.locks.temporary != Some(**hold));
-        self.confirm(locks.copied().collect()).await
+        let check = Vec::from_iter(locks.copied());
+        if check.is_empty() {
+            return Ok(());
+        }
+        self.check_access(|access| access.check_writing(&self.own))?;
+        let routed = self.routed(self.own.clone(), advisory::guard(check)).await?;
+        self.defer_untimed(routed, Reply::Silent).map(drop)
     }
 
     /// Fails unless the rows of these holds are still there.
@@ -132,12 +152,20 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn release_transaction_locks(&mut self, kept: usize) {
         if self.locks.of_transaction.len() > kept {
             self.locks.of_transaction.truncate(kept);
-            self.forget_unused_holds();
+            if self.checkpoint.is_none() {
+                self.forget_unused_holds();
+            }
         }
     }
 
-    fn forget_unused_holds(&mut self) {
-        for hold in Vec::from_iter(self.locks.unused()) {
+    pub(super) fn forget_unused_holds(&mut self) {
+        if !self.locks.is_empty() {
+            self.forget_holds(self.locks.unused().collect());
+        }
+    }
+
+    fn forget_holds(&mut self, unused: Vec<Hold>) {
+        for hold in unused {
             let Locks { holds, released, .. } = &mut self.locks;
             holds.remove(&hold.lock);
             self.seat.line.locks.lock().holds.remove(&hold);
@@ -237,6 +265,9 @@ impl<B: Backend> Session<'_, B> {
 
     async fn take_lock(&mut self, lock: Lock, waits: bool) -> Result<bool> {
         if self.locks.holds.len() >= MAX_LOCKS {
+            self.forget_unused_holds();
+        }
+        if self.locks.holds.len() >= MAX_LOCKS {
             fail!(OUT_OF_MEMORY, "a session may hold at most {MAX_LOCKS} advisory locks");
         }
         let hold = self.new_hold(lock);
@@ -244,7 +275,7 @@ impl<B: Backend> Session<'_, B> {
         self.seat.line.locks.lock().waits_for.clear();
         self.begin_turn();
         if taken != Ok(true) {
-            self.forget_unused_holds();
+            self.forget_holds(vec![hold]);
         }
         taken
     }
@@ -276,6 +307,7 @@ impl<B: Backend> Session<'_, B> {
                 } else if !waits {
                     return Ok(false);
                 }
+                self.forget_holds(self.locks.unused().filter(|unused| *unused != hold).collect());
                 self.seat.line.locks.lock().waits_for = held.keys().copied().collect();
                 if self.front.host.now() - began > BEFORE_SEEKING_DEADLOCK && self.is_deadlocked(held).await {
                     fail!(DEADLOCK, "deadlock detected");
@@ -316,6 +348,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn pause(&mut self, began: Instant, is_for_lock: bool) -> Result<()> {
+        self.give_way();
         let (host, waited) = (&self.front.host, self.front.host.now() - began);
         let lock_timeout = Limit::StatementTimeout.parse(&self.show("lock_timeout")?).unwrap_or(UNLIMITED);
         if self.time_limit().is_some_and(|limit| waited >= limit) {

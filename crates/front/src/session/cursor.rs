@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{Backend, count_answers};
 
+#[derive(Clone)]
 pub struct Cursor {
     pub id: PortalId,
     pub declaration: Declaration,

@@ -107,7 +107,7 @@ impl<B: Backend> Session<'_, B> {
                         Box::pin(self.type_before_binding(&prepared, database, runs_now)).await?;
                     }
                 }
-                let types = self.argument_types_in(&prepared, database.as_ref()).await;
+                let types = self.argument_types_in(&prepared, database.as_ref()).await?;
                 (database, arguments(&bind, types, &query.literals))
             }
             _ => (None, arguments(&bind, prepared.argument_types(), &Arguments::default())),
@@ -257,12 +257,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(Description::new(prepared.declared.clone(), columns))
     }
 
-    async fn describe_prepared(
-        &mut self,
-        database: Option<Arc<str>>,
-        prepared: &Prepared,
-        query: &Query,
-    ) -> Result<Description> {
+    fn statement_to_describe(&mut self, prepared: &Prepared, query: &Query) -> Statement {
         let mut arguments = Arguments::default();
         for &oid in prepared.argument_types() {
             arguments.push_parameter(oid, Format::Text, None);
@@ -270,6 +265,16 @@ impl<B: Backend> Session<'_, B> {
         arguments.append(&query.literals);
         let mut statement = self.statement(query, arguments, TEXT);
         prepared.hold_to_types(&mut statement);
+        statement
+    }
+
+    async fn describe_prepared(
+        &mut self,
+        database: Option<Arc<str>>,
+        prepared: &Prepared,
+        query: &Query,
+    ) -> Result<Description> {
+        let statement = self.statement_to_describe(prepared, query);
         let described = self.describe_statement(database.clone(), statement).await?;
         if let Some(database) = &database {
             self.origins.note_types(database, described.columns.as_deref(), &described.parameters);
@@ -304,17 +309,41 @@ impl<B: Backend> Session<'_, B> {
     /// needs no confirming, since this transaction's commit checks it there.
     pub(super) async fn argument_types_in<'p>(
         &mut self,
-        prepared: &'p Prepared,
+        prepared: &'p Arc<Prepared>,
         database: Option<&Arc<str>>,
-    ) -> &'p [u32] {
+    ) -> Result<&'p [u32]> {
         if prepared.is_guessed_elsewhere(database)
             && (self.pending.checks_write(prepared)
-                || self.block.guesses.iter().rev().any(|written| std::ptr::eq(written.as_ptr(), prepared)))
+                || self.block.guesses.iter().rev().any(|written| written.as_ptr() == Arc::as_ptr(prepared)))
         {
-            return prepared.parameter_types();
+            return Ok(prepared.parameter_types());
         }
         self.confirm_guess_for(prepared, database).await;
-        prepared.argument_types()
+        if prepared.is_guessed_elsewhere(database) && self.leave_guess_to_commit(prepared).boxed().await? {
+            return Ok(prepared.parameter_types());
+        }
+        Ok(prepared.argument_types())
+    }
+
+    /// A guess that what is committed does not confirm may come from the transaction's own definitions. If it holds
+    /// under those, a step that checks it there joins the transaction, and COMMIT repeats that like any other.
+    async fn leave_guess_to_commit(&mut self, prepared: &Arc<Prepared>) -> Result<bool> {
+        let (Some(Scanned::Query(query)), Some(first), true) =
+            (&prepared.statement, prepared.first_database.get(), self.block.has_written)
+        else {
+            return Ok(false);
+        };
+        self.run_pending_in_passing().await?;
+        let statement = self.statement_to_describe(prepared, query);
+        let mut routed = self.routed(first.clone(), statement).await?;
+        if routed.terms.as_of.is_some() || self.describe_routed(routed.clone()).await.is_err() {
+            return Ok(false);
+        }
+        (routed.statement.only_checks_types, routed.statement.effect) = (true, Effect::Read);
+        self.defer(routed, Reply::Silent)?;
+        self.run_pending_in_passing().await?;
+        self.block.guesses.push(Arc::downgrade(prepared));
+        Ok(true)
     }
 
     /// In its first database, and outside the transaction. A mistake in it is left for its next run.

@@ -8,6 +8,7 @@
 //!
 //! [`pending`] has the gaps, [`rewind`] the going back, [`transaction`] the backend calls, [`extended`]
 //! the messages from Parse to Close, and [`control`] the statements that the session answers itself.
+//! [`rerun`] goes back further, to run a transaction again after a conflict.
 
 mod activity;
 mod administer;
@@ -30,6 +31,7 @@ mod past;
 mod pending;
 mod portal;
 mod prepared;
+mod rerun;
 mod rewind;
 mod savepoint;
 mod staging;
@@ -52,6 +54,7 @@ use self::{
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
     prepared::Statements,
+    rerun::Checkpoint,
     rewind::{InDoubt, concerns_them_all},
     transaction::{Block, Status},
 };
@@ -77,6 +80,8 @@ const SEND_BYTES: usize = 1 << 20;
 struct Position {
     /// The start of the next message.
     next: usize,
+    /// How many of its statements are over, if it is a query whose last transaction is to run again.
+    done: usize,
     origin: Origin,
     /// How many requests have been ended with ReadyForQuery.
     request: u64,
@@ -123,6 +128,7 @@ struct Session<'a, B: Backend> {
     /// Whether the request that is being served begins a block and, as far as we have read, leaves it open.
     opens_block: bool,
     in_doubt: Option<Box<InDoubt>>,
+    checkpoint: Option<Checkpoint<B::Transaction>>,
     pending: Pending,
     replies: Replies,
     /// The backend has answered since replies were last sent.
@@ -179,6 +185,7 @@ impl<'a, B: Backend> Session<'a, B> {
             skipping: false,
             opens_block: false,
             in_doubt: None,
+            checkpoint: None,
             pending: Pending::default(),
             replies: client.replies,
             waited: false,
@@ -217,6 +224,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             self.check_role().await?;
             let used = self.feed_while_connected(link).await;
+            self.end_checkpoint();
             link.consume(used);
             self.memory.scanned_bytes = 0;
             self.count_replies();
@@ -296,6 +304,9 @@ impl<'a, B: Backend> Session<'a, B> {
             let handled = match Frame::first(&input[self.position.next..]) {
                 _ if self.dump.is_some() => Box::pin(self.continue_dump()).await,
                 Some(frame) => {
+                    if frame.tag != b'S' {
+                        self.set_checkpoint(self.position);
+                    }
                     self.position.next += frame.size();
                     (self.position.origin, self.position.portal) = (Origin::Extended, None);
                     match self.in_doubt.take() {
@@ -304,7 +315,10 @@ impl<'a, B: Backend> Session<'a, B> {
                     }
                 }
                 None if self.pending.is_empty() => return self.position.next,
-                None => self.run_pending().await,
+                None => {
+                    self.end_checkpoint();
+                    self.run_pending().await
+                }
             };
             if let Err(error) = handled {
                 Box::pin(self.fail(error)).await;
@@ -312,7 +326,8 @@ impl<'a, B: Backend> Session<'a, B> {
             // An answer should not wait for the next transaction in the pipeline.
             let worth_sending = self.waited && self.position.origin != Origin::Extended
                 || self.replies.size_in_bytes() > SEND_BYTES;
-            if self.closed.is_some() || worth_sending && self.pending.is_empty() {
+            if self.closed.is_some() || worth_sending && self.pending.is_empty() && !self.holds_replies_back()
+            {
                 return self.position.next;
             }
         }
@@ -338,7 +353,9 @@ impl<'a, B: Backend> Session<'a, B> {
             b'C' => self.close(frame.body).await,
             b'Q' => {
                 self.position.origin = Origin::Query;
-                self.query(frame.body.query()?).await
+                let done = std::mem::take(&mut self.position.done);
+                let start = Position { next: self.position.next - frame.size(), done, ..self.position };
+                self.query(frame.body.query()?, start).await
             }
             b'F' => {
                 self.position.origin = Origin::Query;
@@ -358,7 +375,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
     }
 
-    async fn query(&mut self, text: &str) -> Result<()> {
+    async fn query(&mut self, text: &str, start: Position) -> Result<()> {
         self.statements.remove("");
         let (scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
@@ -383,10 +400,13 @@ impl<'a, B: Backend> Session<'a, B> {
         let has = |kind: fn(&Control) -> bool| {
             scanned.iter().any(|it| matches!(it, Ok(Scanned::Control(it)) if kind(it)))
         };
-        self.opens_block = has(|it| matches!(it, Control::Begin { .. }))
-            && !has(|it| matches!(it, Control::Commit { .. } | Control::Rollback { .. }));
-        let mut statements = scanned.into_iter();
-        while let Some(statement) = statements.next() {
+        if start.done == 0 {
+            self.opens_block = has(|it| matches!(it, Control::Begin { .. }))
+                && !has(|it| matches!(it, Control::Commit { .. } | Control::Rollback { .. }));
+        }
+        let mut statements = scanned.into_iter().enumerate().skip(start.done);
+        while let Some((done, statement)) = statements.next() {
+            self.set_checkpoint(Position { done, ..start });
             self.spend_on(statement.as_ref().ok(), 1).await?;
             self.begin_statement(statement.as_ref().ok(), is_implicit)?;
             let reply = Reply::rows(Describe::IfAny, TEXT);
@@ -421,7 +441,11 @@ impl<'a, B: Backend> Session<'a, B> {
     /// first error among them instead, as it would have if they had run at once.
     async fn fail(&mut self, error: SqlError) {
         let error = self.answer_without_keeping().await.err().unwrap_or(error);
-        if let Some(prepared) = self.pending.left_untyped.take() {
+        let left_untyped = self.pending.left_untyped.take();
+        if self.run_again(&error) {
+            return;
+        }
+        if let Some(prepared) = left_untyped {
             self.type_after_failure(prepared).await;
         }
         if error == sql::advisory::lost() {
@@ -439,6 +463,10 @@ impl<'a, B: Backend> Session<'a, B> {
         // The client may have sent the rest of the block already, and that must not commit by itself.
         if self.opens_block && concerns_them_all(&error) && matches!(self.block.status, Status::Idle) {
             self.block.status = Status::Open;
+        }
+        // Only a statement's own error would come again, and only a savepoint lets its transaction go on.
+        if concerns_them_all(&error) || self.block.savepoint.is_none() {
+            self.end_checkpoint();
         }
         self.abort(error);
         match self.position.origin {
@@ -503,9 +531,6 @@ impl<'a, B: Backend> Session<'a, B> {
                 {
                     self.hold_temporary().boxed().await?;
                 }
-                if statement.sets_sequence() && !statement.read_only {
-                    self.confirm_locks().boxed().await?;
-                }
                 if let Some(deferred) = query.defers_all() {
                     self.settings.change(true, |settings| settings.defer_all(deferred))?;
                 }
@@ -513,6 +538,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.pending.changes_schema |= query.may_change_schema;
                 self.make_room(statement.size_in_bytes()).await?;
                 let routed = self.routed(database, statement).await?;
+                if routed.statement.sets_sequence() && !routed.statement.read_only {
+                    self.guard_setval().boxed().await?;
+                }
                 self.defer(routed, reply)
             }
             None if query.names.concern_only_sessions() => {

@@ -51,7 +51,7 @@ impl<B: Backend> Session<'_, B> {
         if !types.is_empty() && types.len() != constants.len() {
             fail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
         }
-        let declared = self.argument_types_in(&prepared, self.route(query)?.as_ref()).await;
+        let declared = self.argument_types_in(&prepared, self.route(query)?.as_ref()).await?;
         let mut arguments = Arguments::default();
         for ((&oid, &declared), constant) in types.iter().zip(declared).zip(constants) {
             arguments.push_parameter(declared, Format::Text, constant.text_for(oid)?.map(str::as_bytes));

@@ -16,16 +16,18 @@ const MAX_COUNTED: usize = 1024;
 /// Two databases whose moved ids begin this close together may well have the same ones.
 const TOO_CLOSE: u32 = 1 << 12;
 
-#[derive(Default)]
+/// Each transaction keeps a copy, so the large parts are shared.
+#[derive(Clone, Default)]
 pub struct Origins {
     /// Those whose catalogs have been read, the latest last.
-    databases: VecDeque<Arc<str>>,
-    counted: BTreeMap<u32, Giver>,
+    databases: Arc<VecDeque<Arc<str>>>,
+    counted: Arc<BTreeMap<u32, Giver>>,
     /// Once that is full, it stands for all other numbers.
     overflow: Option<Giver>,
 }
 
 /// The database that gave a number last.
+#[derive(Clone)]
 struct Giver {
     database: Arc<str>,
     /// Another has given it before.
@@ -36,15 +38,16 @@ struct Giver {
 
 impl Origins {
     pub fn note_catalog(&mut self, database: &Arc<str>) {
-        self.databases.retain(|own| own != database);
-        self.databases.push_back(database.clone());
-        self.databases.drain(..self.databases.len().saturating_sub(MAX_DATABASES));
+        let databases = Arc::make_mut(&mut self.databases);
+        databases.retain(|own| own != database);
+        databases.push_back(database.clone());
+        databases.drain(..databases.len().saturating_sub(MAX_DATABASES));
     }
 
     fn note(&mut self, oid: u32, database: &Arc<str>, describes: bool) {
         let first = || Giver { database: database.clone(), is_contested: false, has_described: false };
         let giver = match self.counted.len() < MAX_COUNTED || self.counted.contains_key(&oid) {
-            true => self.counted.entry(oid).or_insert_with(first),
+            true => Arc::make_mut(&mut self.counted).entry(oid).or_insert_with(first),
             false => self.overflow.get_or_insert_with(first),
         };
         if giver.database != *database {

@@ -91,6 +91,10 @@ pub struct Batch {
     pub time: Allowance,
 }
 
+pub fn sets_sequence(statements: &[Routed]) -> bool {
+    statements.iter().any(|routed| routed.statement.sets_sequence())
+}
+
 /// The sum of some statements' timeouts. A database's owner holds each statement to its own while it runs.
 /// The session cannot tell which one is running, so it gives up only once they have all had their time.
 #[derive(Clone, Copy, Default)]
@@ -166,7 +170,12 @@ impl Pending {
     }
 
     pub fn sets_sequence(&self) -> bool {
-        self.batch.statements.iter().any(|routed| routed.statement.sets_sequence())
+        sets_sequence(&self.batch.statements)
+    }
+
+    /// The backend then runs them a step at a time, even if it is given them whole.
+    pub fn reads_past_and_more(&self) -> bool {
+        self.len() > 1 && self.batch.statements.iter().any(|routed| routed.terms.as_of.is_some())
     }
 
     /// What [`Pending::put_back`] needs to undo a `take`.

@@ -18,6 +18,7 @@ const MAX_PORTAL_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PortalId(u64);
 
+#[derive(Clone)]
 pub struct Portal {
     pub id: PortalId,
     name: Box<str>,
@@ -37,6 +38,7 @@ impl Portal {
     }
 }
 
+#[derive(Clone)]
 pub enum State {
     Bound(Binding),
     /// It is pending, or has run and is not one that returns rows.
@@ -46,6 +48,7 @@ pub enum State {
     Failed,
 }
 
+#[derive(Clone)]
 pub struct Binding {
     pub arguments: Arguments,
     /// The settings at Bind, under which PostgreSQL reads the arguments.
@@ -54,7 +57,7 @@ pub struct Binding {
     pub is_overtaken: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Portals {
     open: Vec<Portal>,
     pub cursors: Vec<Cursor>,
@@ -94,6 +97,10 @@ impl Portals {
 
     pub fn cursor(&mut self, name: &str) -> Option<&mut Cursor> {
         self.cursors.iter_mut().find(|cursor| cursor.declaration.name == name)
+    }
+
+    pub fn is_any_bound(&self) -> bool {
+        self.open.iter().any(|portal| matches!(portal.state, State::Bound(_)))
     }
 
     pub fn newest(&self) -> PortalId {

@@ -154,6 +154,14 @@ pub struct Statements {
     bytes: usize,
     /// While the session runs ahead: each name that changed, and what it stood for before.
     changes: Option<Vec<Change>>,
+    checkpoint: Option<Before>,
+}
+
+/// What the names stood for at a [checkpoint](super::rerun).
+struct Before {
+    unnamed: Option<Arc<Prepared>>,
+    /// Those that have changed since.
+    named: BTreeMap<Box<str>, Option<Arc<Prepared>>>,
 }
 
 type Change = (Box<str>, Option<Arc<Prepared>>);
@@ -218,7 +226,25 @@ impl Statements {
             None => self.named.remove(name),
         };
         self.bytes -= size(&before);
+        if let Some(checkpoint) = &mut self.checkpoint {
+            checkpoint.named.entry(name.into()).or_insert_with(|| before.clone());
+        }
         before
+    }
+
+    pub fn set_checkpoint(&mut self) {
+        self.checkpoint = Some(Before { unnamed: self.unnamed.clone(), named: BTreeMap::new() });
+    }
+
+    pub fn end_checkpoint(&mut self) {
+        self.checkpoint = None;
+    }
+
+    pub fn go_back_to_checkpoint(&mut self) {
+        let Before { unnamed, named } = self.checkpoint.take().expect("the session has a checkpoint");
+        self.unnamed = unnamed;
+        named.into_iter().for_each(|(name, before)| drop(self.put(&name, before)));
+        self.set_checkpoint();
     }
 
     pub fn note_changes(&mut self) {

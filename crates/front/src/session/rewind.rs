@@ -41,6 +41,16 @@ pub fn concerns_them_all(error: &SqlError) -> bool {
     ["40", "53", "54", "57", "58", "XX"].iter().any(|class| error.state.as_str().starts_with(class))
 }
 
+/// For a call that could not have committed. The messages after it need not end its block, so they are not [`InDoubt`].
+pub fn setval_in_doubt() -> SqlError {
+    let message = "the transaction was not committed, but its setval may yet take effect";
+    SqlError::new(SqlState::OUTCOME_UNKNOWN, message).with_hint("Read the sequence before you run it again.")
+}
+
+pub fn may_have_committed(error: &SqlError) -> bool {
+    error.state == SqlState::OUTCOME_UNKNOWN && *error != setval_in_doubt()
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) fn mark(&self) -> Mark {
         Mark {
@@ -58,7 +68,7 @@ impl<B: Backend> Session<'_, B> {
         let Mark { position, in_block, has_snapshot, savepoint, changes_to_statements, told } = mark;
         let reached = std::mem::replace(&mut self.position, position);
         let spans_requests = reached.request != position.request;
-        if error.state == SqlState::OUTCOME_UNKNOWN && reached.next > position.next {
+        if may_have_committed(error) && reached.next > position.next {
             let bytes = reached.next - position.next;
             self.in_doubt =
                 Some(Box::new(InDoubt { bytes, error: error.clone(), ends_block: spans_requests }));

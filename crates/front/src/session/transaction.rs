@@ -18,20 +18,21 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Origin, Session, modes,
-    pending::{Allowance, Batch, Pending},
+    pending::{Allowance, Batch, Pending, sets_sequence},
     portal::State,
     prepared::Prepared,
+    rewind::{may_have_committed, setval_in_doubt},
     savepoint::Savepoint,
 };
 use crate::{
-    Backend, Cancel, Ending, Outcome, Reads, Routed, Transaction, audit::Change, limits::Limit,
-    wire::Severity,
+    Backend, Cancel, Ending, Outcome, Reads, Routed, Transaction, audit::Change, backend::is_conflict,
+    limits::Limit, wire::Severity,
 };
 
 /// How long statements may run again after a cancel request, to keep a savepoint that follows them.
 const RERUN_AFTER_CANCEL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub enum Status {
     /// Outside BEGIN and COMMIT, though perhaps inside a query's or pipeline's own transaction.
     #[default]
@@ -122,6 +123,19 @@ impl<T> Block<T> {
         !matches!(self.status, Status::Idle) || self.interactive.is_some()
     }
 
+    /// A copy of one that has run nothing, and has no savepoint.
+    pub fn before_running(&self) -> Self {
+        Self {
+            status: self.status.clone(),
+            interactive: None,
+            changes: self.changes.clone(),
+            guesses: self.guesses.clone(),
+            savepoint: None,
+            least_patient: self.least_patient.clone(),
+            ..*self
+        }
+    }
+
     /// Gives it another `now()`. Nobody must have seen the one that it had.
     pub fn start_at(&mut self, time: i64) {
         (self.started, self.received) = (Some(time), Some(time));
@@ -209,11 +223,16 @@ impl<B: Backend> Session<'_, B> {
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
         self.block.least_patient = used.min_by_key(patience).cloned();
-        let transaction = self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        let sets_sequence = sets_sequence(&statements);
+        self.block.interactive.get_or_insert_with(|| self.backend.begin());
+        if let Err(error) = self.get_ready(&statements, false, time.limit()).await {
+            return Outcome { answers: Vec::new(), error: Some(error) };
+        }
+        let transaction = self.block.interactive.as_mut().expect("it has just been begun");
         // Erasing its type keeps the session's future within the compiler's limit on nesting.
         let run = run_between_savepoints(transaction, statements, &self.pending, early_counts, &self.cancel)
             .boxed();
-        uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await)
+        uncommitted(self.watch.limit(time.limit(), &self.cancel, pin!(run)).await, sets_sequence)
     }
 
     /// Gets true answers for the pending statements, which an error is about to undo.
@@ -230,17 +249,24 @@ impl<B: Backend> Session<'_, B> {
     /// not run twice, so with one they run interactively from the start.
     async fn run_whole(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
-        if again.is_some() && self.pending.sets_sequence() {
+        let (sets_sequence, has_steps) = (self.pending.sets_sequence(), self.pending.reads_past_and_more());
+        if sets_sequence && (again.is_some() || has_steps) || self.goes_first() {
+            self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
         }
         let Batch { mut statements, time } = self.take_batch();
+        if sets_sequence {
+            self.spend_checkpoint();
+        } else if has_steps {
+            self.note_steps(&statements);
+        }
         statements.extend(check.clone());
         let mut outcome = {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, whole).await
         };
         if ending == Ending::Rollback {
-            outcome = uncommitted(outcome);
+            outcome = uncommitted(outcome, sets_sequence);
         }
         match (again, &outcome.error) {
             (Some(again), Some(error)) if error.state == SqlState::CANCELED && outcome.answers.is_empty() => {
@@ -286,14 +312,20 @@ impl<B: Backend> Session<'_, B> {
         if ending == Ending::Rollback || self.pending.is_under_savepoint() {
             self.run_pending_in_passing().await?;
         }
-        let Some(transaction) = self.block.interactive.take().filter(|_| ending == Ending::Commit) else {
+        if ending == Ending::Rollback {
+            self.block.interactive = None;
             return Ok(None);
-        };
+        }
         let Batch { mut statements, time } = self.take_batch();
+        let readied = self.get_ready(&statements, sets_sequence(&statements), time.limit()).await;
         statements.extend(check);
-        let outcome = {
-            let commit = pin!(transaction.commit(statements, &self.cancel));
-            self.watch.limit(time.limit(), &self.cancel, commit).await
+        let transaction = self.block.interactive.take().expect("something has run");
+        let outcome = match readied {
+            Ok(()) => {
+                let commit = pin!(transaction.commit(statements, &self.cancel));
+                self.watch.limit(time.limit(), &self.cancel, commit).await
+            }
+            Err(error) => Outcome { answers: Vec::new(), error: Some(error) },
         };
         self.take_outcome(outcome)
     }
@@ -302,8 +334,11 @@ impl<B: Backend> Session<'_, B> {
     fn take_outcome(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         self.waited = true;
         self.begin_turn();
-        if outcome.error.as_ref().is_some_and(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
+        if outcome.error.as_ref().is_some_and(may_have_committed) {
             self.report_changes("unknown");
+        }
+        if self.cancel.initialized() {
+            self.spend_checkpoint();
         }
         // A cancel request that came too late for this call still stops the rest of the client's request.
         if outcome.error.is_some() || self.cancel.has_timed_out() {
@@ -353,6 +388,9 @@ impl<B: Backend> Session<'_, B> {
             None if self.pending.is_empty() => None,
             None => self.run_whole(ending, check).await?,
         };
+        if !refused.as_ref().is_some_and(is_conflict) {
+            self.end_checkpoint();
+        }
         self.forget_transaction(ending == Ending::Commit && refused.is_none());
         Ok(refused.or(unchecked))
     }
@@ -470,9 +508,13 @@ impl<B: Backend> Session<'_, B> {
     }
 }
 
-/// The outcome of a call that could not have committed is never unknown.
-fn uncommitted(outcome: Outcome) -> Outcome {
-    Outcome { error: outcome.error.map(not_committed), ..outcome }
+/// The outcome of a call that could not have committed is never unknown, but that of its `setval` may be.
+fn uncommitted(outcome: Outcome, sets_sequence: bool) -> Outcome {
+    let correct = |error: SqlError| match error.state {
+        SqlState::OUTCOME_UNKNOWN if sets_sequence => setval_in_doubt(),
+        _ => not_committed(error),
+    };
+    Outcome { error: outcome.error.map(correct), ..outcome }
 }
 
 pub fn not_committed(error: SqlError) -> SqlError {

@@ -14,6 +14,8 @@ type Images = BTreeMap<Arc<str>, Image>;
 pub enum Fault {
     /// Nothing is answered or kept.
     Refuse(SqlState),
+    /// The same, because its answers are out of date.
+    Conflict,
     /// Every statement is answered, and then the commit fails.
     FailCommit(SqlState),
     /// The call does all its work, a commit too, and then reports an unknown outcome.
@@ -125,6 +127,9 @@ impl Overlay {
         match fault {
             Some(Fault::Refuse(state)) => {
                 return Outcome { error: Some(SqlError::new(state, "injected")), ..outcome };
+            }
+            Some(Fault::Conflict) => {
+                return Outcome { error: Some(SqlError::new(SqlState::RETRY, front::CONFLICT)), ..outcome };
             }
             Some(Fault::Hang) => return Outcome { error: Some(cancel.wait().await.clone()), ..outcome },
             Some(Fault::CommitLate) => drop(cancel.wait().await),

@@ -49,7 +49,8 @@ async fn postgres_follows_the_model() {
 
 #[tokio::test]
 async fn sessions_follow_the_model_with_a_fault_at_every_call() {
-    const FAULTS: [Fault; 4] = [
+    const FAULTS: [Fault; 5] = [
+        Fault::Conflict,
         Fault::Refuse(SqlState::RETRY),
         Fault::Refuse(SqlState::CANCELED),
         Fault::Refuse(SqlState::OUTCOME_UNKNOWN),

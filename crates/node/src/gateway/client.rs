@@ -11,7 +11,7 @@ use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
-use super::{interactive::Interactive, past::moment_of};
+use super::{interactive::Interactive, past::moment_of, reservations::Reservations};
 use crate::{
     admin::views::is_for_views,
     health::ANSWER_DEADLINE,
@@ -40,6 +40,8 @@ pub struct Client {
     pub node: Arc<Incarnations>,
     /// The shards that the last interactive attempt read, if it failed.
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
+    /// Those that it would need to run again.
+    pub reservations: Arc<Mutex<Reservations>>,
 }
 
 /// A transaction being put together.
@@ -78,7 +80,7 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        Self { node, failed_on: Arc::default() }
+        Self { node, failed_on: Arc::default(), reservations: Arc::default() }
     }
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
@@ -156,14 +158,10 @@ impl Client {
                 }
                 Cause::LockBusy => LOCK_PATIENCE,
                 Cause::Rewound | Cause::Moving | Cause::Outrun | Cause::Superseded => RETRY_FOR,
-                Cause::BucketSlow if matches!(task, Task::Coordinate(..)) && !task.sets_sequence() => {
-                    RETRY_LATE_VOTES_FOR
-                }
+                Cause::BucketSlow if matches!(task, Task::Coordinate(..)) => RETRY_LATE_VOTES_FOR,
                 // A step whose reply was lost may have changed its overlay, or may yet.
                 Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
                 Cause::Lost if !task.is_repeatable() => Duration::ZERO,
-                // Nothing can commit, but the entry that keeps its `setval` may be in the bucket.
-                Cause::Fenced if task.sets_sequence() => Duration::ZERO,
                 // It may be the request that kills them, and it must not be taken to every node in turn.
                 Cause::Lost if losses > 1 => Duration::ZERO,
                 // Long enough to find that a process has died, and not to wait out one that is paused.
@@ -224,7 +222,7 @@ impl Client {
                     // The answers are newer than the error, which must be true of their moment too.
                     if results.answers.is_empty() || Box::pin(self.has_no_lease(&shard)).await? {
                         return Ok(Results { error: Some(error), ..results });
-                    } else if plan.parts.iter().any(|part| part.sets_sequence()) {
+                    } else if plan.sets_sequence() {
                         return Err(Cause::Conflict.into());
                     }
                     plan = whole.clone();
@@ -362,7 +360,11 @@ impl Backend for Client {
     }
 
     fn begin(&mut self) -> Interactive {
-        Interactive::new(self.clone())
+        Interactive::new(self.clone(), Reservations::default())
+    }
+
+    fn begin_again(&mut self) -> Interactive {
+        Interactive::new(self.clone(), std::mem::take(&mut self.reservations.lock()))
     }
 
     async fn describe(

@@ -13,13 +13,16 @@ mod listing;
 use std::{collections::BTreeSet, sync::Arc};
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
+use futures::future::join_all;
 use protocol::ShardId;
-use sql::{Description, Drawn, Positions, Reservation, Shortage, Statement};
+use sql::{Answer, Command, Description, Drawn, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use super::{
+    ahead::Ahead,
     client::{Client, Draft, new_part, outcome},
     past::moment_of,
+    reservations::Reservations,
 };
 use crate::rpc::{
     claims::OpenClaim,
@@ -42,8 +45,6 @@ struct Touched {
     /// Each savepoint at which another number of steps stood than at the one before, and that number. Savepoints are
     /// never released here, so they must cost nothing for a shard that was left alone between them.
     depths: Vec<(usize, usize)>,
-    /// Where its reservations have left the counters of other sequences.
-    moved: Positions,
     /// The depth of the last rollback, and how many steps there were after it.
     rolled_back: Option<(usize, usize)>,
     pin: Token,
@@ -106,10 +107,14 @@ pub struct Interactive {
     listing: Option<listing::Listing>,
     /// Its pins may be of a later moment than its listing.
     is_outdated: bool,
+    /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
+    guard: Option<Routed>,
+    ahead: Option<Ahead>,
+    reservations: Reservations,
 }
 
 impl Interactive {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, reservations: Reservations) -> Self {
         let expected = std::mem::take(&mut *client.failed_on.lock());
         let token = client.token();
         Self {
@@ -121,6 +126,9 @@ impl Interactive {
             expected,
             listing: None,
             is_outdated: false,
+            guard: None,
+            ahead: None,
+            reservations,
         }
     }
 
@@ -134,7 +142,6 @@ impl Interactive {
                 standing: Vec::new(),
                 drawn: Vec::new(),
                 depths: Vec::new(),
-                moved: Positions::default(),
                 rolled_back: None,
                 pin: self.client.token(),
                 footing: Footing::Tip,
@@ -180,7 +187,6 @@ impl Interactive {
         self.make_room(index, &statements)?;
         for statement in &mut statements {
             statement.draw_only_grants(self.token.0);
-            statement.read_sequences_at(&self.touched[index].moved);
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let results = loop {
@@ -216,9 +222,7 @@ impl Interactive {
         touched
             .drawn
             .extend(results.drawn.iter().map(|drawn| drawn.at(depth.saturating_add(drawn.statement))));
-        for (statement, answer) in statements.iter_mut().zip(&results.answers) {
-            statement.keep_readings(answer, &touched.moved);
-        }
+        statements.iter_mut().for_each(Statement::keep_readings);
         for (statement, results) in
             statements.into_iter().zip(digests(&results.answers, results.error.as_ref()))
         {
@@ -388,33 +392,88 @@ impl Interactive {
         stopped_at: usize,
         cancel: &Cancel,
     ) -> Result<(), Refusal> {
-        let mut part = self.part(index, &[shortage.reservation(self.client.token().0)]);
+        let (shard, statements) = (self.touched[index].shard.clone(), &mut statements[stopped_at..]);
+        let reserved = match self.reservations.reuse(&shard, shortage)? {
+            None => self.make_reservation(index, shortage, &statements[0], cancel).await?,
+            earlier => earlier,
+        };
+        if shortage.only_reads() {
+            shortage.show(statements, reserved.as_ref());
+            return Ok(());
+        }
+        let answer = reserved.filter(|it| shortage.grant(statements, it).is_some()).ok_or(Cause::Conflict)?;
+        self.reservations.note(shard, shortage.clone(), answer);
+        Ok(())
+    }
+
+    /// `None` if the sequence has gone.
+    async fn make_reservation(
+        &self,
+        index: usize,
+        shortage: &Shortage,
+        stopped: &Statement,
+        cancel: &Cancel,
+    ) -> Result<Option<Answer>, Refusal> {
+        let mut reservation = shortage.reservation(self.client.token().0);
+        // The sequence may be one of the session's temporary ones.
+        reservation.settings = stopped.settings.clone().filter(|_| shortage.only_reads());
+        let mut part = self.part(index, &[reservation]);
         // It writes a few bytes. The transaction waits for its write rate when it commits.
         part.terms.write_rate = None;
-        let part = Arc::new(part);
-        let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
-        match self.client.ask_cancellably(&part, task, cancel).await? {
-            Reply::Reserved(reserved) => {
-                shortage.grant(&mut statements[stopped_at..], &reserved).ok_or(Cause::Conflict)?;
-                let Touched { moved, steps, .. } = &mut self.touched[index];
-                if moved.note(shortage, &reserved) {
-                    steps.iter_mut().for_each(|step| step.statement.repeat_readings(moved));
-                    statements[..=stopped_at].iter_mut().for_each(|it| it.read_sequence_before(shortage));
-                }
-                Ok(())
+        let reply = match self.guard.clone().filter(|_| shortage.sets()) {
+            None if !shortage.only_reads() => {
+                let part = Arc::new(part);
+                let task = Task::Reserve(part.clone(), Box::new(shortage.clone()));
+                self.client.ask_cancellably(&part, task, cancel).await?
             }
-            Reply::Results(results) => match results.into_inner().error {
-                Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED => {
-                    Err(Refusal::Failed(Box::new(error)))
-                }
-                // Any other error says that the sequence has gone, which is not true of our moment.
-                _ => Err(Cause::Conflict.into()),
-            },
-            reply => Err(Refusal::unexpected(reply)),
+            guard => {
+                let statements = std::mem::take(&mut part.statements);
+                let mut draft = Draft { parts: vec![part], order: Vec::new() };
+                draft.add(guard);
+                draft.order.extend(statements.iter().map(|_| 0));
+                draft.parts[0].statements.extend(statements);
+                self.client.submit(&draft.plan(Goal::Commit), cancel).await?
+            }
+        };
+        let mut results = match reply {
+            Reply::Reserved(reserved) => return Ok(Some(reserved)),
+            Reply::Results(results) => results.into_inner(),
+            reply => return Err(Refusal::unexpected(reply)),
+        };
+        match results.error {
+            None => Ok(results.answers.pop()),
+            Some(error) if error.state == SqlState::SEQUENCE_EXHAUSTED || error == sql::advisory::lost() => {
+                Err(error.into())
+            }
+            // Any other error says that the sequence has gone, which is not true of our moment.
+            Some(_) => Ok(None),
         }
     }
 
+    /// Returns the shards on which it is new, or `None` if it waited in vain. A shard that refuses is left to chance,
+    /// since the statements will hear why.
+    async fn take_precedence(
+        &mut self,
+        databases: &BTreeSet<Arc<str>>,
+        cancel: &Cancel,
+    ) -> Option<Vec<ShardId>> {
+        let ahead = self.ahead.get_or_insert_with(|| Ahead::new(&self.client.node, self.token));
+        let mut taken = Vec::new();
+        for shard in databases.iter().cloned().map(ShardId) {
+            let Some(task) = ahead.ask_for(&shard) else { continue };
+            match self.client.ask(&shard, task, false, cancel).await {
+                Ok(Reply::Withheld) => return None,
+                Ok(_) => taken.push(shard),
+                Err(_) => {}
+            }
+        }
+        Some(taken)
+    }
+
     async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        if let Err(cause) = self.reservations.check_all_used() {
+            return outcome(Err(cause.into()));
+        }
         match statements.iter().find(|routed| routed.statement.may_write()) {
             // All its answers are true of one moment, so it commits there.
             None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
@@ -431,6 +490,8 @@ impl Interactive {
         let mut draft =
             self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
         draft.add(statements);
+        // It may have precedence on a shard where it has no steps.
+        draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
         outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
     }
 
@@ -453,9 +514,18 @@ impl Transaction for Interactive {
     async fn run(&mut self, statements: Vec<Routed>, early_counts: bool, cancel: &Cancel) -> Outcome {
         let (mut statements, mut all) = (statements.into_iter().peekable(), Results::default());
         while let Some(first) = statements.next().filter(|_| all.error.is_none()) {
+            // Our version says nothing of who has a lock now, so it is checked with the reservation.
+            if first.statement.is_guard() {
+                all.answers.push(Answer::counted(Command::Select, 0));
+                self.guard = Some(first);
+                continue;
+            }
             let mut group = vec![first.statement];
-            let is_alike =
-                |next: &Routed| next.database == first.database && next.terms.as_of == first.terms.as_of;
+            let is_alike = |next: &Routed| {
+                next.database == first.database
+                    && next.terms.as_of == first.terms.as_of
+                    && !next.statement.is_guard()
+            };
             while let Some(next) = statements.next_if(is_alike) {
                 group.push(next.statement);
             }
@@ -466,6 +536,7 @@ impl Transaction for Interactive {
                     .map(perhaps_outdated),
                 None => self.run_group(shard, group, first.terms, early_counts, cancel).await,
             };
+            self.guard = None;
             match results {
                 Ok(Results { answers, error, .. }) => {
                     all.answers.extend(answers);
@@ -505,6 +576,29 @@ impl Transaction for Interactive {
         cancel: &Cancel,
     ) -> Result<Vec<String>, SqlError> {
         self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
+    }
+
+    async fn go_first(&mut self, databases: &BTreeSet<Arc<str>>, cancel: &Cancel) -> Result<(), SqlError> {
+        let mut taken = self.take_precedence(databases, cancel).await;
+        if taken.is_none() {
+            self.give_way();
+            taken = self.take_precedence(databases, cancel).await;
+        }
+        let taken = taken.unwrap_or_default();
+        // Once their tips have settled, every way of choosing a version to read finds those.
+        join_all(taken.iter().map(|shard| self.client.ask(shard, Task::Exists, false, cancel))).await;
+        let may_be_outdated = |touched: &Touched| !touched.steps.is_empty() && taken.contains(&touched.shard);
+        let indexes =
+            Vec::from_iter((0..self.touched.len()).filter(|&index| may_be_outdated(&self.touched[index])));
+        if !indexes.is_empty() {
+            self.is_outdated |= self.listing.is_some();
+            self.pin_jointly(indexes, Vec::new(), cancel).await.map_err(Refusal::into_error)?;
+        }
+        Ok(())
+    }
+
+    fn give_way(&mut self) {
+        self.ahead = None;
     }
 
     fn savepoint(&mut self) -> usize {
@@ -549,5 +643,6 @@ impl Transaction for Interactive {
 impl Drop for Interactive {
     fn drop(&mut self) {
         self.touched.iter().for_each(|touched| self.unpin(touched, Some(self.token)));
+        *self.client.reservations.lock() = self.reservations.hand_on();
     }
 }

@@ -123,6 +123,8 @@ pub enum Task {
     Reserve(Arc<Part>, Box<Shortage>),
     /// Open the shard, even at the price of all that it holds.
     OpenToDrop,
+    /// Give an interactive transaction [precedence](crate::shard::precedence), or say [`Reply::Withheld`].
+    Precede(Claim, Wait),
 }
 
 impl Task {
@@ -153,7 +155,7 @@ impl Task {
     /// even a transaction that is rolled back may set a sequence.
     pub fn is_repeatable(&self) -> bool {
         match self {
-            Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
+            Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) | Self::Precede(..) => false,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
@@ -162,19 +164,12 @@ impl Task {
         }
     }
 
-    pub fn sets_sequence(&self) -> bool {
-        match self {
-            Self::Run(part, ..) => part.sets_sequence(),
-            Self::Coordinate(plan, _) => plan.parts.iter().any(|part| part.sets_sequence()),
-            Self::Reserve(_, shortage) => shortage.sets(),
-            _ => false,
-        }
-    }
-
     /// Whether losing its reply leaves the outcome unknown.
     pub fn may_commit(&self) -> bool {
         match self {
             Self::Run(part, Goal::Commit, _) => part.may_write(),
+            Self::Run(part, ..) => part.sets_sequence(),
+            Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
             _ => false,

@@ -142,7 +142,12 @@ impl Plan {
     }
 
     pub fn may_commit(&self) -> bool {
-        self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write())
+        self.goal == Goal::Commit && self.parts.iter().any(|part| part.may_write()) || self.sets_sequence()
+    }
+
+    /// A `setval` is kept however its transaction ends. In a joint snapshot it only asks for a reservation.
+    pub fn sets_sequence(&self) -> bool {
+        self.goal != Goal::Pin && self.parts.iter().any(|part| part.sets_sequence())
     }
 
     /// Whether all that it needs is one moment to read. A write that is rolled back needs more,

@@ -28,7 +28,7 @@ pub enum Refusal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Cause {
-    #[error("another transaction changed what this one had read")]
+    #[error("{}", front::CONFLICT)]
     Conflict,
     #[error("it depended on a transaction that was aborted")]
     Rewound,

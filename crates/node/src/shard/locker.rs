@@ -1,8 +1,8 @@
 //! Running a part under its shard's lock. One rule keeps the lock free: slow work happens before it is taken.
 //!
 //! 1. The usual part takes the lock and runs in place, in microseconds.
-//! 2. A part that would have to wait for a page, a thread, an upload or its write rate lets go of the lock, and
-//!    *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
+//! 2. A part that would have to wait for a page, a thread, an upload, its write rate or another's precedence lets go of
+//!    the lock, and *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
 //!    the tip has not moved, or else runs again in place, with its pages now at hand.
 //! 3. A slow part whose tip has moved has *lost the race*, and on a busy shard it would lose every time. Only such
 //!    a part runs at length under the lock, and it gets its thread before it asks for the lock.
@@ -17,6 +17,7 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
+    precedence::Pass,
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -43,6 +44,7 @@ pub struct Job {
     has_asked_for_thread: bool,
     /// How long it has waited for threads and for the lock.
     waited: Duration,
+    _pass: Option<Pass>,
     /// With the shard's era at the time.
     rehearsal: Option<Box<(Executed, u64)>>,
 }
@@ -68,6 +70,7 @@ impl Job {
             has_rehearsed: false,
             has_asked_for_thread: false,
             waited: Duration::ZERO,
+            _pass: None,
             rehearsal: None,
         }
     }
@@ -80,6 +83,10 @@ impl Job {
     /// Whether running it again takes long, even with its pages at hand.
     pub fn is_slow(&self) -> bool {
         self.needs_thread() || self.must_upload
+    }
+
+    fn lock_wait(&self, wait: Wait) -> Wait {
+        if self.has_rehearsed && self.is_slow() { wait.to_finish() } else { wait.after(self.waited) }
     }
 
     fn needs_thread(&self) -> bool {
@@ -163,6 +170,12 @@ impl Locker {
         if job.goal == Goal::Commit {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
+        job._pass = Some(shard.precedence.pass());
+        if shard.precedence.holds_up(&job.part) {
+            let (began, patience) = (self.host.now(), job.lock_wait(wait).patience);
+            self.host.timeout(patience, shard.precedence.await_end()).await.ok_or(Cause::LockBusy)?;
+            job.waited += self.host.now() - began;
+        }
         job.has_rehearsed = true;
         // A run in place that has its pages shows whether it needs a thread, for which its patience is limited.
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
@@ -238,7 +251,7 @@ impl Locker {
     async fn lock(&self, shard: &Shard, job: &mut Job, wait: Wait) -> Result<(Guard, Tip<Image>), Refusal> {
         let check_write_rate = || shard.check_write_rate(&self.host, &job.part, job.goal, job.has_rehearsed);
         check_write_rate()?;
-        let wait = if job.has_rehearsed && job.is_slow() { wait.to_finish() } else { wait.after(job.waited) };
+        let wait = job.lock_wait(wait);
         let began = self.host.now();
         let _guest = match job.part.terms.may_only_read {
             // One that holds other locks must not keep them waiting for a crowd.
@@ -252,6 +265,9 @@ impl Locker {
         job.waited += now - began;
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;
+        if shard.precedence.holds_up(&job.part) {
+            return Err(Refusal::Unready);
+        }
         Ok((lock, shard.tip(now)?))
     }
 

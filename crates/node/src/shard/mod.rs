@@ -10,6 +10,7 @@ pub mod locker;
 pub mod open;
 pub mod pins;
 pub mod placement;
+pub mod precedence;
 pub mod purge;
 pub mod readers;
 pub mod run;

@@ -15,6 +15,7 @@ use protocol::{Epoch, History, IncarnationId, Lease, Outcome, ShardId, Timestamp
 
 use super::{
     lock::{Guard, Lock},
+    precedence::Precedence,
     write_rate::Debt,
 };
 use crate::rpc::{
@@ -52,6 +53,7 @@ pub struct Shard {
     pub staging: Staging,
     pub debt: Debt,
     lock: Arc<Lock>,
+    pub precedence: Arc<Precedence>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
     pub guests: tokio::sync::Mutex<()>,
     /// One permit for each past image that may be in the making.
@@ -203,6 +205,7 @@ impl Shard {
             archive: archive.into(),
             debt: Debt::default(),
             lock: Arc::default(),
+            precedence: Arc::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
             rewinds: AtomicU64::new(0),

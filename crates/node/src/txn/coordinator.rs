@@ -27,6 +27,7 @@ use crate::{
     rpc::{
         message::{Notice, Reply, Request, Vote},
         peers::Peers,
+        place::LOCK_PATIENCE,
         plan::{Goal, Plan, Results},
         refusal::{Cause, Refusal},
     },
@@ -86,16 +87,28 @@ impl Coordinator {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS_OF_SLOW_WORK);
+        let began = self.host.now();
         loop {
             // Finding a sequencer can take a while, so it too happens before the locks.
             self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
-            let locks = self.locking.lock_all(plan, &mut progress, waited, cancel).await?;
-            let decided = self.decide(plan, locks).await;
-            let is_worth_finishing = has_done_slow_work(&progress) && !cancel.initialized();
-            if !(matches!(decided, Err(Refusal::Retry(Cause::Rewound))) && is_worth_finishing)
-                || reruns.next().is_none()
-            {
+            let decided = match self.locking.lock_all(plan, &mut progress, waited, cancel).await {
+                Ok(locks) => self.decide(plan, locks).await,
+                Err(refusal) => Err(refusal),
+            };
+            let pause = match decided {
+                Err(Refusal::Retry(Cause::Rewound)) => Duration::ZERO,
+                // While a refusal can still be prompt, it is better than another try.
+                Err(Refusal::Retry(Cause::BucketSlow))
+                    if waited + (self.host.now() - began) > LOCK_PATIENCE =>
+                {
+                    self.decisions.vote_deadline()
+                }
+                _ => return decided,
+            };
+            if !has_done_slow_work(&progress) || cancel.initialized() || reruns.next().is_none() {
                 return decided;
+            } else if !pause.is_zero() {
+                self.host.sleep(pause).await;
             }
         }
     }
@@ -127,7 +140,7 @@ impl Coordinator {
         self.sequencing.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
         decision.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
-            if may_commit { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
+            if may_commit || plan.sets_sequence() { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {

@@ -1,4 +1,5 @@
-//! The locks and rehearsals that this node keeps for coordinators. They lapse if their coordinator goes quiet.
+//! The locks and rehearsals that this node keeps for coordinators, and the precedence that it keeps for gateways.
+//! They lapse if that node goes quiet.
 
 use std::sync::Arc;
 
@@ -11,11 +12,12 @@ use crate::{
         message::Bid,
         peers::Peers,
         place::{LOCK_PATIENCE, Rank},
-        plan::Token,
+        plan::{Claim, Token},
     },
     shard::{
         lock::Guard,
         locker::{Executed, Job},
+        precedence::Ahead,
         state::Shard,
         turns::Turn,
     },
@@ -30,11 +32,15 @@ pub struct Hold {
     pub turn: Option<Turn>,
 }
 
+/// With the node that it is kept for.
+type KeptFor<T> = Mutex<Map<Token, (T, IncarnationId, Instant)>>;
+
 /// Each hold and rehearsal is kept with the time at which it was last renewed.
 #[derive(Default)]
 pub struct Holds {
     held: Mutex<Map<Token, (Hold, Instant)>>,
-    rehearsed: Mutex<Map<Token, (Job, IncarnationId, Instant)>>,
+    rehearsed: KeptFor<Job>,
+    ahead: KeptFor<Vec<Ahead>>,
     /// When each coordinator last let a lock lapse.
     lapsed_at: Mutex<Map<IncarnationId, Instant>>,
 }
@@ -56,13 +62,19 @@ impl Holds {
         self.rehearsed.lock().remove(&token).map(|(job, ..)| job)
     }
 
+    pub fn keep_ahead(&self, Claim { node, token }: Claim, ahead: Ahead, now: Instant) {
+        self.ahead.lock().entry(token).or_insert((Vec::new(), node, now)).0.push(ahead);
+    }
+
     pub fn release(&self, token: Token) {
         drop((self.take(token), self.take_rehearsal(token)));
+        self.ahead.lock().remove(&token);
     }
 
     pub fn renew(&self, token: Token, now: Instant) {
         self.held.lock().entry(token).and_modify(|(_, renewed_at)| *renewed_at = now);
         self.rehearsed.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
+        self.ahead.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
     }
 
     pub fn has_lapsed_since(&self, coordinator: IncarnationId, since: Instant) -> bool {
@@ -73,6 +85,7 @@ impl Holds {
     pub fn lapse(&self, now: Instant, peers: &Peers) {
         let is_quiet = |node, since| now - since >= peers.silent_after(node);
         self.rehearsed.lock().retain(|_, (_, coordinator, renewed_at)| !is_quiet(*coordinator, *renewed_at));
+        self.ahead.lock().retain(|_, (_, gateway, renewed_at)| !is_quiet(*gateway, *renewed_at));
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);
         self.held.lock().retain(|_, (hold, renewed_at)| {

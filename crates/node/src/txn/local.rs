@@ -11,6 +11,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use front::{Cancel, Reads};
 use host::Host;
 use protocol::{Log, Ticket};
+use sql::Answer;
 
 use super::joint_snapshot::JointSnapshots;
 use crate::{
@@ -90,16 +91,25 @@ impl LocalTransactions {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
             self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, waited))).await?
         } else {
-            let tip = match part.terms.reads {
+            let mut tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
                 Reads::Confirmed => shard.newest_durable(self.host.now())?,
                 Reads::Leased => Box::pin(self.joint_snapshots.version_in_effect(shard)).await?,
             };
-            // Asked for now, the confirmation travels while we fetch any pages that are missing.
-            let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
-            let run = pin!(self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort));
-            let ran = self.health.unless_canceled(cancel, run).await?;
-            (ticket, false, ran.results)
+            let mut is_newest = false;
+            loop {
+                // Asked for now, the confirmation travels while we fetch any pages that are missing.
+                let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
+                let ran = {
+                    let run = pin!(self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort));
+                    self.health.unless_canceled(cancel, run).await?
+                };
+                if is_newest || !ran.results.answers.iter().any(Answer::has_read_sequence) {
+                    break (ticket, false, ran.results);
+                }
+                // A sequence's values are given out before their reservation is durable.
+                (tip, is_newest) = (shard.tip(self.host.now())?, true);
+            }
         };
         drop(self.turns.finish_turn(&part, goal));
         // If the part is freed now, its memory is reused while it is still in the processor's cache.
@@ -115,7 +125,7 @@ impl LocalTransactions {
         Ok(Reply::Results(proof.covers(results)))
     }
 
-    /// Also says whether it appended a commit. It appends only after its last await, so it is safe to cancel.
+    /// Also says whether it appended a commit or a `setval`. It appends only after its last await, so it is safe to cancel.
     async fn write(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
@@ -124,17 +134,22 @@ impl LocalTransactions {
         waited: Duration,
     ) -> Result<(Ticket, bool, Results), Refusal> {
         // The size of the statements is our first guess at how much they will write.
-        let mut expected_bytes = part.size_in_bytes();
+        let (mut expected_bytes, mut must_spill) = (part.size_in_bytes(), false);
         loop {
             let _admitted = self.backpressure.admit_write(part.tenant(), expected_bytes).await?;
-            let (_lock, Executed { tip, ran, change }) = if self.should_spill(shard, part, goal) {
+            let (_lock, Executed { tip, ran, change }) = if must_spill || self.should_spill(shard, part, goal)
+            {
                 // It has waited its turn for each spill, and must not run again.
                 expected_bytes = usize::MAX;
                 Box::pin(self.build(shard, part)).await?
             } else {
-                self.locker
-                    .run(shard, &mut Job::alone(part, goal), Wait::new(Waiter::Alone).after(waited))
-                    .await?
+                let wait = Wait::new(Waiter::Alone).after(waited);
+                let executed = self.locker.run(shard, &mut Job::alone(part, goal), wait).await;
+                must_spill = self.has_outgrown_memory(part, goal, &executed);
+                if must_spill {
+                    continue;
+                }
+                executed?
             };
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
@@ -152,7 +167,7 @@ impl LocalTransactions {
                 Some(change) => {
                     return Ok((
                         self.writer.append(shard, part, &tip, change, None, None)?,
-                        commits,
+                        commits || part.sets_sequence(),
                         ran.results,
                     ));
                 }

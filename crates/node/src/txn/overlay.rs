@@ -96,7 +96,8 @@ impl Overlays {
         let mut has_turn = false;
         // A role that cannot write here would only keep the turn from those who can.
         let may_contest = footing == Footing::Tip && reveal.when_settled && !part.terms.may_only_read;
-        if let Some(transaction) = part.interactive.filter(|_| may_contest) {
+        if let Some(transaction) = part.interactive.filter(|&it| may_contest && !shard.precedence.is_with(it))
+        {
             let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
             has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
         }

@@ -17,8 +17,8 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Vote},
         peers::Peers,
-        place::{Place, Rank},
-        plan::{Goal, Results, Token},
+        place::{Place, Rank, Wait, Waiter},
+        plan::{Claim, Goal, Results, Token},
         refusal::{Cause, Refusal},
     },
     shard::{
@@ -139,6 +139,19 @@ impl Participant {
         self.holds
             .keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed, turn }, self.host.now());
         Ok(Reply::Locked(results, term))
+    }
+
+    /// Keeps the shard's other writers waiting, until the transaction's gateway releases it or goes quiet.
+    pub async fn precede(&self, shard: &Shard, claim: Claim, wait: Wait) -> Result<Reply, Refusal> {
+        let Some(ahead) =
+            self.host.timeout(wait.patience, shard.precedence.take(&self.host, claim.token, wait)).await
+        else {
+            return Ok(Reply::Withheld);
+        };
+        // Whoever has the lock got in before it.
+        drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await?);
+        self.holds.keep_ahead(claim, ahead, self.host.now());
+        Ok(Reply::Done)
     }
 
     async fn admit(&self, bid: &Bid) -> Result<Admitted, Cause> {

@@ -85,8 +85,8 @@ impl Sequences {
         }
         let Ran { mut results, .. } = ran;
         if !self.is_covered(shard, &settled, shortage, &results) {
-            // If it is in doubt, then at worst the sequence has a gap.
-            let proof = self.prover.settle(ticket, false).await?;
+            // Values that are in doubt leave at worst a gap. A `setval` could take the sequence back.
+            let proof = self.prover.settle(ticket, shortage.sets()).await?;
             if results.error.is_some() {
                 return Ok(Reply::Results(proof.covers(results)));
             }

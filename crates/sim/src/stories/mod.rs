@@ -11,6 +11,7 @@ mod chains;
 mod collection;
 mod conversations;
 mod copies;
+mod counters;
 mod crowds;
 mod draws;
 mod errands;
@@ -28,6 +29,7 @@ mod panics;
 mod payments;
 mod pins;
 mod reads;
+mod reruns;
 mod rewinds;
 mod sealing;
 mod sequencers;
@@ -272,6 +274,12 @@ pub const STORIES: &[Story] = &stories![
     conversations::a_statement_is_typed_by_an_outdated_schema in trio,
     draws::a_setval_comes_before_an_error_under_a_savepoint in trio,
     draws::no_value_is_given_twice in |_| {},
+    counters::a_setval_meets_a_silent_bucket in trio,
+    counters::a_setval_is_sent_as_its_lock_is_lost in watched_trio,
+    counters::a_transaction_runs_again_after_its_setval in watched_trio,
+    counters::a_sequence_is_read_while_others_draw in trio,
+    reruns::a_whole_transaction_never_conflicts in watched_trio,
+    reruns::no_rerun_pays_twice in |_| {},
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
     sequences::a_lost_reservation_is_copied in copies::keeping_everything,
@@ -303,6 +311,7 @@ pub const STORIES: &[Story] = &stories![
     tenants::a_slow_part_holds_no_other_lock in watched_trio,
     tenants::two_slow_parts_commit in watched_trio,
     tenants::a_slow_payment_is_run_again_after_an_abort in watched_trio,
+    tenants::a_slow_payment_is_run_again_after_a_late_vote in watched_trio,
     tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);

@@ -13,7 +13,7 @@ use super::{
     Step,
     locks::{keep_writing, set_long_work},
 };
-use crate::{Cluster, Halt, Setup, micros, millis, secs, storm};
+use crate::{Cluster, Halt, Point, Setup, Verb, micros, millis, secs, storm};
 
 /// Longer than any story.
 pub(super) const ENDLESS: Duration = secs(600);
@@ -165,6 +165,25 @@ pub async fn a_slow_payment_is_run_again_after_an_abort(cluster: &Cluster) -> St
     let both = tables.map(|table| format!("INSERT INTO {table} VALUES ({SLOW_ONE})")).join("; ");
     let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
     let (committed, ()) = join!(connection.query(&both), release);
+    set_all(Duration::ZERO);
+    committed.map(drop).map_err(|failure| Halt::Wrong(format!("a slow payment ended with {failure}")))
+}
+
+/// By then its gateway has stopped trying, and a refusal would be long overdue.
+pub async fn a_slow_payment_is_run_again_after_a_late_vote(cluster: &Cluster) -> Step {
+    let tables = create_tables(cluster).await?;
+    let set_all = |time| cluster.machines().for_each(|node| set_long_work(cluster, node, time));
+    let mut connection = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(2)).await;
+    set_all(secs(6));
+    let pause = async {
+        cluster.sleep(secs(5)).await;
+        let prepares = cluster.traps.stall(Point::before(Verb::Create, "/log/"));
+        let _ = cluster.reach(&prepares).await;
+        cluster.sleep(secs(1)).await;
+    };
+    let both = tables.map(|table| format!("INSERT INTO {table} VALUES ({SLOW_ONE})")).join("; ");
+    let (committed, ()) = join!(connection.query(&both), pause);
     set_all(Duration::ZERO);
     committed.map(drop).map_err(|failure| Halt::Wrong(format!("a slow payment ended with {failure}")))
 }

@@ -12,39 +12,51 @@ use std::{collections::BTreeMap, mem::discriminant};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Counter, call, readings::Positions};
+use super::{
+    Counter, call,
+    readings::{self, Positions, Untold},
+};
 use crate::{Answer, DatabaseId, Statement, catalog::Id};
 
 /// Where a counter stands: its last value, and whether that has been given out.
 pub(super) type Position = (i64, bool);
 
 /// What some statements in a row need of one sequence, beyond what they were granted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shortage {
     sequence: Id,
     pub(super) life: i64,
     /// How many calls it is for, in the statement that stopped and in each of those after it.
     calls: Vec<u32>,
     want: Want,
-    /// Where the run saw the counter, if it read it as a table.
-    pub(super) read: Option<Position>,
     /// That of the statement. The reservation runs on the newest version, which may be of another database.
     pub(crate) confined_to: Option<DatabaseId>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Want {
     Values,
     /// Calls of `setval`, the last of them with these arguments.
     Setting(Position),
     /// Where the counter really stands, since in the transaction's own version it may have been left here.
     Position(Position),
+    /// To [read](readings) these counters.
+    Readings(Untold),
 }
 
 impl Shortage {
     /// Whether it is for `setval`, whose effect should not rest on a version that may yet be lost.
     pub fn sets(&self) -> bool {
         matches!(self.want, Want::Setting(_))
+    }
+
+    /// Whether what it is given may depend on the reservation for `other`.
+    pub fn depends_on(&self, other: &Self) -> bool {
+        self.life == other.life || self.untold().is_some_and(|untold| untold.contains_key(&other.life))
+    }
+
+    pub(super) fn untold(&self) -> Option<&Untold> {
+        if let Want::Readings(untold) = &self.want { Some(untold) } else { None }
     }
 
     /// A statement, to be committed on its own, that does what is wanted. `seed` must be fresh.
@@ -54,6 +66,7 @@ impl Shortage {
         let statement = match self.want {
             Want::Values => reserve(self.calls.iter().copied().map(i64::from).sum()),
             Want::Position(_) => reserve(0),
+            Want::Readings(ref untold) => readings::query(untold),
             Want::Setting((last, called)) => {
                 call("SELECT WHERE bucketbound_set($1, $2, $3)", &[life, last, called.into()])
             }
@@ -69,14 +82,14 @@ impl Shortage {
     }
 
     /// Where the reservation has left the counter, if it moved that.
-    pub(super) fn moved_to(&self, reserved: &Answer) -> Option<Position> {
+    fn moved_to(&self, reserved: &Answer) -> Option<Position> {
         match self.want {
             Want::Values => {
                 let [next, increment, count, _] = numbers(reserved)?;
                 Some((next.wrapping_add(increment.wrapping_mul(count.wrapping_sub(1))), true))
             }
             Want::Setting(position) => Some(position),
-            Want::Position(_) => None,
+            Want::Position(_) | Want::Readings(_) => None,
         }
     }
 
@@ -88,7 +101,7 @@ impl Shortage {
             grants.known.0.extend(self.moved_to(reserved).map(|position| (self.life, position)));
         }
         let grant = |left, given| Grant { sequence: self.sequence, life: self.life, left, given };
-        let only = match (self.want, numbers(reserved)) {
+        let only = match (&self.want, numbers(reserved)) {
             (Want::Values, Some([mut next, increment, count, _])) => {
                 // Values that later statements got earlier are lower than these, and a session's values must rise.
                 for grants in later.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
@@ -110,7 +123,7 @@ impl Shortage {
                 return Some(());
             }
             (Want::Setting(_), _) if reserved.count == 1 => grant(*self.calls.first()?, Given::Settings),
-            (Want::Position(seen), Some([last, _, called, _])) => {
+            (&Want::Position(seen), Some([last, _, called, _])) => {
                 grant(0, Given::Position { seen: Some(seen), real: (last, called == 1) })
             }
             _ => return None,
@@ -134,8 +147,7 @@ pub(crate) struct Grants {
     given: Vec<Grant>,
     /// What it is to [read](super::readings) in place of these counters.
     pub(super) known: Positions,
-    /// What its first run read.
-    pub(super) read: Positions,
+    pub(super) is_answered: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,7 +168,7 @@ enum Given {
 
 impl Grants {
     pub fn none(transaction: u64) -> Self {
-        Self { transaction, given: Vec::new(), known: Positions::default(), read: Positions::default() }
+        Self { transaction, given: Vec::new(), known: Positions::default(), is_answered: false }
     }
 
     /// Its statement has been rolled back. A counter that it redefined is gone, so a replay may as well begin that
@@ -217,8 +229,6 @@ pub struct Lack {
     looks_ahead: bool,
     /// Where this run's grants have left each counter, by its life. The stored counters do not show that.
     granted: BTreeMap<i64, Position>,
-    /// The counters that this run has read as tables.
-    pub(super) read: Positions,
 }
 
 impl Lack {
@@ -238,9 +248,8 @@ impl Lack {
         let granted = self.granted.remove(&counter.life);
         let Some(shortage) = &mut self.shortage else {
             let (sequence, life) = (counter.sequence, counter.life);
-            self.shortage =
-                Some(Shortage { sequence, life, calls: vec![1], want, read: None, confined_to: None });
             self.looks_ahead = granted.is_some() && matches!(want, Want::Values);
+            self.shortage = Some(Shortage { sequence, life, calls: vec![1], want, confined_to: None });
             return granted;
         };
         let is_same = shortage.sequence == counter.sequence;
@@ -254,14 +263,21 @@ impl Lack {
         granted
     }
 
+    /// Notes a counter that was read without being known. What follows may rest on a value that is out of date.
+    pub(super) fn note_reading(&mut self, sequence: Id, life: i64, stored: Position) {
+        self.is_complete = true;
+        let want = Want::Readings(Untold::new());
+        let first = Shortage { sequence, life, calls: vec![1], want, confined_to: None };
+        if let Want::Readings(untold) = &mut self.shortage.get_or_insert(first).want {
+            untold.insert(life, (sequence, stored));
+        }
+    }
+
     /// Ends the statement at this index. If the run should stop, returns the shortage and the index of its
     /// first statement.
     pub fn end_statement(&mut self, index: usize, ends_run: bool) -> Option<(usize, Shortage)> {
-        if let Some(shortage) = &mut self.shortage {
-            shortage.read = self.read.0.get(&shortage.life).copied();
-        }
         if ends_run {
-            (self.granted, self.read) = Default::default();
+            self.granted.clear();
         }
         let shortage = self.shortage.as_mut()?;
         if self.looks_ahead && !self.is_complete && !ends_run {

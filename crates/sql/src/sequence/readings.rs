@@ -1,8 +1,8 @@
-//! Reading a sequence as a table, in an interactive transaction that also draws from it.
+//! Reading a sequence as a table, in an interactive transaction.
 //!
-//! Its reservations commit behind its back. Its own version does not show them, and the version that COMMIT runs it
-//! on shows them all, even to its earlier statements. So for a counter that it has moved, a new statement is told
-//! where that stands, and a replay is told what the first run read.
+//! As in PostgreSQL, that shows where the counter stands now, whoever has moved it since the transaction's snapshot.
+//! So a statement that reads one stops with a [`Shortage`], and runs again once it has been told. A replay is told the
+//! same, and so others' draws are no conflict.
 
 use std::collections::BTreeMap;
 
@@ -10,47 +10,54 @@ use serde::{Deserialize, Serialize};
 use values::{Result, Value};
 
 use super::{Shortage, grants::Position};
-use crate::{Answer, Statement, catalog::Id, sqlite::context::Context};
+use crate::{Answer, Arguments, Effect, Statement, catalog::Id, sqlite::context::Context};
 
 /// Where some counters stand, by their lives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Positions(pub(super) BTreeMap<i64, Position>);
 
-impl Positions {
-    /// Notes a reservation. Returns whether it is the first to move its counter.
-    pub fn note(&mut self, shortage: &Shortage, reserved: &Answer) -> bool {
-        shortage.moved_to(reserved).is_some_and(|position| self.0.insert(shortage.life, position).is_none())
+/// Counters that a run has read without being told of them: by their lives, each sequence and what its version has.
+pub(super) type Untold = BTreeMap<i64, (Id, Position)>;
+
+/// A query that reads these counters.
+pub(super) fn query(untold: &Untold) -> Statement {
+    let ids = Vec::from_iter(untold.values().map(|(id, _)| id.to_string()));
+    let mut arguments = Arguments::default();
+    arguments.push_string(&format!("{{{}}}", ids.join(",")));
+    let template = "SELECT count(pg_sequence_last_value(id::oid)) FROM unnest($1::int8[]) AS id";
+    Statement::new(template.into(), arguments, Effect::Read)
+}
+
+impl Shortage {
+    /// Whether it wants only to know where some counters stand.
+    pub fn only_reads(&self) -> bool {
+        self.untold().is_some()
+    }
+
+    /// Tells the statement that stopped, and those after it, what [`Shortage::reservation`] has read. A counter whose
+    /// life is over by now stays as their own version has it.
+    pub fn show(&self, statements: &mut [Statement], present: Option<&Answer>) {
+        let present = present.and_then(|answer| answer.read.as_deref());
+        for grants in statements.iter_mut().filter_map(|statement| statement.grants.as_mut()) {
+            for (life, (_, own)) in self.untold().into_iter().flatten() {
+                let position = present.and_then(|present| present.0.get(life)).unwrap_or(own);
+                // One that comes after a draw of the same batch has been told by that.
+                grants.known.0.entry(*life).or_insert(*position);
+            }
+        }
+    }
+}
+
+impl Answer {
+    pub fn has_read_sequence(&self) -> bool {
+        self.read.is_some()
     }
 }
 
 impl Statement {
-    /// Before its first run. `moved` is where its transaction's reservations have left their counters.
-    pub fn read_sequences_at(&mut self, moved: &Positions) {
-        self.grants.iter_mut().for_each(|grants| grants.known.clone_from(moved));
-    }
-
-    /// For one that comes no later than the first shortage of a counter. It runs again, perhaps on a version that
-    /// has the reservation.
-    pub fn read_sequence_before(&mut self, shortage: &Shortage) {
-        if let Some(grants) = &mut self.grants {
-            grants.known.0.extend(shortage.read.map(|position| (shortage.life, position)));
-        }
-    }
-
-    /// Once it has been answered.
-    pub fn keep_readings(&mut self, answer: &Answer, moved: &Positions) {
-        if let Some(grants) = &mut self.grants {
-            grants.read = answer.read.as_deref().cloned().unwrap_or_default();
-        }
-        self.repeat_readings(moved);
-    }
-
-    /// From now on a replay reads these counters as the first run did. Any other is compared like a row.
-    pub fn repeat_readings(&mut self, moved: &Positions) {
-        if let Some(grants) = &mut self.grants {
-            grants.known.clone_from(&grants.read);
-            grants.known.0.retain(|life, _| moved.0.contains_key(life));
-        }
+    /// Once it has been answered. From now on it reads what it has been told, and asks for no more.
+    pub fn keep_readings(&mut self) {
+        self.grants.iter_mut().for_each(|grants| grants.is_answered = true);
     }
 
     /// For a step that has been rolled back to a savepoint.
@@ -73,9 +80,13 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
     let stored =
         (if may_have_been_granted { last.int().max(ceiling.int()) } else { last.int() }, called.bool());
     let is_shared = made_in.is_null() || Some(made_in.int()) != counters.transaction();
-    let Some(grants) = counters.grants.as_ref().filter(|_| is_shared) else { return Ok(stored) };
-    let position = grants.known.0.get(&life.int()).copied().unwrap_or(stored);
-    counters.read.get_or_insert_default().0.insert(life.int(), position);
-    counters.lack.read.0.insert(life.int(), position);
-    Ok(position)
+    let Some(grants) = counters.grants.as_ref().filter(|_| is_shared) else {
+        counters.read.get_or_insert_default().0.insert(life.int(), stored);
+        return Ok(stored);
+    };
+    let known = grants.known.0.get(&life.int()).copied();
+    if known.is_none() && !grants.is_answered {
+        counters.lack.note_reading(id.int() as Id, life.int(), stored);
+    }
+    Ok(known.unwrap_or(stored))
 }

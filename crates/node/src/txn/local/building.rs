@@ -2,12 +2,16 @@
 //!
 //! Such a statement takes the lock at once and keeps it, as it does in PostgreSQL, so that it can
 //! [spill](pages::Spill). Readers go on, and the versions that it appends meanwhile all look the same to them.
+//!
+//! A lone COPY may be of any size. Its file does not show what defaults and indexes will add, so it also spills once
+//! it has turned out not to fit.
 
 use std::{pin::pin, sync::Arc};
 
 use pages::Image;
 use protocol::Tip;
 use tokio::sync::mpsc::unbounded_channel;
+use values::SqlState;
 
 use super::LocalTransactions;
 use crate::{
@@ -29,6 +33,12 @@ const LARGE_BYTES: u64 = 32 << 20;
 /// What is built, and what is sorted for it, may each be this many times the size of the database.
 const MOST_GROWTH: u64 = 4;
 
+fn is_lone_copy(part: &Part) -> bool {
+    part.earlier.is_empty()
+        && part.statements.iter().any(|statement| statement.copies_in())
+        && part.statements.iter().all(|statement| statement.copies_in() || statement.is_for_locks())
+}
+
 impl LocalTransactions {
     pub(super) fn should_spill(&self, shard: &Shard, part: &Part, goal: Goal) -> bool {
         // Migration tools hold an advisory lock, which every commit checks.
@@ -39,6 +49,24 @@ impl LocalTransactions {
             && part.depth == part.earlier.len()
             && self.shared.config.tuning.threads_may_block
             && shard.state.lock().history.tip_state().bytes_in_use() > LARGE_BYTES
+    }
+
+    /// Whether a lone COPY has failed for a reason that spilling may cure.
+    pub(super) fn has_outgrown_memory(
+        &self,
+        part: &Part,
+        goal: Goal,
+        executed: &Result<(Guard, Executed), Refusal>,
+    ) -> bool {
+        let error = match executed {
+            Ok((_, executed)) => executed.ran.results.error.as_ref(),
+            Err(Refusal::Failed(error)) => Some(&**error),
+            Err(_) => None,
+        };
+        error.is_some_and(|error| error.state == SqlState::OUT_OF_MEMORY || *error == sql::writes_too_much())
+            && is_lone_copy(part)
+            && goal == Goal::Commit
+            && self.shared.config.tuning.threads_may_block
     }
 
     /// Like [`Locker::run`](crate::shard::locker::Locker::run), but the tip that it returns is its own last spill.
@@ -52,8 +80,9 @@ impl LocalTransactions {
         lock.set_rank(Rank::SLOW);
         let mut tip = shard.tip(self.host.now())?;
         let (image, limits) = (tip.state.clone(), part.terms.limits);
-        let most_bytes = MOST_GROWTH * image.bytes_in_use();
-        let mut room = limits.max_size.map_or(most_bytes, |most| most.saturating_sub(image.bytes_in_use()));
+        let most_bytes = MOST_GROWTH * image.bytes_in_use().max(LARGE_BYTES);
+        let most_growth = if is_lone_copy(part) { u64::MAX } else { most_bytes };
+        let mut room = limits.max_size.map_or(most_growth, |most| most.saturating_sub(image.bytes_in_use()));
 
         let (send, mut spills) = unbounded_channel();
         let commit = move |image, delta| {

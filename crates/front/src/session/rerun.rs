@@ -1,0 +1,199 @@
+//! Running a transaction again after a conflict, while its client has heard nothing of it.
+//!
+//! Some statements make those before them run first, so even a transaction that arrived whole may run a step at a time,
+//! and find at COMMIT that its answers are out of date. The session then goes back to a [`Checkpoint`] and reads the same
+//! messages again. This time the transaction [goes first](Transaction::go_first) in its databases, or on a busy row it
+//! would lose every time.
+//!
+//! Nothing can be done twice that way. A conflict says for certain that nothing was committed. A checkpoint ends with any
+//! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
+
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use values::{Result, SqlError};
+
+use super::{
+    Position, SEND_BYTES, Session, advisory::Locks, oids::Origins, pending::sets_sequence, portal::Portals,
+    transaction::Block,
+};
+use crate::{
+    Backend, Routed, Transaction,
+    backend::is_conflict,
+    settings::{Scoped, Values},
+};
+
+/// One is enough, unless the transaction goes on to more databases each time, or has to wait for advisory locks.
+const MOST_RERUNS: u32 = 16;
+/// Beyond this, even the replies of a transaction that has written are sent before it ends.
+const MOST_HELD_BYTES: usize = 64 << 20;
+
+/// The session as it was before anything of its transaction had run. [`Statements`](super::Statements) keep their own.
+pub struct Checkpoint<T> {
+    position: Position,
+    /// Where the replies ended, and their size with the rows that are left for later.
+    replies: (usize, usize),
+    block: Block<T>,
+    opens_block: bool,
+    settings: Scoped,
+    told: Option<Values>,
+    portals: Portals,
+    drew: sql::CurrentValues,
+    locks: Locks,
+    origins: Origins,
+    runs: Runs,
+}
+
+/// What the runs so far have shown.
+#[derive(Default)]
+struct Runs {
+    conflicts: u32,
+    /// Those that it has used a step at a time, and in which its role may keep writers waiting.
+    databases: BTreeSet<Arc<str>>,
+    has_written: bool,
+    /// Another run would have to set the same value, which is unlikely after a conflict.
+    has_set_sequence: bool,
+    is_spent: bool,
+}
+
+impl Runs {
+    /// One that only reads keeps nobody waiting. Its next run reads all its databases at one moment.
+    fn goes_first(&self) -> bool {
+        self.has_written
+            && (self.conflicts > 0 || self.has_set_sequence || self.is_spent)
+            && !self.databases.is_empty()
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// Unless there is one already, or it is too late.
+    pub(super) fn set_checkpoint(&mut self, position: Position) {
+        let is_amid_messages =
+            self.skipping || self.in_doubt.is_some() || self.copying.is_some() || self.portals.is_any_bound();
+        if self.checkpoint.is_some() || is_amid_messages || self.has_begun_to_run() {
+            return;
+        }
+        self.statements.set_checkpoint();
+        self.checkpoint = Some(Checkpoint {
+            position,
+            replies: (self.replies.bytes.len(), self.replies.size_in_bytes()),
+            block: self.block.before_running(),
+            opens_block: self.opens_block,
+            settings: self.settings.clone(),
+            told: self.told.clone(),
+            portals: self.portals.clone(),
+            drew: self.drew.clone(),
+            locks: self.locks.clone(),
+            origins: self.origins.clone(),
+            runs: Runs::default(),
+        });
+    }
+
+    /// A savepoint counts, since it remembers its place in the first run.
+    fn has_begun_to_run(&self) -> bool {
+        !self.pending.is_empty() || self.block.interactive.is_some() || self.block.savepoint.is_some()
+    }
+
+    /// Whether no later checkpoint could take the place of this one.
+    fn needs_checkpoint(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|it| it.runs.conflicts > 0 || self.has_begun_to_run())
+    }
+
+    pub(super) fn end_checkpoint(&mut self) {
+        if self.checkpoint.is_some() {
+            self.checkpoint = None;
+            self.statements.end_checkpoint();
+            self.give_way();
+            self.forget_unused_holds();
+        }
+    }
+
+    /// Ends it if the next statement can set another.
+    pub(super) fn move_checkpoint_on(&mut self) {
+        if !self.needs_checkpoint() {
+            self.end_checkpoint();
+        }
+    }
+
+    pub(super) fn spend_checkpoint(&mut self) {
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.runs.is_spent = true);
+    }
+
+    /// Whether the replies should wait for the rest of the transaction, if that has arrived.
+    pub(super) fn holds_replies_back(&self) -> bool {
+        self.checkpoint.as_ref().filter(|_| self.needs_checkpoint()).is_some_and(|checkpoint| {
+            let most = if checkpoint.runs.has_written { MOST_HELD_BYTES } else { SEND_BYTES };
+            self.replies.size_in_bytes() <= checkpoint.replies.1 + most
+        })
+    }
+
+    pub(super) fn goes_first(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.goes_first())
+    }
+
+    /// For statements that are about to run a step at a time.
+    pub(super) fn note_steps(&mut self, statements: &[Routed]) {
+        let Some(mut checkpoint) = self.checkpoint.take() else { return };
+        for Routed { database, statement, terms } in statements {
+            let is_own_business = statement.is_for_locks() || database.starts_with("pg_");
+            if terms.as_of.is_none() && !is_own_business && self.may_write(database) {
+                checkpoint.runs.databases.insert(database.clone());
+            }
+        }
+        checkpoint.runs.has_written |= self.block.has_written;
+        checkpoint.runs.has_set_sequence |= sets_sequence(statements);
+        self.checkpoint = Some(checkpoint);
+    }
+
+    /// Readies the interactive transaction for these statements. If what follows `is_final`, there will be no other
+    /// run, so it goes first already, and meets any conflict now.
+    pub(super) async fn get_ready(
+        &mut self,
+        statements: &[Routed],
+        is_final: bool,
+        limit: Option<Duration>,
+    ) -> Result<()> {
+        self.note_steps(statements);
+        let Some(Checkpoint { runs, .. }) = &mut self.checkpoint else { return Ok(()) };
+        let was_spent = runs.is_spent;
+        runs.is_spent |= is_final;
+        if let Some(transaction) = self.block.interactive.as_mut().filter(|_| runs.goes_first()) {
+            let going = pin!(transaction.go_first(&runs.databases, &self.cancel).boxed());
+            self.watch.limit(limit, &self.cancel, going).await.inspect_err(|_| runs.is_spent = was_spent)?;
+        }
+        Ok(())
+    }
+
+    /// Before the session itself does something that must not be done twice.
+    pub(super) async fn commit_to_this_run(&mut self) -> Result<()> {
+        self.move_checkpoint_on();
+        self.get_ready(&[], true, self.time_limit()).await
+    }
+
+    /// For a session that is about to wait for others, who may be waiting for it.
+    pub(super) fn give_way(&mut self) {
+        self.block.interactive.iter_mut().for_each(Transaction::give_way);
+    }
+
+    /// Goes back to the checkpoint, if that is the cure for `error`.
+    pub(super) fn run_again(&mut self, error: &SqlError) -> bool {
+        let is_wanted = !self.cancel.initialized() && !self.seat.line.ended.initialized();
+        let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| is_conflict(error) && is_wanted) else {
+            return false;
+        };
+        let runs = &mut checkpoint.runs;
+        if runs.is_spent || runs.conflicts == MOST_RERUNS || !self.locks.go_back_to(&checkpoint.locks) {
+            return false;
+        }
+        runs.conflicts += 1;
+        self.replies.split_off(checkpoint.replies.0);
+        self.statements.go_back_to_checkpoint();
+        (self.position, self.opens_block) = (checkpoint.position, checkpoint.opens_block);
+        (self.block, self.portals) = (checkpoint.block.before_running(), checkpoint.portals.clone());
+        self.block.interactive = runs.has_set_sequence.then(|| self.backend.begin_again());
+        (self.settings, self.told) = (checkpoint.settings.clone(), checkpoint.told.clone());
+        (self.drew, self.origins) = (checkpoint.drew.clone(), checkpoint.origins.clone());
+        (self.copying, self.dump, self.skipping) = (None, None, false);
+        true
+    }
+}

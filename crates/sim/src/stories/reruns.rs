@@ -1,0 +1,132 @@
+//! Transactions that arrive whole, but must run a step at a time, pay from rows that plain writes keep busy.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+};
+
+use futures::{future::try_join_all, join};
+use lab::client::{Failure, Statement, Style};
+
+use super::Step;
+use crate::{Cluster, Halt, millis, secs, storm::storm};
+
+/// What goes between the halves of a payment. Each makes the first half run before the end is in sight.
+const FORMS: [&str; 12] = [
+    "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)",
+    "SELECT pg_advisory_xact_lock(2)",
+    "DECLARE c CURSOR FOR TABLE sums; FETCH c",
+    "SET LOCAL bucketbound.as_of = 'now'; SELECT count(*) FROM pg_class; RESET bucketbound.as_of",
+    "SAVEPOINT a; SELECT setval('unused', 5)",
+    "SAVEPOINT a; UPDATE sums SET n = -1; ROLLBACK TO a",
+    "SELECT nextval('ids'); SELECT currval('ids')",
+    "SELECT nextval('ids'); SELECT lastval(); SELECT setval('unused', 5); SELECT currval('unused')",
+    "EXPLAIN ANALYZE TABLE sums",
+    "SELECT 1 FROM pg_database WHERE datname = 'd2'",
+    "SELECT count(*) FROM pg_roles",
+    "COMMENT ON TABLE sums IS 'x'; PREPARE p AS TABLE sums; DEALLOCATE p",
+];
+
+struct Ledger<'a> {
+    cluster: &'a Cluster,
+    is_calm: bool,
+    is_over: Cell<bool>,
+    /// By its key, whether each payment was committed, if its client knows.
+    outcomes: RefCell<BTreeMap<i64, Option<bool>>>,
+}
+
+pub async fn a_whole_transaction_never_conflicts(cluster: &Cluster) -> Step {
+    pay_during(cluster, true, async {
+        cluster.sleep(secs(6)).await;
+        Ok(())
+    })
+    .await
+}
+
+pub async fn no_rerun_pays_twice(cluster: &Cluster) -> Step {
+    pay_during(cluster, false, storm(cluster)).await
+}
+
+async fn pay_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Output = Step>) -> Step {
+    for database in ["d0", "d1"] {
+        let mut client = cluster.log_in_to(0, database).await.map_err(|_| Halt::Astray)?;
+        let create = "CREATE TABLE sums AS SELECT 0::int8 AS n; CREATE TABLE keys (key int8); \
+                      CREATE SEQUENCE ids; CREATE SEQUENCE unused";
+        client.query(create).await.map_err(|_| Halt::Astray)?;
+    }
+    let ledger = Ledger { cluster, is_calm, is_over: Cell::default(), outcomes: RefCell::default() };
+    let weather = async {
+        let ended = weather.await;
+        ledger.is_over.set(true);
+        ended
+    };
+    let (ended, paid) = join!(weather, try_join_all((0..7).map(|client| ledger.keep_paying(client < 3))));
+    paid.and(ended)?;
+    ledger.audit().await
+}
+
+impl Ledger<'_> {
+    async fn keep_paying(&self, is_plain: bool) -> Step {
+        while !self.is_over.get() {
+            self.cluster.world.timeout(secs(60), self.pay(is_plain)).await.transpose()?;
+            self.cluster.sleep(millis(5) + self.cluster.dice.up_to(millis(20))).await;
+        }
+        Ok(())
+    }
+
+    async fn pay(&self, is_plain: bool) -> Step {
+        let (dice, key) = (&self.cluster.dice, self.outcomes.borrow().len() as i64);
+        self.outcomes.borrow_mut().insert(key, None);
+        let [near, far] = dice.pick(&[["d0", "d1"], ["d1", "d0"]]);
+        let Ok(mut client) = self.cluster.log_in_to(dice.within(self.cluster.machines()), near).await else {
+            return Ok(());
+        };
+        let half = |schema: &str| {
+            format!(
+                "UPDATE {schema}.sums SET n = n + 1 RETURNING n; INSERT INTO {schema}.keys VALUES ({key})"
+            )
+        };
+        let form = if is_plain { "SELECT 1" } else { dice.pick(&FORMS) };
+        let script = format!("BEGIN; {}; {form}; {}; COMMIT", half("public"), half(&format!("{far}.public")));
+        let statements = Vec::from_iter(script.split("; ").map(Statement::new));
+        let outcome = match client.send(dice.pick(&[Style::Text, Style::Pipeline]), &statements).await {
+            Ok(_) => Some(true),
+            Err(Failure::Refused(refusal)) if self.is_calm => {
+                return Err(Halt::Wrong(format!("{script} gave {refusal}")));
+            }
+            Err(Failure::Refused(_) | Failure::NeverSent(_)) => Some(false),
+            Err(Failure::Unknown(_)) => None,
+        };
+        self.outcomes.borrow_mut().insert(key, outcome);
+        Ok(())
+    }
+
+    /// Each payment is in both databases once, or in neither.
+    async fn audit(&self) -> Step {
+        let read = "TABLE d0.keys; TABLE d1.keys; TABLE d0.sums; TABLE d1.sums";
+        let mut answers = None;
+        let has_read = async || {
+            let node = self.cluster.dice.within(self.cluster.machines());
+            answers = async { self.cluster.log_in(node).await?.query(read).await }.await.ok();
+            answers.is_some()
+        };
+        self.cluster.expect(has_read).await?;
+        let column = |at: usize| {
+            let rows = answers.iter().flat_map(|answers| &answers[at].rows);
+            Vec::from_iter(rows.filter_map(|row| row.integer(0)))
+        };
+        let (keys, sums) = ([column(0), column(1)], [column(2), column(3)]);
+        for (key, outcome) in self.outcomes.borrow().iter() {
+            let counts = keys.each_ref().map(|keys| keys.iter().filter(|it| *it == key).count());
+            if !matches!((outcome, counts), (Some(true) | None, [1, 1]) | (Some(false) | None, [0, 0])) {
+                return Err(Halt::Wrong(format!(
+                    "payment {key} was told {outcome:?}, and is there {counts:?} times"
+                )));
+            }
+        }
+        match sums.iter().all(|sum| *sum == [keys[0].len() as i64]) {
+            true => Ok(()),
+            false => Err(Halt::Wrong(format!("{} payments came to {sums:?}", keys[0].len()))),
+        }
+    }
+}
