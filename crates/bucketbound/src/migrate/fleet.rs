@@ -205,7 +205,8 @@ impl Fleet {
             && ledger::was_too_large(file, error)
         {
             ledger::record_failure(session, file, &error.to_string()).await?;
-            (outcome, recorded_schema) = (ledger::apply_large(session, file).await, None);
+            (outcome, recorded_schema) =
+                (ledger::apply_large(session, file, &self.files[..next]).await, None);
         }
         let error = match outcome {
             Ok(()) => {

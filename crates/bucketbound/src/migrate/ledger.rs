@@ -138,11 +138,14 @@ pub fn was_too_large(file: &File, error: &Error) -> bool {
 
 /// A node builds an index of any size only in a transaction of nothing but CREATE INDEX and ALTER TABLE.
 /// So this claims the file with an ALTER TABLE, which marks the line of its failure as applied. The guard
-/// is the division, which fails if that line has been marked already.
-pub async fn apply_large(session: &mut Session<'_>, file: &File) -> Result<(), Error> {
+/// is a division, which fails if that line has been marked already. Whoever has deleted it has applied some
+/// file that does not come `before`, so the other division fails on that one's line.
+pub async fn apply_large(session: &mut Session<'_>, file: &File, before: &[File]) -> Result<(), Error> {
     let File { version, checksum, .. } = file;
+    let known = Vec::from_iter(before.iter().chain([file]).map(|file| file.version.to_string())).join(", ");
     let claim = format!(
         "ALTER TABLE {TABLE} ALTER applied_at TYPE timestamptz USING CASE
+             WHEN 1 / (applied_at IS NULL OR version IN ({known}))::int = 0 THEN NULL
              WHEN version <> {version} THEN applied_at
              WHEN 1 / (applied_at IS NULL AND checksum = '{checksum}')::int = 1 THEN now() END"
     );

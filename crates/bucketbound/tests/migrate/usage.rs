@@ -228,6 +228,19 @@ async fn a_file_builds_an_index_larger_than_memory_allows_once() -> Result<()> {
     }
     // Without a name, a second run would make a second index.
     fleet.write("1_index.sql", "SET statement_timeout = 0; CREATE INDEX ON notes ((v || v || v))");
+    // A run with another folder takes the line of the first attempt's failure away, before the second can mark it.
+    let gate = crate::gate::Gate::before(fleet.cluster.node(0).sql, 1).await?;
+    let run = fleet.spawn(&[gate.address], "");
+    gate.await_arrivals(2).await?;
+    fleet.sql("UPDATE m01.bucketbound_migrations SET version = 0, applied_at = now()").await?;
+    gate.open();
+    run.ended().await.exits(1);
+    assert_eq!(
+        fleet.sql("SELECT count(*) FROM pg_indexes WHERE schemaname = 'm01' AND tablename = 'notes'").await?,
+        "0"
+    );
+    fleet.sql("DROP TABLE m01.bucketbound_migrations").await?;
+
     let gate = crate::gate::Gate::before(fleet.cluster.node(0).sql, 1).await?;
     let run = fleet.spawn(&[gate.address], "");
     gate.await_arrivals(2).await?;
