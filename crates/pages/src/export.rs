@@ -75,6 +75,11 @@ impl Past {
             if (replayed.page_count(), replayed.header()) != (later.page_count, later.image().header()) {
                 return Err(later.corrupt("its changes do not lead to it".into()));
             }
+            // The moments of a fork before its own first snapshot stand on its origin, which a replay only names.
+            if replayed.0.base.as_ref().is_some_and(|base| base.held_by.is_some()) {
+                let lost = replayed.audit().await?.into_iter().find(|key| !is_stored(key));
+                lost.map_or(Ok(()), |key| Err(PageError::Missing(key)))?;
+            }
             let Some(earlier) = earlier else { return Ok(()) };
             later = earlier;
         }

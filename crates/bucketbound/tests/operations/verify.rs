@@ -136,6 +136,36 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn it_names_a_copy_whose_past_stands_on_a_lost_snapshot() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let mut options = without_latency(dir.path(), 1);
+    options.nodes[0].args.push("--snapshot-after=1s".into());
+    let cluster = Cluster::start(options).await?;
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    let keys = async |part: &str| {
+        Vec::from_iter(
+            bucket.list("", None).await.into_iter().map(|it| it.key).filter(|key| key.contains(part)),
+        )
+    };
+    let mut client = connect(&cluster, 0).await?;
+    create_large(&mut client, "shop").await?;
+    // The first of these may have begun before the rows were there.
+    for _ in 0..2 {
+        let made = keys("/shop/image/").await.len();
+        insist(&mut client, "UPDATE shop.notes SET note = note || 'x' WHERE id = 1").await?;
+        eventually("it has another snapshot", async || Ok(keys("/shop/image/").await.len() > made)).await?;
+    }
+    insist(&mut client, "CREATE DATABASE branch TEMPLATE shop").await?;
+    eventually("the copy has its own", async || Ok(!keys("/branch/image/").await.is_empty())).await?;
+    cluster.node(0).kill().await;
+
+    bucket.delete(keys("/shop/image/").await).await;
+    let report: Value = serde_json::from_slice(&command(&cluster, &["verify", "--json"]).await?.stdout)?;
+    assert!(report["problems"].as_array().unwrap().iter().any(|it| it["database"] == "branch"), "{report}");
+    Ok(())
+}
+
 /// Nothing of the database has committed, so its pages are in the bucket without a snapshot or a log entry.
 #[tokio::test(flavor = "multi_thread")]
 async fn it_passes_the_pages_of_a_first_transaction_that_never_reached_the_log() -> Result<()> {
