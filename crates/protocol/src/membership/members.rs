@@ -31,6 +31,9 @@ const OUTDATED_BY: Duration = Duration::from_secs(6);
 /// The bucket's clock may be wrong too, so after this long we do not ask it.
 const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 
+/// After this long without a listing, a heartbeat's counter may have come so far round that it seems to be behind.
+const FORGET_BEATS_AFTER: Duration = BEAT_EVERY.saturating_mul(30);
+
 struct Watched {
     member: Member,
     /// The newest heartbeat that a listing has shown.
@@ -323,8 +326,8 @@ impl Members {
         let (now, me, mut state) = (self.host.now(), self.log.writer(), self.state.lock());
         // A longer gap between listings means that we were paused or cut off ourselves, so it must not
         // count against our peers.
-        let watched_for =
-            state.listed_at.replace(now).map_or(Duration::ZERO, |last| (now - last).min(2 * WATCH_EVERY));
+        let since_last = state.listed_at.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let watched_for = since_last.min(2 * WATCH_EVERY);
         state.listing_since = None;
         if !seen.contains_key(&me) {
             self.log.end("our peers have removed us");
@@ -338,6 +341,9 @@ impl Members {
             let (location, beat) = marks.beat.unwrap_or_default();
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
             watched.announced = marks.gone;
+            if since_last > FORGET_BEATS_AFTER && node != me {
+                (watched.stored, watched.newest, watched.member.cordoned) = (None, beat, beat.cordoned);
+            }
             watched.hear(beat);
             if watched.stored.is_some_and(|last| !beat.is_after(last)) && node != me {
                 watched.still_for += watched_for;
