@@ -8,11 +8,10 @@ every writer on the node got 40001, even after a restart. And a database that co
 **Fix.** While a database's last snapshot has failed on an object, its writes get that error, and its changes no longer count against other writers. It can still be read, and
 dropped. The snapshot is tried every 10 s, so restoring the object ends this. What it had changed by then stays in memory, beyond the node's budget.
 
-A transaction that only drops a database, and finds it unreadable, has its owner give up what it holds. The owner publishes a snapshot of a *condemned* database, which refuses
-every statement but a drop, at every past moment too. The drop then runs as usual, with its grants. If it fails, the database stays condemned until it is dropped again.
+A transaction that only drops a database, and finds it unreadable, has its owner open a *condemned* stand-in, which refuses every statement but a drop, at every past moment too.
+The drop then runs as usual, with its grants, and [gives up nothing unless it commits](bug-a-failed-drop-gives-up-a-damaged-database.md).
 Its earlier objects stay for the retention, though no moment reads them. This adds one request to the peer format.
 
-It needs the last owner fenced. So it does not help while that owner's whole log cannot be recovered, or while the newest lease is lost. Nor does it help a database that opens, and
-whose catalog cannot be read.
+It needs the last owner fenced, [though its log may be unreadable](bug-an-unreadable-log-could-not-be-fenced.md). It does not help a database that opens, and whose catalog cannot be read.
 
 **Tests.** `a_database_that_can_have_no_snapshot_stops_only_its_own_writers_and_can_be_dropped` and `a_database_that_cannot_be_opened_can_be_dropped_and_its_name_used_again`.

@@ -6,6 +6,10 @@
 
 **Fix.** All who wait share a failure as they do a success, and the wait ends as soon as the term is found unreadable. It costs nothing.
 
-**Still open.** The log's other databases stay out until the object is restored. Its final truncation point must say which prepares count, and cannot be changed afterwards.
+**The log's other databases** stayed out all the same, because its final truncation point had to say which prepares count. It now lists those that it could not decide, and keeps their entries.
+Whoever takes over one of their databases reads the term again, and is refused until that is restored. The others never look. A sound log's point grows by one byte.
 
-**Tests.** `all_who_wait_for_a_damaged_decision_are_soon_told`, and `known_bug_a_damaged_decision_stops_every_database_of_a_dead_node`.
+**Still open.** A damaged batch, segment index or truncation point keeps all of its log's databases out. Any of them may have had a commit there, and only that object said which. The next batch
+could repeat their names, but that would add to every commit, and do nothing for the last one.
+
+**Tests.** `all_who_wait_for_a_damaged_decision_are_soon_told`, `a_damaged_decision_stops_only_the_databases_of_its_payments`, and `known_bug_a_damaged_batch_stops_every_database_of_a_dead_node`.

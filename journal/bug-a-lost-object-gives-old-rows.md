@@ -25,18 +25,8 @@ would still miss a holder that is alive.
 is a LIST and not a GET, and changing it takes a LIST too. A truncation point lists all its writer's databases and not the first 10,000, at about ten bytes each.
 No object changes its format, and older buckets stay readable: a database gets its witness when it is next opened.
 
-**What nothing can show.** In these cases the bucket is just as it would be if the object had never been written, which a crash can bring about. Only a second write before
-each acknowledgment could tell the two apart, and that is keeping a second copy, which is the bucket's own job.
+**What this left.** A log's last 16 batches and a term's last decision, which are in [a later fix](bug-a-lost-last-object-halved-a-payment.md), and
+[the newest lease and retention record](bug-a-lost-lease-or-retention-record-went-unmissed.md). That also replaced the witness that is described here.
 
-- One of a log's last 16 batches, unless a later entry of the same database shows it. Its commits are undone, and if it held a prepare, half a payment is:
-  a decision does not say where its prepares are.
-- A term's last decision, while the payments that only it lists have not been noted or compacted in their logs. They are undone.
-- The newest retention record. The one before it counts again.
-
-That is true of the objects as they are. [A second reading](second-reading-storage.md) says what other formats could show.
-
-One case can be seen, but only by `verify`, which reads everything: one log has noted a payment's commit, the other has not, and the last decision is lost. Whoever recovers
-the second log does not know which the first is.
-
-**Tests.** `sim/tests/lost_objects.rs` has one for each loss, and three that are expected to fail. The story `the_bucket_loses_one_object` loses objects of every kind
+**Tests.** `sim/tests/lost_objects.rs` has one for each loss. The story `the_bucket_loses_one_object` loses objects of every kind
 after a crash under load. `commit/log.rs` and `a_lost_record_does_not_hide_the_later_ones` have the rest.

@@ -5,10 +5,9 @@ Someone who had written none of those fixes read them in order to break them.
 ## What broke
 
 - [Dropping a damaged template destroyed its sound copies.](bug-a-lost-manifest-unpins-its-pages.md) Fixed.
-- [A drop that could never commit gave up a damaged database, and its objects went at once.](bug-a-failed-drop-gives-up-a-damaged-database.md) Fixed, but for a drop that is interrupted.
+- [A drop that could never commit gave up a damaged database, and its objects went at once.](bug-a-failed-drop-gives-up-a-damaged-database.md) Fixed.
 - No commit waits for its database's witness, and a late repeat of an earlier one can replace it. A lost lease then undoes its epoch with no error, unless a snapshot or a recovered
-  log shows it. So it does for a database that has not been opened since before there were witnesses. Open: `known_bug_a_lost_lease_goes_unmissed_if_its_witness_is_behind`.
-  A create-only witness for each epoch, stored before the first answer, would close it.
+  log shows it. So it does for a database that has not been opened since before there were witnesses. [Fixed.](bug-a-lost-lease-or-retention-record-went-unmissed.md)
 
 ## What held
 
@@ -23,7 +22,7 @@ Someone who had written none of those fixes read them in order to break them.
 ## The three losses that nothing shows
 
 The argument is sound for the objects as they are, and in any format for a log's very last batch, a term's very last decision and a retention record that nothing has yet followed. It claims too much beyond that.
-These have not been tried, and each changes a format:
+These [have since been built](bug-a-lost-last-object-halved-a-payment.md):
 
 - A batch could say how far its log was stored when it was sent. Of the last 16, only those that no later batch had seen stored could then go unmissed.
 - No crash leaves a committed decision without one of its prepares. If a decision gave the furthest position that it relies on in each log, and recovery read the last decisions, half a payment would be an error.

@@ -5,8 +5,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 3] = *b"BKB";
-/// Raised whenever a stored format changes. A node refuses any other.
-pub const FORMAT: u8 = 9;
+/// Raised whenever a stored format changes. A node refuses any that it does not [know](is_known).
+pub const FORMAT: u8 = 10;
+/// It lacks only the last fields of some values. We read those as zero, or empty.
+const OLDEST_FORMAT: u8 = 9;
+/// Enough for those fields.
+const PADDING: [u8; 8] = [0; 8];
 /// The magic, the format, and the checksum of all that follows.
 pub const HEADER: usize = 12;
 /// What follows the header is a Zstandard frame if it begins with this, and otherwise a size and an LZ4 block.
@@ -60,7 +64,20 @@ pub fn is_intact(bytes: &[u8]) -> bool {
 
 /// `key` only names the object in an error.
 pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt> {
-    postcard::from_bytes(&inflate(key, bytes)?).map_err(|error| Corrupt::new(key, error))
+    let mut plain = inflate(key, bytes)?;
+    if is_outdated(bytes) {
+        plain.extend(PADDING);
+    }
+    postcard::from_bytes(&plain).map_err(|error| Corrupt::new(key, error))
+}
+
+pub fn is_known(format: u8) -> bool {
+    (OLDEST_FORMAT..=FORMAT).contains(&format)
+}
+
+/// Whether a sound envelope is in an earlier format than ours.
+pub(crate) fn is_outdated(bytes: &[u8]) -> bool {
+    bytes[3] < FORMAT
 }
 
 /// The value as it was serialized.
@@ -69,8 +86,9 @@ pub fn inflate(key: &str, bytes: &[u8]) -> Result<Vec<u8>, Corrupt> {
     if bytes.len() < HEADER + 4 || bytes[..3] != MAGIC {
         return Err(corrupt(&"it is not a Bucketbound object"));
     }
-    if bytes[3] != FORMAT {
-        return Err(corrupt(&format!("it has format {}, and this build knows only {FORMAT}", bytes[3])));
+    if !is_known(bytes[3]) {
+        let known = format!("{OLDEST_FORMAT} to {FORMAT}");
+        return Err(corrupt(&format!("it has format {}, and this build knows only {known}", bytes[3])));
     }
     if !is_intact(bytes) {
         return Err(corrupt(&"its checksum is wrong"));
@@ -102,6 +120,14 @@ mod tests {
                 assert_eq!(unwrap("key", &wrapped), Ok(value.clone()));
             }
         }
+    }
+
+    #[test]
+    fn fields_that_the_oldest_format_lacks_are_empty() {
+        let mut old = wrap(&7u64).to_vec();
+        assert!(unwrap::<(u64, Vec<u8>)>("key", &old).is_err());
+        old[3] = OLDEST_FORMAT;
+        assert_eq!(unwrap("key", &old), Ok((7u64, Vec::<u8>::new())));
     }
 
     #[test]

@@ -14,12 +14,17 @@ use crate::{
 pub const FORMAT_KEY: &str = "cluster/format";
 
 impl Bucket {
-    /// Fails if the cluster is in another format. An empty bucket gets ours.
+    /// Fails if the cluster is in a format that we do not know. Otherwise it gets ours, which keeps earlier builds out.
     pub async fn adopt_format(&self) -> Result<(), String> {
-        check(&self.get_or_create(FORMAT_KEY, envelope::wrap(&())).await)
+        let found = self.get_or_create(FORMAT_KEY, envelope::wrap(&())).await;
+        check(&found)?;
+        if envelope::is_outdated(&found) {
+            self.put(FORMAT_KEY, envelope::wrap(&())).await;
+        }
+        Ok(())
     }
 
-    /// Fails unless there is a cluster here, in our format. Writes nothing.
+    /// Fails unless there is a cluster here, in a format that we know. Writes nothing.
     pub async fn check_format(&self) -> Result<(), String> {
         let found = self.get(FORMAT_KEY).await;
         check(&found.ok_or_else(|| format!("no cluster lives there: object {FORMAT_KEY} is missing"))?)

@@ -21,10 +21,10 @@ impl Handler for Incarnation {
             Request::Owner { shard, task, creates, resolve } => {
                 Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
             }
-            Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter } => {
+            Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters } => {
                 let deadline = has_slow_voter.then(|| self.decisions.allow_for_slow_voter());
                 Box::pin(async move {
-                    plain(self.participant.prepare(hold, txn, stamp, goal, reached, deadline).await)
+                    plain(self.participant.prepare(hold, (txn, voters), stamp, goal, reached, deadline).await)
                 })
             }
             Request::Term { least } => Box::pin(async move { plain(self.sequencing.offer_term(least)) }),
@@ -72,7 +72,10 @@ impl Handler for Incarnation {
                 self.pins.remove(pin);
                 ended.inspect(|&transaction| self.turns.waste(transaction));
             }
-            Notice::Decided(txn, decision) => self.decisions.learn(txn, decision),
+            Notice::Decided(txn, decision, stored_below) => {
+                self.decisions.hear(txn.term, stored_below);
+                self.decisions.learn(txn, decision);
+            }
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
             Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
             Notice::AlsoStalled(node) => self.watchdog.note_stalled(node),
@@ -142,6 +145,7 @@ impl Incarnation {
             return Response { result, heat: shard.map(|shard| shard.heat()) };
         }
         let shard = shard.expect("only a plan goes on without its shard");
+        let may_commit = !task.is_repeatable() && !matches!(task, Task::Step { .. });
         // All but the commonest task are boxed, to keep its future small.
         let result = match task {
             Task::Run(part, goal, waited) => self.local.run_alone(&shard, part, goal, waited, cancel).await,
@@ -200,6 +204,13 @@ impl Incarnation {
             Task::Revision => Ok(Reply::Revision(shard.revision())),
             Task::Exists => Box::pin(self.local.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,
+        };
+        let result = match may_commit && result.is_ok() && !shard.witnessed.initialized() {
+            true => Box::pin(self.health.within_deadline(shard.witnessed.wait()))
+                .await
+                .map_err(Refusal::Unknown)
+                .and(result),
+            false => result,
         };
         Response { result, heat: Some(shard.heat()) }
     }

@@ -98,12 +98,12 @@ impl Incarnation {
     async fn begin(shared: &Arc<Shared>, handicap: Handicap) -> Arc<Self> {
         let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
         let me = IncarnationId(host.random());
-        let log = Log::start(&host, &bucket, &shared.clock, me, &shared.config.tuning.protocol);
+        let decisions = Decisions::new(&host, &bucket);
+        let log = Log::start(&host, &bucket, &shared.clock, &decisions, me, &shared.config.tuning.protocol);
         let cordoned = handicap.is_cut_off || handicap.stall.is_some();
         let began = host.now();
         let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
         let joined_in = host.now() - began;
-        let decisions = Decisions::new(&host, &bucket);
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
         incarnation.start_tasks(cx, handicap);
@@ -145,8 +145,8 @@ impl Incarnation {
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
         let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
         let announcer = peers.clone();
-        let announce = Box::new(move |txn: TxnId, decision| {
-            announcer.tell(txn.coordinator, Notice::Decided(txn, decision))
+        let announce = Box::new(move |txn: TxnId, decision, stored_below| {
+            announcer.tell(txn.coordinator, Notice::Decided(txn, decision, stored_below))
         });
         let sequencing =
             Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));

@@ -12,7 +12,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use bucket::envelope::FORMAT;
+use bucket::envelope::{self, FORMAT};
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -138,7 +138,7 @@ pub fn unpack(nonce: u64, first: usize, bytes: &Bytes) -> Result<Vec<Packed>, St
 }
 
 fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {
-    content.try_get_u8().ok().filter(|&format| format == FORMAT)?;
+    content.try_get_u8().ok().filter(|&format| envelope::is_known(format))?;
     for _ in 0..content.try_get_u16_le().ok()? {
         pages.push(read_record(&mut content)?.0);
     }

@@ -295,9 +295,7 @@ impl Manifest {
         if head_bytes(head) != Some(head.len()) {
             return Err(Corrupt::new(key, "its head has the wrong length"));
         }
-        let wrapped = &head[LENGTH_BYTES..];
-        let (mut manifest, holds_deleted): (Self, _) = envelope::unwrap(key, wrapped)
-            .or_else(|_| envelope::unwrap(key, wrapped).map(|earlier| (earlier, false)))?;
+        let (mut manifest, holds_deleted): (Self, _) = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
         Arc::make_mut(&mut manifest.root).holds_deleted = holds_deleted;
         let (root, era) = (&manifest.root, manifest.era);
         let sound = SnapshotName::from_key(key) == Some(manifest.name)

@@ -1,12 +1,12 @@
 //! An offline check of the protocol's objects against their checksums, their keys and each other.
 //!
-//! Recovery sees only the objects that it needs, so it takes a missing last position for the end of the
-//! log, and a missing last decision for an abort. A lost object can be detected only from what other
+//! Recovery sees only the objects that it needs, and those that are likely to speak of them. A lost object
+//! can be detected only from what other
 //! objects say about it. A log entry names its writer's epoch and a version that had settled, and a batch
 //! records decisions. Those facts were true when they were written, even in a batch that never counted, so the
 //! rest of the bucket must still agree with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use crate::{
     commit::{self, set::TxnSet},
     keys,
     names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version},
-    ownership::{Lease, Witness},
+    ownership::Lease,
     retention::Record,
     wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
 };
@@ -51,6 +51,11 @@ pub struct Audit {
     shards: BTreeMap<ShardId, Tenures>,
     /// Every prepare, with its decision if a log has noted it.
     prepares: Map<TxnId, Option<Decision>>,
+    /// The prepares in segments, which have committed unless a final truncation point has them among the `undecided`.
+    compacted: Set<TxnId>,
+    undecided: Set<TxnId>,
+    /// How far logs say that each term is stored.
+    terms: BTreeSet<(Term, Position)>,
     /// The last object of each term, and what it lists.
     last_decisions: Map<Term, (Position, TxnSet)>,
     first_seals: BTreeMap<Term, Position>,
@@ -73,15 +78,18 @@ impl Audit {
             tenures.leases.insert(epoch, envelope::unwrap(key, body)?);
             return Ok(true);
         }
-        if let Some(shard) = keys::parse_witness(key) {
-            let Witness(holders) = envelope::unwrap(key, body)?;
+        if let Some((shard, epoch)) = keys::parse_witness(key) {
+            let holders = match epoch {
+                Some(epoch) => BTreeMap::from([(epoch, envelope::unwrap::<Lease>(key, body)?.holder)]),
+                None => envelope::unwrap(key, body)?,
+            };
             self.shards.entry(shard).or_default().writers.extend(holders);
             return Ok(true);
         }
         if let Some((term, position)) = keys::parse_decision(key) {
             match commit::log::decode(term, position, body)? {
                 Some(_) if self.last_decisions.get(&term).is_some_and(|(last, _)| *last > position) => {}
-                Some(listed) => drop(self.last_decisions.insert(term, (position, listed))),
+                Some(list) => drop(self.last_decisions.insert(term, (position, list.txns))),
                 None => {
                     let first = self.first_seals.entry(term).or_insert(position);
                     *first = position.min(*first);
@@ -99,34 +107,40 @@ impl Audit {
                 trace.positions.insert(Position(number), matches!(object, LogObject::Seal));
                 if let LogObject::Batch(batch) = object {
                     expect((batch.writer, batch.position) == (owner, Position(number)))?;
-                    self.note_entries(owner, &batch.entries, None);
+                    self.note_entries(owner, &batch.entries);
+                    self.terms.extend(batch.terms.clone());
                     self.prepares
                         .extend(batch.decisions.iter().map(|&(txn, decision)| (txn, Some(decision))));
                 }
             }
             "segment" => {
                 trace.has_segments = true;
-                self.note_entries(owner, &segment::decode(key, number, body)?, Some(Decision::Commit));
+                let entries = segment::decode(key, number, body)?;
+                self.compacted.extend(entries.iter().filter_map(|entry| entry.prepare));
+                self.note_entries(owner, &entries);
             }
             "truncation" => {
                 let point = TruncationPoint::decode(key, body)?;
+                self.terms.extend(point.terms.clone());
+                self.undecided.extend(&point.undecided);
                 if trace.newest_point.as_ref().is_none_or(|newest| newest.number < number) {
                     trace.newest_point = Some(point);
                 }
             }
+            "milestone" => envelope::unwrap(key, body)?,
             _ => return Ok(false),
         }
         Ok(true)
     }
 
-    fn note_entries(&mut self, writer: IncarnationId, entries: &[Entry], decision: Option<Decision>) {
+    fn note_entries(&mut self, writer: IncarnationId, entries: &[Entry]) {
         for entry in entries {
             let tenures = self.shards.entry(entry.shard.clone()).or_default();
             tenures.writers.insert(entry.version.epoch, writer);
-            tenures.settled = tenures.settled.max(Some((entry.settled, writer)));
+            tenures.settled =
+                tenures.settled.max(Some((entry.settled, writer)).filter(|_| entry.settled.counter > 0));
             if let Some(txn) = entry.prepare {
-                let known = self.prepares.entry(txn).or_default();
-                *known = known.or(decision);
+                self.prepares.entry(txn).or_default();
             }
         }
     }
@@ -148,7 +162,10 @@ impl Audit {
 
     /// Every prepare, with its decision if a log has noted it.
     pub fn prepares(&self) -> impl Iterator<Item = (TxnId, Option<Decision>)> {
-        self.prepares.iter().map(|(&txn, &decision)| (txn, decision))
+        let has_committed = |txn| self.compacted.contains(txn) && !self.undecided.contains(txn);
+        self.prepares
+            .iter()
+            .map(move |(txn, noted)| (*txn, noted.or(has_committed(txn).then_some(Decision::Commit))))
     }
 
     /// Returns the objects that are missing though others refer to them, and those that others contradict.
@@ -226,6 +243,12 @@ impl Audit {
                 need(keys::decision(term, Position(first_seal.0 - 1)), "the term was sealed after it");
             }
         }
+        // In this order, the last for each term is the furthest.
+        for (term, end) in BTreeMap::from_iter(self.terms.iter().copied()) {
+            if end.0 > self.last_decisions.get(&term).map_or(0, |(last, _)| last.0.saturating_add(1)) {
+                need(keys::decision(term, Position(end.0 - 1)), "a log says that it was stored");
+            }
+        }
         let mut contradictions = BTreeMap::new();
         for (txn, noted) in self.prepares() {
             let last = self.last_decisions.get(&txn.term);
@@ -274,7 +297,7 @@ impl Audit {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::commit::log::{encode, encode_seal};
+    use crate::commit::log::{List, encode, encode_seal};
 
     const TERM: Term = Term { sequencer: IncarnationId(1), number: 0 };
 
@@ -287,8 +310,8 @@ mod tests {
     fn blamed(positions: &[u64], noted: &[(u64, Decision)]) -> Vec<String> {
         let mut audit = Audit::default();
         for &number in positions {
-            let (position, mut listed) = (Position(number), TxnSet::default());
-            (0..=number).for_each(|serial| listed.insert(txn(serial)));
+            let (position, mut listed) = (Position(number), List::default());
+            (0..=number).for_each(|serial| listed.txns.insert(txn(serial)));
             let body = if number == 2 { encode_seal() } else { encode(TERM, position, &listed) };
             assert_eq!(audit.show(&keys::decision(TERM, position), &body), Ok(true));
         }

@@ -4,17 +4,18 @@
 //! we would have made of its parts, and any other is neither read nor deleted.
 //!
 //! ```text
-//! cluster/format, cluster/key           written once, by the first node
+//! cluster/format, cluster/key           written by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
 //! cluster/backup/..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/lease/<epoch>       newest first
-//! <hash>/db/<shard>!witness             repeats the last leases, to show if one is lost
+//! <hash>/witness/<shard>!witness<epoch>   a copy of that lease, once it has been served; the first is under db/
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/truncation/<incarnation>/<number>   truncation points
+//! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/probe/...                      for a moment, while a node tests the bucket
@@ -28,7 +29,7 @@ use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term};
 
 pub const NODES: &str = "nodes/";
 pub(crate) const RETENTION: &str = "cluster/retention/";
-/// No escaped name ends so.
+/// No escaped name has this in it.
 const WITNESS: &str = "!witness";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
@@ -49,12 +50,12 @@ pub(crate) fn number_in(folder: &str, key: &str) -> Option<u64> {
     (numbered(folder.to_owned(), number) == key).then_some(number)
 }
 
-/// Splits the key of a log position, a truncation point or a segment into its kind, owner and number.
+/// Splits the key of a log position, a truncation point, a milestone or a segment into its kind, owner and number.
 pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
-        "log" | "truncation" => number_in(&folder(kind, owner, 0), key),
+        "log" | "truncation" | "milestone" => number_in(&folder(kind, owner, 0), key),
         _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
     };
     Some((kind, owner, number?))
@@ -107,6 +108,14 @@ pub(crate) fn truncation_points(writer: IncarnationId) -> String {
 
 pub(crate) fn truncation_point(writer: IncarnationId, number: u64) -> String {
     numbered(truncation_points(writer), number)
+}
+
+pub(crate) fn milestones(writer: IncarnationId) -> String {
+    folder("milestone", writer, 0)
+}
+
+pub(crate) fn milestone(writer: IncarnationId, position: Position) -> String {
+    numbered(milestones(writer), position.0)
 }
 
 pub(crate) fn segments(writer: IncarnationId, variant: u64) -> String {
@@ -165,13 +174,19 @@ pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
     (lease(&shard_of(key)?, epoch) == key).then_some(epoch)
 }
 
-pub(crate) fn witness(id: &ShardId) -> String {
-    format!("{}{WITNESS}", shard(id).trim_end_matches('/'))
+/// The first keeps its shard in the listings of names, if its only lease is lost. The others would only lengthen those.
+pub(crate) fn witness(id: &ShardId, Epoch(epoch): Epoch) -> String {
+    let folder = if epoch == 0 { "db" } else { "witness" };
+    format!("{}/{folder}/{}{WITNESS}{epoch}", spread(id.0.as_bytes()), escape(&id.0))
 }
 
-/// The shard whose witness this is.
-pub(crate) fn parse_witness(key: &str) -> Option<ShardId> {
-    shard_of(&format!("{}/", key.strip_suffix(WITNESS)?)).filter(|id| witness(id) == key)
+/// The shard and the epoch whose witness this is. Format 9 had one for all epochs, which only the audit reads.
+pub(crate) fn parse_witness(key: &str) -> Option<(ShardId, Option<Epoch>)> {
+    let (name, epoch) = key.rsplit_once('/')?.1.split_once(WITNESS)?;
+    let (id, epoch) = (ShardId(unescape(name)?.into()), epoch.parse().ok().map(Epoch));
+    let expected =
+        epoch.map_or_else(|| shard(&id).trim_end_matches('/').to_owned() + WITNESS, |it| witness(&id, it));
+    (expected == key).then_some((id, epoch))
 }
 
 /// Encodes a name using only the characters that every object store treats alike.

@@ -30,6 +30,7 @@ mod ownership;
 mod pacer;
 mod recovery;
 mod retention;
+mod stored;
 mod tuning;
 mod wal;
 
@@ -44,10 +45,11 @@ pub use names::{
     Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version,
 };
 pub use ownership::{
-    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, Witness, shards_in,
+    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, shards_in,
 };
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};
+pub use stored::Stored;
 pub use tuning::Tuning;
 pub use wal::{
     Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,

@@ -3,6 +3,9 @@
 //! Its versions are numbered, create-only and never deleted. Every change competes for the next number, so each is
 //! made to the record that was newest. Once a longer period has been acknowledged, no node can move the horizon by
 //! the shorter one. `models/retention.py` checks that.
+//!
+//! Nothing else speaks of the newest record, so a change counts as made only once a later record repeats it. The bucket
+//! may then lose or damage either.
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,6 +30,16 @@ pub(crate) struct Record {
     period: Option<Duration>,
     pub horizon: Timestamp,
     fixed: Timestamp,
+    turn: Turn,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Turn {
+    /// It is from before changes were repeated.
+    #[default]
+    Only,
+    First,
+    Repeat,
 }
 
 impl Record {
@@ -73,10 +86,12 @@ impl Retention {
         })
     }
 
-    /// Gives a bucket that holds nothing before `moment` its first record, unless it has one.
+    /// Gives a bucket that holds nothing before `moment` its first records, unless it has them.
     pub async fn begin_at(bucket: &Bucket, moment: Timestamp, period: Duration) {
-        let first = Record { number: 1, period: Some(period), horizon: moment, fixed: moment };
-        bucket.create(&keys::retention(first.number), envelope::wrap(&first)).await;
+        for (number, turn) in [(1, Turn::First), (2, Turn::Repeat)] {
+            let record = Record { number, period: Some(period), horizon: moment, fixed: moment, turn };
+            bucket.create(&keys::retention(number), envelope::wrap(&record)).await;
+        }
     }
 
     /// What we last read, however long ago.
@@ -100,11 +115,26 @@ impl Retention {
     pub async fn newest(&self) -> Result<Policy, Corrupt> {
         let number = self.newest_number().await;
         if number > self.known.lock().number {
-            let key = keys::retention(number);
-            let found = self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?;
-            self.learn(Record::decode(&key, &found)?);
+            self.learn_newest(number, self.read(number).await).await?;
         }
         Ok(self.known())
+    }
+
+    async fn read(&self, number: u64) -> Result<Record, Corrupt> {
+        let key = keys::retention(number);
+        Record::decode(&key, &self.bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?)
+    }
+
+    /// If the newest record is damaged, the one before has every change that counts.
+    async fn learn_newest(&self, number: u64, found: Result<Record, Corrupt>) -> Result<(), Corrupt> {
+        self.learn(match found {
+            Ok(record) => record,
+            Err(corrupt) => {
+                let before = self.read(number - 1).await.ok().filter(|before| before.turn != Turn::Only);
+                Record { number, turn: Turn::First, ..before.ok_or(corrupt)? }
+            }
+        });
+        Ok(())
     }
 
     async fn newest_number(&self) -> u64 {
@@ -158,23 +188,26 @@ impl Retention {
 
     async fn change(&self, change: impl Fn(Record) -> Record) -> Result<Record, Corrupt> {
         let _alone = self.changing.lock().await;
+        let mut ours = None;
         loop {
             let known = *self.known.lock();
-            let changed = change(known);
-            if changed == known {
-                return Ok(known);
-            }
-            let next = Record { number: known.number + 1, ..changed };
+            let changed = if ours.is_some() { known } else { change(known) };
+            let turn = match known.turn {
+                _ if changed != known => Turn::First,
+                Turn::First if ours.is_none_or(|ours| ours == known.number) => Turn::Repeat,
+                _ => return Ok(known),
+            };
+            let next = Record { number: known.number + 1, turn, ..changed };
             let key = keys::retention(next.number);
             let create = self.bucket.create(&key, envelope::wrap(&next));
             let (created, newest) = tokio::join!(biased; create, self.newest_number());
             match created {
                 // If there are later records, ours may only have taken the place of one that was lost.
                 _ if newest > next.number => _ = self.newest().await?,
-                Created::Taken(found) => self.learn(Record::decode(&key, &found)?),
+                Created::Taken(found) => self.learn_newest(next.number, Record::decode(&key, &found)).await?,
                 Created::Ours => {
                     self.learn(next);
-                    return Ok(next);
+                    ours = Some(next.number);
                 }
             }
         }

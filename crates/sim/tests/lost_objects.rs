@@ -2,11 +2,12 @@
 
 mod one_node;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, future::pending, pin::pin};
 
 use bytes::Bytes;
-use one_node::{SECOND, ask, on_one_node, restart};
-use sim::{Cluster, Point, Verb};
+use futures::{FutureExt, future::select};
+use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
+use sim::{Cluster, Point, Trap, Verb};
 
 const BALANCE: &str = "SELECT cents FROM shop.balance";
 const PAYMENT: &str =
@@ -74,7 +75,7 @@ fn a_lost_snapshot_for_whose_sake_a_log_was_collected_is_missed() {
 }
 
 #[test]
-fn a_lost_newest_lease_is_named() {
+fn a_lost_newest_lease_undoes_nothing() {
     for earlier_owners in 0..3 {
         without_snapshots(async |cluster| {
             for _ in 0..earlier_owners {
@@ -84,10 +85,8 @@ fn a_lost_newest_lease_is_named() {
             withdraw(cluster).await;
             let newest = &cluster.bucket.keys("/shop/lease/")[0];
             restart_without(cluster, newest).await;
-            // A sealed log may say what the lease did.
             for _ in 0..3 {
-                let heard = ask(cluster, BALANCE).await;
-                assert!(heard == "70" || heard.contains(newest), "{heard}");
+                assert_eq!(ask(cluster, BALANCE).await, "70");
                 restart(cluster).await;
             }
         });
@@ -121,7 +120,81 @@ fn a_lost_batch_is_named_even_if_it_was_empty() {
     });
 }
 
-/// A writer may die while any of its last positions is on its way, and a log cannot say which have arrived.
+#[test]
+fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        withdraw(cluster).await;
+        let batch = cluster.bucket.keys("/log/").pop().unwrap();
+        assert_eq!(ask(cluster, "SELECT cents FROM mill.balance").await, "100");
+        restart_without(cluster, &batch).await;
+        expect_refusal(cluster, &batch).await;
+    });
+}
+
+/// Starts a second node, stops all compaction, and pays from a database on the first node to one on the second.
+/// Returns their names, and the logs of their owners.
+async fn pay_across_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
+    cluster.join(1).await;
+    cluster.sleep(5 * SECOND).await;
+    let names = Vec::from_iter((0..10).map(|number| format!("other{number}")));
+    for name in &names {
+        assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
+    }
+    cluster.sleep(10 * SECOND).await;
+    let compaction = cluster.traps.stall(Point::before(Verb::Put, "/segment/"));
+    let on = |node| names.iter().find(|name| cluster.owner_of(name) == Some(node)).unwrap().clone();
+    let (payer, payee) = (on(0), on(1));
+    assert_eq!(ask(cluster, &PAYMENT.replace("shop", &payer).replace("mill", &payee)).await, "");
+    (
+        [payer, payee],
+        [0, 1].map(|node| format!("/log/{}/", cluster.status(node).unwrap().incarnation)),
+        compaction,
+    )
+}
+
+async fn balance(cluster: &Cluster, name: &str) -> String {
+    ask(cluster, &format!("SELECT cents FROM {name}.balance")).await
+}
+
+/// It is the first payment of its term, so nothing earlier in that log leads to the decision.
+#[test]
+fn a_lost_prepare_is_named_by_its_decision() {
+    on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        let ([payer, payee], [_, log], compaction) = pay_across_nodes(cluster).await;
+        let prepare =
+            cluster.bucket.keys(&log).into_iter().max_by_key(|key| cluster.bucket.stored_bytes(key));
+        let prepare = prepare.unwrap();
+        cluster.kill(1);
+        restart_without(cluster, &prepare).await;
+        drop(compaction);
+        assert_eq!(balance(cluster, &payer).await, "70");
+        assert!(balance(cluster, &payee).await.contains(&prepare));
+    });
+}
+
+#[test]
+fn a_lost_last_decision_is_named_if_another_log_has_heard_of_it() {
+    on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        let ([payer, payee], [log, _], compaction) = pay_across_nodes(cluster).await;
+        assert_eq!(balance(cluster, &payer).await, "70");
+        let (whole, decision) = (cluster.bucket.content(), cluster.bucket.keys("/decision/").pop().unwrap());
+        // Or the node would know of the commit from recovering this log first.
+        let sealing = cluster.traps.stall(Point::before(Verb::Create, log));
+        cluster.kill(1);
+        restart_without(cluster, &decision).await;
+        drop(compaction);
+        assert!(balance(cluster, &payee).await.contains(&decision));
+        drop(sealing);
+        assert_eq!(balance(cluster, &payer).await, "70");
+
+        put_back(cluster, &decision, &whole);
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(balance(cluster, &payee).await, "130");
+    });
+}
+
+/// The bucket is then just as if the writer had died before that position arrived.
 #[test]
 #[should_panic(expected = "the last batch went unmissed")]
 fn known_bug_a_lost_last_batch_undoes_its_commits() {
@@ -146,8 +219,7 @@ fn known_bug_a_lost_last_decision_undoes_its_payments() {
 }
 
 #[test]
-#[should_panic(expected = "the newest retention record went unmissed")]
-fn known_bug_a_lost_newest_retention_record_brings_back_the_one_before() {
+fn a_lost_newest_retention_record_does_not_bring_back_the_period_before() {
     without_snapshots(async |cluster| {
         for period in ["30 days", "60 days"] {
             assert_eq!(
@@ -156,9 +228,22 @@ fn known_bug_a_lost_newest_retention_record_brings_back_the_one_before() {
             );
         }
         restart_without(cluster, &cluster.bucket.keys("/retention/")[0]).await;
-        let period = ask(cluster, "SHOW bucketbound.retention").await;
-        assert!(period != "30 days", "the newest retention record went unmissed");
+        assert_eq!(ask(cluster, "SHOW bucketbound.retention").await, "60 days");
     });
+}
+
+#[test]
+fn no_damaged_retention_record_stops_the_creation_of_databases() {
+    for damaged in 0..2 {
+        without_snapshots(async |cluster| {
+            assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '30 days'").await, "");
+            cluster.bucket.plant(&cluster.bucket.keys("/retention/")[damaged]);
+            restart(cluster).await;
+            assert_eq!(ask(cluster, "CREATE DATABASE farm; SHOW bucketbound.retention").await, "30 days");
+            assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '60 days'").await, "");
+            assert_eq!(ask(cluster, "SHOW bucketbound.retention").await, "60 days");
+        });
+    }
 }
 
 /// Its successor replays a change to a page that it cannot read, so it can make no snapshot.
@@ -218,12 +303,31 @@ fn all_who_wait_for_a_damaged_decision_are_soon_told() {
 }
 
 #[test]
-#[should_panic(expected = "a bystander is refused")]
-fn known_bug_a_damaged_decision_stops_every_database_of_a_dead_node() {
+fn a_damaged_decision_stops_only_the_databases_of_its_payments() {
     without_snapshots(async |cluster| {
         let (decision, bystanders) = damage_a_decision(cluster).await;
-        let heard = ask(cluster, &format!("SELECT cents FROM {}.balance", bystanders[0])).await;
-        assert!(!heard.contains(&decision), "a bystander is refused");
+        for name in &bystanders {
+            assert_eq!(
+                ask(cluster, &format!("UPDATE {name}.balance SET cents = cents + 1 RETURNING cents")).await,
+                "101"
+            );
+        }
+        expect_refusal(cluster, &decision).await;
+        assert_eq!(balance(cluster, &bystanders[0]).await, "101");
+    });
+}
+
+/// Only that batch said whose commits it held.
+#[test]
+#[should_panic(expected = "a bystander is refused")]
+fn known_bug_a_damaged_batch_stops_every_database_of_a_dead_node() {
+    without_snapshots(async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        withdraw(cluster).await;
+        let batch = cluster.bucket.keys("/log/").pop().unwrap();
+        cluster.bucket.plant(&batch);
+        restart(cluster).await;
+        assert!(!balance(cluster, "mill").await.contains(&batch), "a bystander is refused");
     });
 }
 
@@ -253,13 +357,92 @@ fn a_database_that_cannot_be_opened_can_be_dropped_and_its_name_used_again() {
     });
 }
 
-/// Its last owner may be alive, and cannot be fenced.
 #[test]
-#[should_panic(expected = "the drop is refused")]
-fn known_bug_a_database_whose_last_owners_log_is_unreadable_cannot_be_dropped() {
+fn a_database_whose_last_payment_cannot_be_decided_can_be_dropped() {
     without_snapshots(async |cluster| {
         let (decision, _) = damage_a_decision(cluster).await;
-        assert!(!ask(cluster, "DROP DATABASE shop").await.contains(&decision), "the drop is refused");
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        restart(cluster).await;
+        assert!(ask(cluster, BALANCE).await.contains("does not exist"));
+        assert!(balance(cluster, "mill").await.contains(&decision));
+    });
+}
+
+/// That owner is alive, and its log is past its first milestone, so only seals in the right place can stop it.
+#[test]
+fn a_drop_fences_an_owner_whose_truncation_point_is_damaged() {
+    on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        let ([_, name], [_, log], compaction) = pay_across_nodes(cluster).await;
+        drop(compaction);
+        for _ in 0..1100 {
+            assert_eq!(balance(cluster, &name).await, "130");
+        }
+        cluster.sleep(10 * SECOND).await;
+        cluster.pause(1);
+        let point = cluster.bucket.keys(&log.replace("log", "truncation")).pop().unwrap();
+        assert!(cluster.bucket.keys(&log).is_empty(), "a batch would show where the log goes on");
+        cluster.bucket.plant(&point);
+        cluster.sleep(30 * SECOND).await;
+        assert!(balance(cluster, &name).await.contains(&point));
+        assert_eq!(ask(cluster, &format!("DROP DATABASE {name}")).await, "");
+        let seals = cluster.bucket.keys(&log);
+        assert!(seals[0].ends_with("1024") && seals.len() > 512, "{seals:?}");
+    });
+}
+
+/// A bucket at rest, with every kind of object that nodes write.
+async fn fill(cluster: &Cluster) {
+    let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+    for sql in [notes, "ALTER SYSTEM SET bucketbound.retention = '30 days'", PAYMENT] {
+        assert_eq!(ask(cluster, sql).await, "");
+    }
+    cluster.sleep(60 * SECOND).await;
+    assert_eq!(ask(cluster, "CREATE DATABASE branch TEMPLATE shop").await, "");
+    cluster.sleep(60 * SECOND).await;
+    restart(cluster).await;
+    for _ in 0..520 {
+        assert_eq!(ask(cluster, BALANCE).await, "70");
+    }
+    assert_eq!(ask(cluster, PAYMENT).await, "");
+    cluster.sleep(3 * SECOND).await;
+    assert_eq!(ask(cluster, PAYMENT).await, "");
+    assert_eq!(ask(cluster, BALANCE).await, "10");
+    cluster.kill(0);
+    cluster.sleep(SECOND).await;
+}
+
+#[test]
+fn whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_be_dropped() {
+    on_one_node(20 * SECOND, async |cluster| {
+        fill(cluster).await;
+        let whole = cluster.bucket.content();
+        let kinds = "/log/ /truncation/ /milestone/ /segment/ /decision/ /lease/ !witness /image/ /pages/ /pin /retention/ nodes/";
+        kinds.split(' ').for_each(|kind| assert!(!cluster.bucket.keys(kind).is_empty(), "no {kind}"));
+        for (key, is_lost) in whole.keys().flat_map(|key| [(key, true), (key, false)]) {
+            cluster.bucket.restore(&whole);
+            if is_lost {
+                _ = cluster.bucket.lose(key)
+            } else {
+                cluster.bucket.plant(key)
+            }
+            cluster.join(0).await;
+            for (name, right) in [("shop", "10"), ("mill", "190"), ("branch", "70")] {
+                let heard = balance(cluster, name).await;
+                if heard != right {
+                    assert!(
+                        heard.contains("XX001") && heard.contains(folder(key)),
+                        "without {key}, {name} gives {heard}"
+                    );
+                    assert_eq!(ask(cluster, &format!("DROP DATABASE {name}")).await, "", "without {key}");
+                } else if name != "mill" {
+                    let heard = ask(cluster, &format!("SELECT count(DISTINCT md5) FROM {name}.notes")).await;
+                    assert!(heard == "5000" || heard.contains(key), "without {key}, {name} gives {heard}");
+                }
+            }
+            assert_eq!(ask(cluster, "SHOW bucketbound.retention").await, "30 days", "without {key}");
+            cluster.kill(0);
+            cluster.sleep(SECOND).await;
+        }
     });
 }
 
@@ -332,24 +515,34 @@ fn a_copy_keeps_its_pages_though_the_manifest_that_it_pinned_is_lost() {
     });
 }
 
-/// No commit waits for the witness, and a late repeat of an earlier holder's can take its place.
 #[test]
-#[should_panic(expected = "the lease went unmissed")]
-fn known_bug_a_lost_lease_goes_unmissed_if_its_witness_is_behind() {
+fn no_write_is_acknowledged_before_its_lease_has_a_witness() {
+    for write in ["UPDATE shop.balance SET cents = 70", PAYMENT] {
+        without_snapshots(async |cluster| {
+            let _late = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+            restart(cluster).await;
+            assert_eq!(ask(cluster, BALANCE).await, "100");
+            assert_ne!(ask(cluster, write).await, "");
+        });
+    }
+}
+
+/// The successor goes by the log of the holder before, and claims the lost lease's epoch again.
+#[test]
+fn a_lost_lease_undoes_nothing_though_it_is_claimed_again() {
     without_snapshots(async |cluster| {
-        cluster.sleep(SECOND).await;
-        let (earlier, witness) = (cluster.bucket.content(), cluster.bucket.keys("/shop!witness").remove(0));
         restart(cluster).await;
         withdraw(cluster).await;
-        cluster.sleep(SECOND).await;
-        put_back(cluster, &witness, &earlier);
         // Its holder's sealed log would show the loss, if it were recovered first.
-        let _slow = cluster.traps.stall(Point::before(
+        let slow = cluster.traps.stall(Point::before(
             Verb::List,
             format!("/truncation/{}/", cluster.status(0).unwrap().incarnation),
         ));
         restart_without(cluster, &cluster.bucket.keys("/shop/lease/")[0]).await;
         assert!(ask(cluster, BALANCE).await != "100", "the lease went unmissed");
+        drop(slow);
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "70");
     });
 }
 
@@ -359,20 +552,67 @@ fn put_back(cluster: &Cluster, key: &str, earlier: &BTreeMap<String, Bytes>) {
     cluster.bucket.restore(&content);
 }
 
-/// Nothing can be logged for a database that has no readable version, so it is given up first.
+/// The node dies at each of the drop's writes in turn, and the lost object is then restored, or not.
 #[test]
-#[should_panic(expected = "it was given up without being dropped")]
-fn known_bug_an_interrupted_drop_of_a_damaged_database_cannot_be_taken_back() {
-    on_one_node(SECOND, async |cluster| {
-        cluster.sleep(10 * SECOND).await;
-        let whole = cluster.bucket.content();
-        let newest = lose_newest_snapshot(cluster).await;
-        let published = cluster.traps.freeze(Point::after(Verb::Create, "/shop/image/"));
-        let dropping = Box::pin(ask(cluster, "DROP DATABASE shop"));
-        futures::future::select(dropping, Box::pin(published.sprung())).await;
-        drop(published);
-        put_back(cluster, &newest, &whole);
-        restart(cluster).await;
-        assert!(!ask(cluster, BALANCE).await.contains("given up"), "it was given up without being dropped");
-    });
+fn an_interrupted_drop_of_a_damaged_database_is_whole_or_gives_up_nothing() {
+    let points = [("/shop!witness", false), ("/decision/", true), ("/shop/image/", true)];
+    for ((point, has_committed), is_restored) in points.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        on_one_node(SECOND, async |cluster| {
+            assert_eq!(ask(cluster, "CREATE ROLE clerk").await, "");
+            cluster.sleep(10 * SECOND).await;
+            let whole = cluster.bucket.content();
+            let newest = lose_newest_snapshot(cluster).await;
+            assert_eq!(ask(cluster, "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'").await, "1");
+            cluster.sleep(10 * SECOND).await;
+            // Its prepare is logged meanwhile, and its vote waits.
+            let opened = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+            let interrupt = async {
+                opened.sprung().await;
+                cluster.sleep(SECOND / 5).await;
+                if has_committed {
+                    let written = cluster.traps.freeze(Point::after(Verb::Create, point));
+                    drop(opened);
+                    written.sprung().await;
+                }
+                cluster.kill(0);
+            };
+            let dropping = ask(cluster, "DROP DATABASE shop; DROP ROLE clerk").then(|_| pending::<()>());
+            select(pin!(dropping), pin!(interrupt)).await;
+            if is_restored {
+                put_back(cluster, &newest, &whole);
+            }
+            for _ in 0..2 {
+                restart(cluster).await;
+                let (expected, roles) = match (has_committed, is_restored) {
+                    (true, _) => ("does not exist", "0"),
+                    (false, true) => ("100", "1"),
+                    (false, false) => (&*newest, "1"),
+                };
+                let heard = ask(cluster, BALANCE).await;
+                assert!(heard.contains(expected), "after {point}: {heard}");
+                assert_eq!(
+                    ask(cluster, "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'").await,
+                    roles
+                );
+                cluster.sleep(60 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// The heartbeats' counter wraps around meanwhile, so that the newest looks like a late copy of an earlier one.
+#[test]
+fn no_node_is_given_up_after_minutes_without_a_listing() {
+    for seconds in [190, 210, 230] {
+        on_the_first_of(2, 3600 * SECOND, async |cluster| {
+            cluster.join(1).await;
+            cluster.sleep(10 * SECOND).await;
+            let incarnations = || [0, 1].map(|node| cluster.status(node).map(|it| it.incarnation));
+            let (before, blind) = (incarnations(), cluster.traps.stall(Point::before(Verb::List, "nodes/")));
+            cluster.sleep(seconds * SECOND).await;
+            drop(blind);
+            cluster.sleep(60 * SECOND).await;
+            assert_eq!(incarnations(), before);
+        });
+    }
 }

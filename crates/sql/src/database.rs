@@ -62,10 +62,10 @@ impl DatabaseId {
 /// Refuses a statement that is confined to another database than the one in `image`. The error is the same
 /// whether the name is free or in use again, so a removed merchant does not learn of its successor.
 pub fn check_identity(image: &Image, name: &str, statement: &Statement) -> Result<()> {
-    if DatabaseId::of(image) == DatabaseId::CONDEMNED && !Management::is(statement) {
+    if is_condemned(image) && !Management::is(statement) {
         fail!(
             CORRUPT,
-            "database \"{name}\" cannot be read: it was damaged, and has been given up to be dropped"
+            "database \"{name}\" cannot be read: it was damaged, and its owner has opened it only to drop it"
         );
     }
     match statement.confined_to {
@@ -115,6 +115,10 @@ pub fn condemned() -> Image {
     let mut image = Image::empty();
     create(&mut image);
     image.with_identity(DatabaseId::CONDEMNED.0)
+}
+
+pub fn is_condemned(image: &Image) -> bool {
+    DatabaseId::of(image) == DatabaseId::CONDEMNED
 }
 
 /// Whether the statement drops the database `name`, whatever that holds.

@@ -52,7 +52,7 @@ mod worker;
 
 pub use account::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
-pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database};
+pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database, is_condemned};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};

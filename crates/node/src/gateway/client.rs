@@ -236,7 +236,7 @@ impl Client {
                 Err(Refusal::Failed(error)) if error.state == SqlState::CORRUPT && may_condemn => {
                     let Some((shard, rest)) = plan.only_drops() else { return Err(Refusal::Failed(error)) };
                     may_condemn = false;
-                    // There is no way back from here, so the rest of the transaction must be able to commit.
+                    // Its owner will not try to read it again, so the rest of the transaction must be able to commit.
                     if Box::pin(self.see_through(&Arc::new(rest), cancel)).await?.error.is_some() {
                         return Err(Refusal::Failed(error));
                     }

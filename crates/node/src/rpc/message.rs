@@ -6,8 +6,8 @@ use front::{Cancel, Reads, Terms, tie_answers};
 use futures::future::BoxFuture;
 use pages::{Fork, Pinned};
 use protocol::{
-    Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Proposal, ShardId, Term,
-    Timestamp, TxnId,
+    Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Position, Proposal,
+    ShardId, Stored, Term, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Reservation, Shortage, Statement};
@@ -36,6 +36,8 @@ pub struct Bid {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Vote {
     pub depends_on: Option<TxnId>,
+    /// The positions of the voter's log that the prepare is among.
+    pub stored: Stored,
     /// The part ran again after a rewind, and this replaces what it told when it was locked.
     pub rerun: Option<Box<Results>>,
 }
@@ -121,7 +123,7 @@ pub enum Task {
     },
     /// Commit a part that is this shortage's reservation.
     Reserve(Arc<Part>, Box<Shortage>),
-    /// Open the shard, even at the price of all that it holds.
+    /// Open the shard, or else a stand-in that can only be dropped.
     OpenToDrop,
     /// Give an interactive transaction [precedence](crate::shard::precedence), or say [`Reply::Withheld`].
     Precede(Claim, Wait),
@@ -195,6 +197,7 @@ pub enum Request {
         reached: usize,
         /// Whether the coordinator waits longer than usual for the votes.
         has_slow_voter: bool,
+        voters: Arc<[IncarnationId]>,
     },
     /// Be my sequencer. The term must have this number, or a higher one.
     Term {
@@ -247,7 +250,8 @@ pub enum Notice {
     Release(Token),
     /// With the transaction, if that has ended.
     Unpin(Token, Option<Token>),
-    Decided(TxnId, Decision),
+    /// With the position after the last that its term is known to have stored.
+    Decided(TxnId, Decision, Position),
     Propose(Proposal),
     Stalled(Box<Stall>),
     /// This node is reporting a stall of its requests to the bucket, to other judges.

@@ -7,7 +7,7 @@ use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{
-    Acquired, Epoch, History, IncarnationId, Members, NotAcquired, Recovered, ShardId, Takeover, Timestamp,
+    Acquired, Epoch, History, IncarnationId, Lease, Log, Members, NotAcquired, ShardId, Takeover, Timestamp,
     Version,
 };
 use tokio::sync::SetOnce;
@@ -43,7 +43,7 @@ enum Aim {
     Serve {
         creates: bool,
     },
-    /// Serve it too if it can be read, and otherwise give up what it holds.
+    /// Serve it too if it can be read, and otherwise only let it be dropped.
     Drop,
 }
 
@@ -59,6 +59,7 @@ pub struct Shards {
     host: Host,
     bucket: Bucket,
     me: IncarnationId,
+    log: Arc<Log>,
     members: Arc<Members>,
     health: Arc<Health>,
     router: Arc<Router>,
@@ -80,6 +81,7 @@ impl Shards {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             me: cx.me,
+            log: cx.log.clone(),
             members: cx.members.clone(),
             health: health.clone(),
             router: router.clone(),
@@ -201,7 +203,7 @@ impl Shards {
             claims_instead: &claims_instead,
         };
         match takeover.acquire(self.me, aim == Aim::Serve { creates: true }).await {
-            Ok(acquired) => self.recover(id, acquired).await,
+            Ok(acquired) => self.recover(id, acquired, takeover.bucket).await,
             Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
             Err(NotAcquired::Held(holder)) => {
                 self.router.set_holder(id, Some(holder));
@@ -212,43 +214,21 @@ impl Shards {
                 if aim == Aim::Drop
                     && let Some(acquired) = takeover.abandon(self.me).await
                 {
-                    tracing::warn!(shard = %id, %trouble, "giving up a damaged database, so that it can be dropped");
-                    return self.condemn(id, acquired).await;
+                    tracing::warn!(shard = %id, %trouble, "opening a damaged database only to drop it");
+                    return self.recover(id, acquired, takeover.bucket).await;
                 }
                 Err(unreadable(id, trouble))
             }
         }
     }
 
-    async fn condemn(
-        self: &Arc<Self>,
-        id: &ShardId,
-        mut acquired: Acquired<(Archive, Image)>,
-    ) -> Result<Arc<Shard>, Refusal> {
-        // It has always been so, or a reader of the past would be told that there was no such database. But the
-        // earlier objects are to stay for the retention, so two changes that cancel out give the snapshot today's date.
-        let (condemned, now) = (sql::condemned(), self.shared.clock.stamp());
-        let nameless = condemned.with_identity(0);
-        let renamed = nameless.with_identity(condemned.identity());
-        let mut before = Image::empty();
-        for (stamp, image) in [(Timestamp(1), condemned), (now, nameless), (now, renamed)] {
-            let delta = image.delta_from(&before);
-            acquired.changes.push(Recovered { stamp, logged: delta.clone(), delta });
-            before = image;
-        }
-        let shard = self.recover(id, acquired).await?;
-        // No log holds those changes, so nothing may build on them before a snapshot does.
-        self.snapshotter.snapshot(&shard, false).await?;
-        Ok(shard)
-    }
-
     async fn recover(
         self: &Arc<Self>,
         id: &ShardId,
         acquired: Acquired<(Archive, Image)>,
+        bucket: Bucket,
     ) -> Result<Arc<Shard>, Refusal> {
-        let Acquired { epoch, lease, from, snapshot, changes, version, witness } = acquired;
-        self.host.duty(witness.store(self.bucket.for_class(Class::Background), id.clone()));
+        let Acquired { epoch, lease, from, snapshot, changes, version } = acquired;
         if version == Version::default() {
             // Before our claim, a reader may have been told that there was no such name. The record moves our clock
             // past its moment.
@@ -292,6 +272,15 @@ impl Shards {
         }
         let away_from_home = self.members.roster().home(id, |_| true) != Some(self.me);
         self.router.set_holder(id, away_from_home.then_some(self.me));
+        self.host.duty(self.clone().witness(shard.clone(), lease, bucket));
         Ok(shard)
+    }
+
+    /// It runs beside the shard's first write, whose answer waits for both.
+    async fn witness(self: Arc<Self>, shard: Arc<Shard>, lease: Lease, bucket: Bucket) {
+        match lease.store_witness(&bucket, &shard.id, shard.epoch).await {
+            true => _ = shard.witnessed.set(()),
+            false => self.log.end("a lease of ours had been lost, and another node holds its epoch"),
+        }
     }
 }

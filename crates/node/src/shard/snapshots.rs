@@ -292,7 +292,8 @@ impl Snapshotter {
         drop(released);
         let (settled, through, news) = {
             let mut state = shard.state.lock();
-            if state.tenure == Tenure::Left {
+            // A snapshot of a stand-in would give up the database, though it has not been dropped.
+            if state.tenure == Tenure::Left || sql::is_condemned(&state.history.settled().state) {
                 return Err(Cause::Moving.into());
             }
             let through = state.history.settled_through();
@@ -309,6 +310,8 @@ impl Snapshotter {
             self.host.sleep(SETTLING).await;
             return Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")));
         };
+        // The snapshot may hold a payment of which only our log can tell its other side, if the decision is lost.
+        self.log.send_notes();
         let follows_drop = settled.state.is_empty() || shard.state.lock().awaits_snapshot_of_drop();
         loop {
             let published =

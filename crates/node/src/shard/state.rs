@@ -47,6 +47,8 @@ pub struct Shard {
     /// It was given to us to even out load, and stays though it hashes elsewhere.
     pub for_load: bool,
     pub opened_at: Instant,
+    /// Set once its lease has a witness. Until then nobody may hear of a write, since losing the lease would undo it.
+    pub witnessed: tokio::sync::SetOnce<()>,
     pub state: Mutex<State>,
     /// Held while a snapshot is written.
     pub archive: tokio::sync::Mutex<Archive>,
@@ -200,6 +202,7 @@ impl Shard {
             holder: lease.holder,
             for_load: lease.for_load,
             opened_at: now,
+            witnessed: Default::default(),
             state: Mutex::new(state),
             staging: archive.staging(),
             archive: archive.into(),

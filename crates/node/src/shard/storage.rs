@@ -43,6 +43,10 @@ impl Snapshots for Snapshotted<'_> {
         Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
     }
 
+    fn stand_in(&self) -> Bytes {
+        sql::condemned().delta_from(&Image::empty())
+    }
+
     async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
         match pages::is_staged(&logged) {
             true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),

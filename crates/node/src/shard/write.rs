@@ -51,6 +51,10 @@ impl Writer {
         prepare: Option<Outcome>,
         stamp: Option<Timestamp>,
     ) -> Result<Ticket, Refusal> {
+        // Any entry on a stand-in gives up what it stands for. It depends on nothing, so a vote needs no empty prepare.
+        if sql::is_condemned(&image) {
+            return Ok(base.read(&self.log));
+        }
         // A prepare was checked when it took the lock. To refuse it now would abort what stands on its other parts.
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;

@@ -14,7 +14,7 @@ use front::Cancel;
 use futures::future::try_join_all;
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use protocol::{Clock, Decisions, IncarnationId, Outcome, TxnId};
+use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, TxnId};
 
 use super::{
     locking::{Locked, Locking, Locks, Progress, has_done_slow_work},
@@ -41,6 +41,9 @@ const RERUNS_OF_SLOW_WORK: usize = 3;
 const SLOW_VOTE: Duration = Duration::from_millis(450);
 /// How long a voter is given a longer deadline after one slow vote.
 const SLOW_FOR: Duration = Duration::from_secs(10);
+
+/// The undecided transaction that a prepare depends on, and where that prepare is stored.
+type Voted = (Option<TxnId>, (IncarnationId, Stored));
 
 /// Takes a transaction across shards from its first lock to its decision.
 pub struct Coordinator {
@@ -132,8 +135,11 @@ impl Coordinator {
             tracing::debug!(?cause, ?term, "a vote is missing");
         }
         // If a vote is missing, the ballot is dropped here, which aborts the transaction.
-        let proposed = voted
-            .map(|depends_on| self.peers.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on))));
+        let proposed = voted.map(|votes| {
+            let depends_on = votes.iter().filter_map(|vote| vote.0).collect();
+            let logs = votes.into_iter().map(|vote| vote.1).collect();
+            self.peers.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on, logs)))
+        });
 
         let decision = self.health.within_deadline(outcome.wait()).await;
         let proof = Proof::of_commit(&outcome);
@@ -153,21 +159,25 @@ impl Coordinator {
         }
     }
 
-    /// Has every participant prepare. Returns the undecided transactions that their prepares depend on.
+    /// Has every participant prepare. Returns what their votes say.
     async fn gather_votes(
         self: &Arc<Self>,
         held: &mut [Locked],
         outcome: &Outcome,
         goal: Goal,
-    ) -> Result<Vec<TxnId>, Cause> {
-        let (txn, voters) = (outcome.txn(), Vec::from_iter(held.iter().map(|locked| locked.node)));
+    ) -> Result<Vec<Voted>, Cause> {
+        let mut voters = Vec::from_iter(held.iter().map(|locked| locked.node));
+        voters.sort();
+        voters.dedup();
+        let (txn, voters) = (outcome.txn(), Arc::<[_]>::from(voters));
         // Every lock's reply has brought its owner's clock, so this one stamp is above all that the parts ran on.
         let stamp = self.clock.stamp();
         let (usual, has_slow_voter) = (self.decisions.vote_deadline(), self.is_any_slow(&voters));
         let deadline = if has_slow_voter { self.decisions.allow_for_slow_voter() } else { usual };
-        let vote = async |locked: &mut Locked| -> Result<Option<TxnId>, Cause> {
+        let vote = async |locked: &mut Locked| -> Result<Voted, Cause> {
             let Locked { node, hold, reached, .. } = *locked;
-            let request = Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter };
+            let request =
+                Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters: voters.clone() };
             let mut call = pin!(self.peers.call(node, request));
             let response = match self.host.timeout(SLOW_VOTE, &mut call).await {
                 Some(response) => response,
@@ -186,11 +196,11 @@ impl Coordinator {
                 {
                     Err(Cause::Rewound)
                 }
-                Ok(Reply::Vote(Vote { depends_on, rerun })) => {
+                Ok(Reply::Vote(Vote { depends_on, stored, rerun })) => {
                     if let Some(results) = rerun {
                         locked.results = *results;
                     }
-                    Ok(depends_on)
+                    Ok((depends_on, (node, stored)))
                 }
                 Ok(Reply::Sealed(term)) => {
                     self.sequencing.hear_of_seal(term);
@@ -219,13 +229,12 @@ impl Coordinator {
             }
             Cause::BucketSlow
         };
-        let named = tokio::select! {
+        tokio::select! {
             biased;
-            votes = votes => votes?,
-            cause = given_up => return Err(cause),
-            _ = outcome.wait() => return Err(Cause::Rewound),
-        };
-        Ok(named.into_iter().flatten().collect())
+            votes = votes => votes,
+            cause = given_up => Err(cause),
+            _ = outcome.wait() => Err(Cause::Rewound),
+        }
     }
 
     fn is_any_slow(&self, voters: &[IncarnationId]) -> bool {

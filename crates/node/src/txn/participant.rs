@@ -9,7 +9,10 @@ use std::{mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use host::Host;
 use pages::Image;
-use protocol::{Clock, Decision, Decisions, Durability, Gate, Log, Outcome, Ticket, Timestamp, Tip, TxnId};
+use protocol::{
+    Clock, Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Position, Ticket, Timestamp,
+    Tip, TxnId,
+};
 
 use super::holds::{Hold, Holds};
 use crate::{
@@ -201,7 +204,7 @@ impl Participant {
     pub async fn prepare(
         self: &Arc<Self>,
         hold: Token,
-        txn: TxnId,
+        (txn, voters): (TxnId, Arc<[IncarnationId]>),
         stamp: Timestamp,
         goal: Goal,
         reached: usize,
@@ -225,6 +228,7 @@ impl Participant {
             Goal::Pin => None,
         };
         let outcome = self.decisions.watch(txn);
+        outcome.set_voters(voters);
         let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
         let change = change.unwrap_or_else(no_change);
         let ticket =
@@ -236,6 +240,7 @@ impl Participant {
                 Basis::Ticket(Ticket { gate: ticket.gate.clone(), depends_on: Some(outcome.clone()) });
             self.pins.insert(pin, self.pins.make(&shard, tip, basis, bid.part.claim));
         }
+        let unwitnessed = (!shard.witnessed.initialized()).then(|| shard.clone());
         self.host.duty(self.clone().await_decision(shard, outcome, pin));
 
         // A log that is already too late to take a lock may be cut off, and waiting would stall the other shards twice.
@@ -243,9 +248,13 @@ impl Participant {
         let grace =
             longer_deadline.unwrap_or_default().saturating_sub(self.decisions.vote_deadline()) * 2 / 3;
         self.await_durable(&ticket.gate, grace).await?;
+        let stored = self.log.stored_so_far();
+        if let Some(shard) = unwitnessed {
+            Box::pin(self.health.within_deadline(shard.witnessed.wait())).await?;
+        }
         let dependency =
             self.health.within_deadline(protocol::dependency(txn, ticket.depends_on.as_ref())).await?;
-        Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, rerun }))
+        Ok(Reply::Vote(Vote { depends_on: dependency.map_err(|_| Cause::Rewound)?, stored, rerun }))
     }
 
     /// How much longer our log may lag before we neither take locks nor vote. It runs from when the lag began, or
@@ -279,7 +288,7 @@ impl Participant {
         let doomed = shard.rewind(&outcome);
         for txn in doomed.iter().map(Outcome::txn) {
             self.decisions.learn(txn, Decision::Abort);
-            self.peers.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort));
+            self.peers.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort, Position(0)));
         }
     }
 }

@@ -291,8 +291,9 @@ impl Sequencing {
                 this.proclaim(outcome, participants);
             });
         };
+        let stored_below = self.decisions.stored_below(outcome.txn().term);
         for node in participants.into_iter().filter(|&node| node != self.me) {
-            let notice = Notice::Decided(outcome.txn(), decision);
+            let notice = Notice::Decided(outcome.txn(), decision, stored_below);
             if self.peers.is_connected(node) {
                 self.peers.tell(node, notice);
                 continue;

@@ -1,6 +1,11 @@
 //! What one node knows of decisions, and which of them it is still waiting for.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bucket::{Bucket, LONGEST_WAIT};
 use host::{Host, Instant, Map};
@@ -8,10 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
+    log::Sealed,
     message::{DecisionQuery, Proposal},
-    set::TxnSet,
 };
-use crate::names::{Decision, IncarnationId, Term, TxnId};
+use crate::{
+    names::{Decision, IncarnationId, Position, Term, TxnId},
+    stored::Stored,
+};
 
 /// A node gives its votes up at two thirds of the deadline, so this lets a log that takes 4 s still pay.
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
@@ -32,7 +40,10 @@ fn usual_deadline(bucket: &Bucket) -> Duration {
 
 /// A handle on a transaction's decision, which may not be known yet.
 #[derive(Clone)]
-pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant)>);
+pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant, OnceLock<Voters>)>);
+
+/// The nodes whose logs have a transaction's prepares.
+type Voters = Arc<[IncarnationId]>;
 
 impl Outcome {
     pub fn txn(&self) -> TxnId {
@@ -46,6 +57,15 @@ impl Outcome {
     /// When this node began to wait for the decision.
     fn since(&self) -> Instant {
         self.0.2
+    }
+
+    /// For a voter, so that its log can name the others.
+    pub fn set_voters(&self, voters: Voters) {
+        let _ = self.0.3.set(voters);
+    }
+
+    pub(crate) fn voters(&self) -> &[IncarnationId] {
+        self.0.3.get().map_or(&[], |voters| voters)
     }
 
     pub async fn wait(&self) -> Decision {
@@ -68,9 +88,9 @@ impl Ballot<'_> {
 
     /// Uses the ballot. Every participant must have voted, and `depends_on` holds the dependencies that
     /// they named.
-    pub fn propose(mut self, depends_on: Vec<TxnId>) -> Proposal {
+    pub fn propose(mut self, depends_on: Vec<TxnId>, logs: Vec<(IncarnationId, Stored)>) -> Proposal {
         self.decisions = None;
-        Proposal { txn: self.outcome.txn(), depends_on }
+        Proposal { txn: self.outcome.txn(), depends_on, logs }
     }
 }
 
@@ -90,7 +110,8 @@ struct InDoubt {
 #[derive(Default)]
 struct Known {
     decisions: Map<TxnId, Decision>,
-    sealed: Map<Term, Arc<TxnSet>>,
+    sealed: Map<Term, Arc<Sealed>>,
+    stored_below: Map<Term, Position>,
 }
 
 #[derive(Default)]
@@ -107,10 +128,10 @@ struct State {
 impl State {
     fn get(&self, txn: TxnId) -> Option<Decision> {
         let told = self.known.iter().find_map(|known| known.decisions.get(&txn).copied());
-        told.or_else(|| Some(self.sealed(txn.term)?.decide(txn)))
+        told.or_else(|| Some(self.sealed(txn.term)?.committed.decide(txn)))
     }
 
-    fn sealed(&self, term: Term) -> Option<&Arc<TxnSet>> {
+    fn sealed(&self, term: Term) -> Option<&Arc<Sealed>> {
         self.known.iter().find_map(|known| known.sealed.get(&term))
     }
 }
@@ -192,7 +213,7 @@ impl Decisions {
             return watched.outcome.clone();
         }
         let known = state.get(txn);
-        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known), self.host.now())));
+        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known), self.host.now(), OnceLock::new())));
         if known.is_none() {
             state.in_doubt.insert(txn, InDoubt { outcome: outcome.clone(), is_inherited: false });
             if state.in_doubt.len() == 1 {
@@ -222,13 +243,32 @@ impl Decisions {
         }
     }
 
-    /// Records all the decisions of a sealed term. Returns how many of them we were waiting for.
-    pub(super) fn learn_term(&self, term: Term, committed: Arc<TxnSet>) -> usize {
+    /// Records that a term has stored the position before `end`. It must come before the commits that rest on it.
+    pub fn hear(&self, term: Term, end: Position) {
         let mut state = self.state.lock();
-        state.known[0].sealed.insert(term, committed.clone());
+        let known = state.known[0].stored_below.entry(term).or_default();
+        *known = end.max(*known);
+    }
+
+    /// The most that we have lately [heard](Self::hear) of a term.
+    pub fn stored_below(&self, term: Term) -> Position {
+        let state = self.state.lock();
+        state
+            .known
+            .iter()
+            .filter_map(|known| known.stored_below.get(&term).copied())
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Records all the decisions of a sealed term. Returns how many of them we were waiting for.
+    pub(super) fn learn_term(&self, term: Term, sealed: Arc<Sealed>) -> usize {
+        self.hear(term, sealed.end);
+        let mut state = self.state.lock();
+        state.known[0].sealed.insert(term, sealed.clone());
         let awaited: Vec<_> = state.in_doubt.keys().copied().filter(|txn| txn.term == term).collect();
         drop(state);
-        awaited.iter().for_each(|&txn| self.learn(txn, committed.decide(txn)));
+        awaited.iter().for_each(|&txn| self.learn(txn, sealed.committed.decide(txn)));
         awaited.len()
     }
 
@@ -238,6 +278,10 @@ impl Decisions {
 
     pub fn is_sealed(&self, term: Term) -> bool {
         self.state.lock().sealed(term).is_some()
+    }
+
+    pub(crate) fn sealed(&self, term: Term) -> Option<Arc<Sealed>> {
+        self.state.lock().sealed(term).cloned()
     }
 
     /// The transactions without a decision, and how long we have waited for each.

@@ -18,10 +18,13 @@ use bucket::{
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 
+use serde::{Deserialize, Serialize};
+
 use super::set::TxnSet;
 use crate::{
     keys,
-    names::{Position, Term},
+    names::{IncarnationId, Position, Term, TxnId},
+    stored::Stored,
 };
 
 /// How many positions a sequencer may have in flight. This is part of the stored format, because all nodes
@@ -30,9 +33,46 @@ pub(super) const WINDOW: u64 = 8;
 /// A live sequencer moves on while we list, so each attempt to seal covers one more window, up to this
 /// many.
 const FURTHEST_REACH: u64 = 4;
+/// A live term's last object may be trimmed before we read it, so we try this often.
+const PEEKS: usize = 3;
 
-pub(crate) fn encode(term: Term, position: Position, listed: &TxnSet) -> Bytes {
-    envelope::wrap(&Some((term, position, listed)))
+/// What one object of a term holds.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct List {
+    pub txns: TxnSet,
+    /// What the votes have said of each log, which covers every prepare of those transactions.
+    pub logs: BTreeMap<IncarnationId, Stored>,
+}
+
+impl List {
+    pub fn contains(&self, txn: TxnId) -> bool {
+        self.txns.contains(txn)
+    }
+}
+
+/// A term that has been sealed.
+#[derive(Debug)]
+pub(crate) struct Sealed {
+    term: Term,
+    pub committed: TxnSet,
+    /// The position after its last object.
+    pub end: Position,
+}
+
+impl Sealed {
+    /// Fails if the term is known to have stored more than we found. Only earlier objects are ever deleted.
+    pub fn expect(&self, stored_below: Position) -> Result<(), Corrupt> {
+        match stored_below > self.end {
+            true => {
+                Err(Corrupt::new(&keys::decision(self.term, Position(stored_below.0 - 1)), "it is missing"))
+            }
+            false => Ok(()),
+        }
+    }
+}
+
+pub(crate) fn encode(term: Term, position: Position, list: &List) -> Bytes {
+    envelope::wrap(&Some((term, position, list)))
 }
 
 /// A seal is shorter than any other object, so a listing shows which is which.
@@ -40,12 +80,12 @@ pub(crate) fn encode_seal() -> Bytes {
     envelope::wrap(&None::<()>)
 }
 
-/// Returns the transactions that an object lists, or `None` if it is a seal.
-pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Option<TxnSet>, Corrupt> {
+/// Returns what an object lists, or `None` if it is a seal.
+pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Option<List>, Corrupt> {
     let key = keys::decision(term, position);
-    match envelope::unwrap::<Option<(Term, Position, TxnSet)>>(&key, body)? {
+    match envelope::unwrap::<Option<(Term, Position, List)>>(&key, body)? {
         Some((its_term, at, listed)) if (its_term, at) == (term, position) => Ok(Some(listed)),
-        None if body == encode_seal() => Ok(None),
+        None if body.len() == encode_seal().len() => Ok(None),
         _ => Err(Corrupt::new(&key, "it belongs at another key")),
     }
 }
@@ -75,11 +115,22 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
     terms
 }
 
+/// The last object so far of a term that may be in use, if it can be read.
+pub(crate) async fn peek(bucket: &Bucket, term: Term) -> Option<List> {
+    for _ in 0..PEEKS {
+        let last = survey(bucket, &keys::term(term)).await.remove(&term)?.last_object?;
+        if let Some(body) = bucket.get(&keys::decision(term, last)).await {
+            return decode(term, last, &body).ok()?;
+        }
+    }
+    None
+}
+
 /// Seals a term, unless it is sealed already, and returns all the transactions that it committed.
 ///
 /// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
 /// trimmed, in which case there is a newer object beyond them.
-pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt> {
+pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt> {
     let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
@@ -112,12 +163,13 @@ pub(super) async fn seal(bucket: &Bucket, term: Term) -> Result<TxnSet, Corrupt>
         let (_, checked, body) = tokio::join!(biased; join_all(seals), checking, reading);
         checked?;
         if let Some((position, body)) = body {
-            read = decode(term, position, &body)?.map(|listed| (position, listed));
+            read = decode(term, position, &body)?.map(|list| (position, list.txns));
         }
+        let sealed = |committed| Ok(Sealed { term, committed, end: Position(first) });
         if has_ended {
             match read.take_if(|(position, _)| Some(*position) == last_object) {
-                Some((_, listed)) => return Ok(listed),
-                None if last_object.is_none() => return Ok(TxnSet::default()),
+                Some((_, listed)) => return sealed(listed),
+                None if last_object.is_none() => return sealed(TxnSet::default()),
                 None => {}
             }
         }
@@ -153,7 +205,6 @@ mod tests {
     use stores::{Latency, MemoryStore};
 
     use super::*;
-    use crate::names::IncarnationId;
 
     const TERM: Term = Term { sequencer: IncarnationId(1), number: 0 };
 
@@ -167,7 +218,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_decision_that_is_cut_to_the_size_of_a_seal_is_not_taken_for_one() {
-        let cut = encode(TERM, Position(3), &TxnSet::default()).slice(..encode_seal().len());
+        let cut = encode(TERM, Position(3), &List::default()).slice(..encode_seal().len());
         let among_seals = [(2, encode_seal()), (3, cut), (4, encode_seal())];
         assert_eq!(seal_among(among_seals).await, Err(keys::decision(TERM, Position(3))));
     }

@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::names::{Decision, Term, TxnId};
+use crate::{
+    names::{Decision, IncarnationId, Position, Term, TxnId},
+    stored::Stored,
+};
 
 /// A coordinator's request to commit `txn`. Sending it asserts that every prepare of `txn` is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     pub txn: TxnId,
     pub depends_on: Vec<TxnId>,
+    /// What each vote said of its log.
+    pub logs: Vec<(IncarnationId, Stored)>,
 }
 
 /// A question about transactions of one term whose decisions are late.
@@ -27,6 +32,8 @@ pub struct DecisionQuery {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DecisionReport {
     pub decided: Vec<(TxnId, Decision)>,
+    /// The position after the last that the term has stored.
+    pub stored_below: Position,
     /// The sequencer's [lag](super::Sequencer::lag). It is `None` if the term has ended, and then the asker must
     /// seal the term to decide the rest.
     pub lag: Option<Duration>,

@@ -13,9 +13,8 @@ use tokio::sync::SetOnce;
 
 use super::{
     decisions::Decisions,
-    log,
+    log::{self, Sealed},
     message::{DecisionQuery, DecisionReport},
-    set::TxnSet,
 };
 use crate::names::{Decision, IncarnationId, Term, TxnId};
 
@@ -41,8 +40,8 @@ pub enum NoAnswer {
 /// How many transactions we resolved by sealing their term, by cause and by sequencer.
 type ResolvedBySealing = BTreeMap<(&'static str, IncarnationId), u64>;
 
-/// The result of sealing a term, once it is known: all the transactions that the term committed.
-type Sealing = Arc<SetOnce<Result<Arc<TxnSet>, Corrupt>>>;
+/// The result of sealing a term, once it is known.
+type Sealing = Arc<SetOnce<Result<Arc<Sealed>, Corrupt>>>;
 
 #[derive(Default)]
 struct State {
@@ -66,20 +65,28 @@ impl Resolver {
 
     /// Finds the decisions of `txns` from the bucket alone, sealing the terms of any that we do not know.
     pub async fn resolve(self: &Arc<Self>, txns: Vec<TxnId>) -> Result<Map<TxnId, Decision>, Corrupt> {
+        self.resolve_each(txns).await.into_iter().map(|(txn, decision)| Ok((txn, decision?))).collect()
+    }
+
+    /// The same, but a damaged term fails only its own transactions.
+    pub(crate) async fn resolve_each(
+        self: &Arc<Self>,
+        txns: Vec<TxnId>,
+    ) -> Map<TxnId, Result<Decision, Corrupt>> {
         let (mut found, mut unknown) = (Map::default(), BTreeMap::<_, Vec<_>>::new());
         for txn in txns {
             match self.decisions.get(txn) {
-                Some(decision) => drop(found.insert(txn, decision)),
+                Some(decision) => drop(found.insert(txn, Ok(decision))),
                 None => unknown.entry(txn.term).or_default().push(txn),
             }
         }
         let cause = "it is prepared in a dead node's log";
         let sealings: Vec<_> = unknown.keys().map(|&term| self.seal(term, cause)).collect();
         for (txns, sealing) in unknown.values().zip(sealings) {
-            let committed = sealing.wait().await.clone()?;
-            found.extend(txns.iter().map(|&txn| (txn, committed.decide(txn))));
+            let sealed = sealing.wait().await;
+            found.extend(txns.iter().map(|&txn| (txn, sealed.clone().map(|it| it.committed.decide(txn)))));
         }
-        Ok(found)
+        found
     }
 
     /// Returns once the term of one of `txns` has turned out to be unreadable, so that waiting will not decide it.
@@ -117,7 +124,8 @@ impl Resolver {
         let report = sequencers.ask(query).await;
         self.state.lock().asking.remove(&term);
         let cause = match report {
-            Ok(DecisionReport { decided, lag }) => {
+            Ok(DecisionReport { decided, stored_below, lag }) => {
+                self.decisions.hear(term, stored_below);
                 decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
                 // Sealing aborts what is in flight, so we bear more lag for that than for new transactions.
                 if lag.is_some_and(|lag| lag <= sequencers.tolerable_lag() * 3 / 2) {
@@ -143,10 +151,10 @@ impl Resolver {
             tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
                 let sealed = log::seal(&resolver.bucket, term).await.map(Arc::new);
-                let _ = result.set(sealed.clone());
-                match sealed {
-                    Ok(committed) => {
-                        let count = resolver.decisions.learn_term(term, committed) as u64;
+                match sealed.and_then(|it| it.expect(resolver.decisions.stored_below(term)).map(|()| it)) {
+                    Ok(sealed) => {
+                        let count = resolver.decisions.learn_term(term, sealed.clone()) as u64;
+                        let _ = result.set(Ok(sealed));
                         if count > 0 {
                             *resolver
                                 .state
@@ -158,6 +166,7 @@ impl Resolver {
                     }
                     Err(error) => {
                         tracing::error!(%error, "transactions stay in doubt");
+                        let _ = result.set(Err(error));
                         // The term is then read again, in case an operator has restored it.
                         resolver.host.sleep(REST_AFTER_FAILURE).await;
                     }

@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use super::{
     decisions::{LONGEST_VOTE_DEADLINE, vote_deadline},
-    log::{self, WINDOW},
+    log::{self, List, WINDOW},
     message::{DecisionQuery, DecisionReport, Proposal},
     set::TxnSet,
 };
@@ -25,11 +25,11 @@ use crate::{
 
 /// We keep the open term and the one before it, because proposals for the older one may still arrive.
 const TERMS_KEPT: usize = 2;
-/// A new term starts beyond this many coordinators. Each takes about 20 bytes of every object, and every
+/// A new term starts beyond this many coordinators, or voters. Each takes about 20 bytes of every object, and every
 /// restart of a node adds one.
 const MOST_COORDINATORS: usize = 2048;
 
-type Announce = Box<dyn Fn(TxnId, Decision) + Send + Sync>;
+type Announce = Box<dyn Fn(TxnId, Decision, Position) + Send + Sync>;
 
 /// What a sequencer's terms share.
 struct Context {
@@ -47,7 +47,8 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// `announce` is called with each decision, and should pass it to the transaction's coordinator.
+    /// `announce` is called with each decision and how far its term is stored, and should pass them to
+    /// the transaction's coordinator.
     pub fn new(host: &Host, bucket: &Bucket, me: IncarnationId, tuning: &Tuning, announce: Announce) -> Self {
         let (host, bucket, tuning) = (host.clone(), bucket.for_class(Class::Commit), tuning.clone());
         Self { context: Arc::new(Context { host, bucket, tuning, announce }), me, terms: Mutex::default() }
@@ -91,10 +92,11 @@ impl Sequencer {
 
     pub fn report(&self, query: DecisionQuery) -> DecisionReport {
         let Some(writer) = self.writer(query.term) else {
-            return DecisionReport { decided: Vec::new(), lag: None };
+            return DecisionReport { decided: Vec::new(), stored_below: Position(0), lag: None };
         };
         let (decided, has_ended) = writer.decide(query);
-        DecisionReport { decided, lag: (!has_ended).then(|| self.lag()) }
+        let stored_below = writer.state.lock().stored_below;
+        DecisionReport { decided, stored_below, lag: (!has_ended).then(|| self.lag()) }
     }
 
     /// Those of `txns` that are not listed at this moment. `None` unless they all belong to one term of ours.
@@ -127,7 +129,7 @@ struct Unstored {
 
 #[derive(Default)]
 struct State {
-    listed: TxnSet,
+    listed: List,
     committed: TxnSet,
     expired: TxnSet,
     /// Oldest first.
@@ -158,7 +160,11 @@ impl State {
                 self.waiting[0].entry(earlier).or_default().push(proposal);
                 continue;
             }
-            self.listed.insert(txn);
+            self.listed.txns.insert(txn);
+            for (log, stored) in proposal.logs {
+                let known = self.listed.logs.entry(log).or_default();
+                *known = stored.max(*known);
+            }
             self.unstored.push_back(Unstored { txn, first_position: self.next, listed_at: now });
             proposals.extend(self.waiting.iter_mut().filter_map(|waiting| waiting.remove(&txn)).flatten());
         }
@@ -203,8 +209,8 @@ impl TermWriter {
     fn has_room(&self) -> bool {
         let state = self.state.lock();
         !state.has_ended
-            && state.listed.gaps() + state.expired.gaps() <= self.context.tuning.gaps_per_term
-            && state.listed.coordinators() <= MOST_COORDINATORS
+            && state.listed.txns.gaps() + state.expired.gaps() <= self.context.tuning.gaps_per_term
+            && state.listed.txns.coordinators().max(state.listed.logs.len()) <= MOST_COORDINATORS
     }
 
     /// When the oldest transaction that we may yet commit was listed.
@@ -222,9 +228,9 @@ impl TermWriter {
     fn propose(&self, proposal: Proposal) {
         let (now, txn, mut state) = (self.context.host.now(), proposal.txn, self.state.lock());
         if state.has_ended {
-            let decision = state.decide(txn, true);
+            let (decision, end) = (state.decide(txn, true), state.stored_below);
             drop(state);
-            return decision.into_iter().for_each(|decision| (self.context.announce)(txn, decision));
+            return decision.into_iter().for_each(|decision| (self.context.announce)(txn, decision, end));
         }
         if now - state.waiting_aged_at > LONGEST_VOTE_DEADLINE {
             (state.waiting[1], state.waiting_aged_at) = (mem::take(&mut state.waiting[0]), now);
@@ -304,7 +310,7 @@ impl TermWriter {
             committed.push(txn);
         }
         drop(state);
-        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit));
+        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit, position.next()));
         self.work.notify_one();
         self.grew.notify_one();
     }

@@ -2,8 +2,13 @@
 //!
 //! It is current until its holder's log is sealed or the next epoch's lease exists. It is never renewed and
 //! never deleted, so an idle shard costs nothing.
+//!
+//! If the bucket lost a lease, its epoch could be claimed again, and all that was committed in it undone. Only its
+//! holder's log would show that, and without the lease nobody knows which log that is. So the holder stores a copy, the
+//! *witness*, before it acknowledges a write. Where the two differ the witness counts, since the lease may have been
+//! lost and claimed again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bucket::{
     Bucket, Created,
@@ -33,14 +38,37 @@ pub struct Lease {
 impl Lease {
     pub(crate) async fn read(bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> Result<Self, Corrupt> {
         let key = keys::lease(shard, epoch);
-        envelope::unwrap(&key, &bucket.get(&key).await.ok_or_else(|| Corrupt::new(&key, "it is missing"))?)
+        match tokio::join!(biased; bucket.get(&key), Self::witnessed(bucket, shard, epoch)) {
+            (_, Some(witness)) => Ok(witness),
+            (Some(found), None) => envelope::unwrap(&key, &found),
+            (None, None) => Err(Corrupt::new(&key, "it is missing")),
+        }
+    }
+
+    /// A damaged witness is no worse than none.
+    pub(crate) async fn witnessed(bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> Option<Self> {
+        let key = keys::witness(shard, epoch);
+        envelope::unwrap(&key, &bucket.get(&key).await?).ok()
     }
 
     /// Reads the shard's newest lease, which is current if its holder is alive. Returns `None` if the shard
     /// has never had one.
     pub async fn newest(bucket: &Bucket, shard: &ShardId) -> Result<Option<(Epoch, Self)>, Corrupt> {
-        let Some(epoch) = Self::newest_epoch(bucket, shard).await else { return Ok(None) };
-        Ok(Some((epoch, Self::read(bucket, shard, epoch).await?)))
+        let Some(listed) = Self::newest_epoch(bucket, shard).await else { return Ok(None) };
+        Self::read_newest(bucket, shard, listed).await.map(Some)
+    }
+
+    /// Reads the lease that was `listed` as the newest, or the next if that has a witness.
+    pub(crate) async fn read_newest(
+        bucket: &Bucket,
+        shard: &ShardId,
+        listed: Epoch,
+    ) -> Result<(Epoch, Self), Corrupt> {
+        match tokio::join!(biased; Self::read(bucket, shard, listed), Self::witnessed(bucket, shard, listed.next()))
+        {
+            (_, Some(next)) => Ok((listed.next(), next)),
+            (lease, None) => Ok((listed, lease?)),
+        }
     }
 
     pub(crate) async fn newest_epoch(bucket: &Bucket, shard: &ShardId) -> Option<Epoch> {
@@ -52,47 +80,12 @@ impl Lease {
     pub async fn create(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
         bucket.create(&keys::lease(shard, epoch), envelope::wrap(self)).await == Created::Ours
     }
-}
 
-/// Repeats whom a shard's leases name, from the oldest whose log a takeover needed. Each holder overwrites its shard's
-/// one witness, and waits for nothing.
-///
-/// If the bucket lost a lease, its epoch could be claimed again, and all that was committed in it undone. Only its
-/// holder's log would show that, and without the lease nobody knows which log that is.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Witness(pub(crate) BTreeMap<Epoch, IncarnationId>);
-
-impl Witness {
-    /// The leases must be in the bucket already.
-    pub async fn store(self, bucket: Bucket, shard: ShardId) {
-        bucket.put(&keys::witness(&shard), envelope::wrap(&self)).await;
-    }
-
-    /// A damaged one is no worse than none, and the next holder replaces it.
-    pub(crate) async fn read(bucket: &Bucket, shard: &ShardId) -> Self {
-        let key = keys::witness(shard);
-        bucket.get(&key).await.and_then(|found| envelope::unwrap(&key, &found).ok()).unwrap_or_default()
-    }
-
-    pub(crate) fn newest_epoch(&self) -> Option<Epoch> {
-        self.0.keys().next_back().copied()
-    }
-
-    /// Adds the holder of one more epoch.
-    pub(crate) fn with(mut self, epoch: Epoch, holder: IncarnationId) -> Self {
-        self.0.insert(epoch, holder);
-        self
-    }
-
-    /// Gives it back, unless an `earlier` one names another holder for some epoch.
-    pub(crate) fn agreeing_with(self, earlier: &Self, shard: &ShardId) -> Result<Self, Corrupt> {
-        match earlier.0.iter().find(|(epoch, holder)| self.0.get(epoch).is_some_and(|now| now != *holder)) {
-            Some((&epoch, holder)) => Err(Corrupt::new(
-                &keys::lease(shard, epoch),
-                format!("it was lost, and no longer names {holder}"),
-            )),
-            None => Ok(self),
-        }
+    /// For its holder. Returns false if the epoch has another, which only a lost lease can bring about.
+    pub async fn store_witness(&self, bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> bool {
+        let key = keys::witness(shard, epoch);
+        let Created::Taken(found) = bucket.create(&key, envelope::wrap(self)).await else { return true };
+        envelope::unwrap(&key, &found).ok().is_none_or(|first: Self| first.holder == self.holder)
     }
 }
 
@@ -102,7 +95,9 @@ pub async fn shards_in(bucket: &Bucket, folder: String) -> Vec<ShardId> {
     let leased = |key: &str| keys::lease_epoch(key).and(keys::shard_of(key));
     loop {
         let page = bucket.list_page(&folder, after.as_deref(), bucket::KEYS_PER_REQUEST).await;
-        shards.extend(page.iter().filter_map(|it| leased(&it.key).or_else(|| keys::parse_witness(&it.key))));
+        shards.extend(
+            page.iter().filter_map(|it| leased(&it.key).or_else(|| Some(keys::parse_witness(&it.key)?.0))),
+        );
         let Some(last) = page.get(bucket::KEYS_PER_REQUEST - 1) else { return Vec::from_iter(shards) };
         // Past every lease of the last shard, however many it has.
         after = Some(leased(&last.key).map_or_else(|| last.key.clone(), |last| keys::shard(&last) + "~"));

@@ -23,5 +23,5 @@
 mod lease;
 mod takeover;
 
-pub use lease::{Lease, Witness, shards_in};
+pub use lease::{Lease, shards_in};
 pub use takeover::{Acquired, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover};

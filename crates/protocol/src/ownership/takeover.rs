@@ -10,8 +10,11 @@
 //! the listing from it, and send the claim, the reads and the real listing together. `models/takeover.py`
 //! shows why the real one cannot be left out.
 //!
-//! A listing cannot show what the bucket has lost. So we compare the leases with the shard's [`Witness`] and its
+//! A listing cannot show what the bucket has lost. So we compare the leases with their witnesses and the shard's
 //! newest snapshot, and that snapshot with what each sealed log relied on. A shard that fails this is not served.
+//!
+//! It can still be dropped. Its claimant [begins again](Takeover::abandon) from a stand-in, at version 0 of its own epoch,
+//! and logs nothing but the drop. The earlier epochs cease to count when that commits, and not before.
 
 use std::sync::Arc;
 
@@ -22,7 +25,7 @@ use futures::{
     future::{try_join, try_join_all},
 };
 
-use super::lease::{Lease, Witness};
+use super::lease::Lease;
 use crate::{
     keys,
     names::{Epoch, IncarnationId, ShardId, SnapshotId, Timestamp, Version},
@@ -62,6 +65,9 @@ pub trait Snapshots: Sync {
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
+    /// The delta that turns the empty shard into the stand-in for one that is to be dropped.
+    fn stand_in(&self) -> Bytes;
+
     /// Turns the delta in a log entry into the full change. The entry of a large change holds only the
     /// names of the objects in which it was staged.
     fn unstage(&self, shard: &ShardId, logged: Bytes) -> impl Future<Output = Result<Bytes, Damage>> + Send;
@@ -81,8 +87,6 @@ pub struct Acquired<S> {
     /// What to apply to the snapshot, in order, to reach `version`.
     pub changes: Vec<Recovered>,
     pub version: Version,
-    /// For the new holder to store.
-    pub witness: Witness,
 }
 
 /// One change that came after the snapshot.
@@ -135,7 +139,7 @@ enum Source {
 /// A shard's entries in one epoch, and the log that they are from.
 type Logged = (Epoch, Arc<SealedLog>, Vec<Entry>);
 
-type Rebuilt<S> = (Opened<S>, Vec<Recovered>, Version, Witness);
+type Rebuilt<S> = (Opened<S>, Vec<Recovered>, Version);
 
 impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
     /// Claims the shard for `me` if its holder is gone, or adopts a lease that already names `me`. The
@@ -150,11 +154,11 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             return Ok(acquired);
         }
         for _ in 0..ATTEMPTS {
-            let (listing, stored) = self.survey().await;
-            let (epoch, lease, previous) = match listing.newest_lease {
+            let (listing, newest) = self.survey().await?;
+            let (epoch, lease, previous) = match newest {
                 None if may_create => (Epoch(0), self.lease_for(me), None),
                 None => return Err(NotAcquired::NoSuchShard),
-                Some(epoch) => match self.read_lease(epoch).await? {
+                Some((epoch, lease)) => match lease {
                     lease if lease.holder == me => (epoch, lease, None),
                     lease
                         if self.recovery.has_recovered(lease.holder)
@@ -183,12 +187,13 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let first_try = self.recover_from(&listing, epoch, &known);
             let (claimed, first_try) = tokio::try_join!(biased; claim, first_try.map(Ok))?;
             if claimed {
-                let (snapshot, changes, version, witness) = match first_try {
+                let (snapshot, changes, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
                     _ => self.recover(epoch, &known).await?,
                 };
-                let witness = witness.with(epoch, me).agreeing_with(&stored, self.shard)?;
-                return Ok(Acquired { epoch, lease, from, snapshot, changes, version, witness });
+                // The witness must have a clock no lower than the lease that we did create.
+                let lease = if adopted { lease } else { self.lease_for(me) };
+                return Ok(Acquired { epoch, lease, from, snapshot, changes, version });
             }
         }
         Err(NotAcquired::Contended)
@@ -199,19 +204,19 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         Lease { holder: me, handed_over_at: None, for_load: false, clock: self.recovery.clock.latest() }
     }
 
-    /// Lists the shard, and reads its witness. If that or the newest snapshot is of a later epoch than any listed lease,
-    /// we take its word. Its lease has then been created meanwhile, or else reading it will show that it is lost.
-    async fn survey(&self) -> (Listing, Witness) {
-        let (listing, witness) = tokio::join!(biased; self.list(), Witness::read(&self.bucket, self.shard));
+    /// Lists the shard, and reads its newest lease. If the newest snapshot is of a later epoch than any listed lease, we
+    /// take its word. Its lease has then been created meanwhile, or else it is lost.
+    async fn survey(&self) -> Result<(Listing, Option<(Epoch, Lease)>), Corrupt> {
+        // A shard with no lease may have lost its only one.
+        let first = Lease::witnessed(&self.bucket, self.shard, Epoch(0));
+        let (listing, first) = tokio::join!(biased; self.list(), first);
         let published = listing.newest_snapshot.as_ref().and_then(|it| self.snapshots.epoch_of(&it.key));
-        let newest_lease = listing.newest_lease.max(published).max(witness.newest_epoch());
-        (Listing { newest_lease, ..listing }, witness)
-    }
-
-    async fn read_lease(&self, epoch: Epoch) -> Result<Lease, Corrupt> {
-        let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
+        let Some(listed) = listing.newest_lease.max(published).or(first.map(|_| Epoch(0))) else {
+            return Ok((listing, None));
+        };
+        let (epoch, lease) = Lease::read_newest(&self.bucket, self.shard, listed).await?;
         self.recovery.clock.observe(lease.clock);
-        Ok(lease)
+        Ok((Listing { newest_lease: Some(epoch), ..listing }, Some((epoch, lease))))
     }
 
     /// Takes the shard in one round trip, if nothing has happened to it since its last holder's log said so.
@@ -233,38 +238,36 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         let (epoch, known) =
             (holding.epoch.next(), Vec::from_iter(previous.into_iter().chain([ours.clone()])));
         let claim = ours.create(&self.bucket, self.shard, epoch);
-        let stored = Witness::read(&self.bucket, self.shard);
-        let (true, Ok(Some((snapshot, changes, version, witness))), stored) =
-            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known), stored)
+        let witness = Lease::witnessed(&self.bucket, self.shard, epoch);
+        let (true, Ok(Some((snapshot, changes, version))), None) =
+            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known), witness)
         else {
             return None;
         };
-        let witness = witness.with(epoch, me).agreeing_with(&stored, self.shard).ok()?;
-        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version, witness })
+        Some(Acquired { epoch, lease: ours, from: Some(holder), snapshot, changes, version })
     }
 
-    /// For a shard that `acquire` has claimed for `me`, and could not rebuild. It begins again as an empty one, which
-    /// outranks all that it held once it has a snapshot. `None` unless the last holder is known to be fenced.
+    /// For a shard that `acquire` could not rebuild. It begins again as a stand-in, of which the holder must publish no
+    /// snapshot, and to which it must append only a drop. `None` unless the last holder can be fenced.
     pub async fn abandon(&self, me: IncarnationId) -> Option<Acquired<S::State>> {
-        let (listing, stored) = self.survey().await;
-        let epoch = listing.newest_lease?;
-        let lease = self.read_lease(epoch).await.ok().filter(|lease| lease.holder == me)?;
-        let witness = Witness::default().with(epoch, me).agreeing_with(&stored, self.shard).ok()?;
-        let (snapshot, version) =
-            (self.snapshots.open(self.shard, None, epoch).await.ok()?, Version { epoch, counter: 0 });
-        Some(Acquired { epoch, lease, from: None, snapshot, changes: Vec::new(), version, witness })
+        let (mut epoch, mut lease) = self.survey().await.ok()?.1?;
+        if lease.holder != me {
+            self.rights.is_gone(lease.holder).await.then_some(())?;
+            self.recovery.fence(lease.holder).await;
+            (epoch, lease) = (epoch.next(), self.lease_for(me));
+            lease.create(&self.bucket, self.shard, epoch).await.then_some(())?;
+        }
+        let (snapshot, changes) = self.stand_in(epoch).await?;
+        Some(Acquired { epoch, lease, from: None, snapshot, changes, version: Version { epoch, counter: 0 } })
     }
 
     /// Returns what a successor would recover, without claiming the shard. This seals the holder's log, so
     /// it must be run on a `stores::Rehearsal` of the bucket.
     pub async fn inspect(&self) -> Result<Acquired<S::State>, NotAcquired> {
-        let (listing, stored) = self.survey().await;
-        let epoch = listing.newest_lease.ok_or(NotAcquired::NoSuchShard)?;
-        let lease = Lease::read(&self.bucket, self.shard, epoch).await?;
+        let (epoch, lease) = self.survey().await?.1.ok_or(NotAcquired::NoSuchShard)?;
         let known = [lease.clone(), Lease { handed_over_at: None, ..lease.clone() }];
-        let (snapshot, changes, version, witness) = self.recover(epoch.next(), &known).await?;
-        let witness = witness.agreeing_with(&stored, self.shard)?;
-        Ok(Acquired { epoch, lease, from: None, snapshot, changes, version, witness })
+        let (snapshot, changes, version) = self.recover(epoch.next(), &known).await?;
+        Ok(Acquired { epoch, lease, from: None, snapshot, changes, version })
     }
 
     async fn list(&self) -> Listing {
@@ -291,10 +294,43 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
                 Ok(Some(recovered)) => return Ok(recovered),
                 Ok(None) => {}
                 Err(missing @ Damage::Missing(_)) => failure = NotAcquired::Unreadable(missing),
-                Err(corrupt) => return Err(NotAcquired::Unreadable(corrupt)),
+                Err(corrupt) => {
+                    failure = NotAcquired::Unreadable(corrupt);
+                    break;
+                }
             }
         }
-        Err(failure)
+        Box::pin(self.recover_since_drop(epoch, known)).await.ok_or(failure)
+    }
+
+    /// The same for a shard that was [abandoned](Self::abandon) and dropped, and has had no snapshot since.
+    async fn recover_since_drop(&self, epoch: Epoch, known: &[Lease]) -> Option<Rebuilt<S::State>> {
+        let newest = self.newest_snapshot().await.and_then(|it| self.snapshots.epoch_of(&it.key));
+        let (mut next, mut entries) = (known.last()?.clone(), Vec::new());
+        for earlier in (newest.unwrap_or_default().0 + 1..epoch.0).rev().map(Epoch) {
+            // Either would mean a snapshot of that epoch, which the listing has missed or the bucket has lost.
+            next.handed_over_at.is_none().then_some(())?;
+            next = Lease::read(&self.bucket, self.shard, earlier).await.ok()?;
+            let sealed = self.recovery.recover(next.holder, self.rights).await.ok()?;
+            sealed.relies_on(self.shard).is_none_or(|id| id.epoch < earlier).then_some(())?;
+
+            entries.splice(..0, self.entries(&sealed, earlier, Version::default()).await.ok()?);
+            let start = Version { epoch: earlier, counter: 0 };
+            if entries.iter().any(|entry| entry.base == start) {
+                let (chain, version) = replay(start, entries.into_iter()).ok()?;
+                let (snapshot, mut changes) = self.stand_in(epoch).await?;
+                changes.extend(self.unstage(chain).await.ok()?);
+                return Some((snapshot, changes, version));
+            }
+        }
+        None
+    }
+
+    /// It has always been there, or a reader of the past would be told that there was no such shard.
+    async fn stand_in(&self, epoch: Epoch) -> Option<(Opened<S::State>, Vec<Recovered>)> {
+        let (empty, delta) =
+            (self.snapshots.open(self.shard, None, epoch).await.ok()?, self.snapshots.stand_in());
+        Some((empty, vec![Recovered { stamp: Timestamp(1), logged: delta.clone(), delta }]))
     }
 
     /// Makes one attempt at recovery from a listing. Returns `None` if the listing turns out to be stale.
@@ -324,12 +360,15 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             let log = logged.iter().find(|(epoch, ..)| *epoch == lost.epoch);
             Damage::Missing(log.map_or_else(|| keys::snapshots(self.shard), |(_, log, _)| log.first_seal()))
         })?;
+        Ok(Some((snapshot, self.unstage(entries).await?, version)))
+    }
+
+    async fn unstage(&self, entries: Vec<Entry>) -> Result<Vec<Recovered>, Damage> {
         let unstage = async |Entry { stamp, delta: logged, .. }| {
             let delta = self.snapshots.unstage(self.shard, logged.clone()).await?;
             Ok::<_, Damage>(Recovered { stamp, logged, delta })
         };
-        let witness = Witness(logged.iter().map(|(epoch, log, _)| (*epoch, log.writer)).collect());
-        Ok(Some((snapshot, try_join_all(entries.into_iter().map(unstage)).await?, version, witness)))
+        try_join_all(entries.into_iter().map(unstage)).await
     }
 
     /// Reads the entries that follow `snapshot`, which holds those up to `after`, for each epoch before
@@ -410,7 +449,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
 fn replay(mut tip: Version, entries: impl Iterator<Item = Entry>) -> Result<(Vec<Entry>, Version), Version> {
     let mut chain = Vec::new();
     for entry in entries {
-        if entry.settled > tip {
+        // The stand-in of an abandoned shard counts only once an entry that builds on it has.
+        if entry.settled > tip && (entry.settled.counter > 0 || entry.base == entry.settled) {
             return Err(entry.settled);
         }
         if entry.base == tip {

@@ -1,7 +1,8 @@
 //! The steps that recover a dead incarnation's log, and later delete it. `mod.rs` explains their order.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -14,15 +15,16 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{
-    TryFutureExt,
-    future::{OptionFuture, join, try_join_all},
+    FutureExt, TryFutureExt,
+    future::{OptionFuture, join_all, try_join_all},
 };
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::{
-    seal::seal,
+    losses,
+    seal::{expect_stored, fence, seal},
     sealed_log::{Damage, SealedLog},
 };
 use crate::{
@@ -30,6 +32,7 @@ use crate::{
     commit::{self, Resolver},
     keys,
     names::{Decision, IncarnationId, Position, ShardId, SnapshotId, TxnId},
+    stored::{Stored, Terms},
     wal::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
@@ -146,7 +149,15 @@ impl LogRecovery {
         let mut missing: Option<(String, u64)> = None;
         loop {
             if let Some(chunks) = point.sealed_index {
-                let TruncationPoint { number: point_number, position: seal, clock, holdings, .. } = point;
+                let TruncationPoint {
+                    number: point_number,
+                    position: seal,
+                    clock,
+                    holdings,
+                    terms,
+                    undecided,
+                    ..
+                } = point;
                 self.clock.observe(clock);
                 let read_at = self.moment();
                 return Ok(Arc::new(SealedLog {
@@ -156,6 +167,8 @@ impl LogRecovery {
                     clock,
                     chunks,
                     holdings,
+                    terms,
+                    undecided,
                     read_at,
                 }));
             }
@@ -170,6 +183,12 @@ impl LogRecovery {
             };
             point = truncation::newest(&self.bucket, writer).await?;
         }
+    }
+
+    /// Ends `writer`'s leases, though its log cannot be recovered. That stays possible, once the damage is mended.
+    pub(crate) async fn fence(&self, writer: IncarnationId) {
+        fence(&self.bucket, writer).await;
+        read_lease::wait_out(&self.host).await;
     }
 
     /// Drops our cached index of the log, so that the next caller reads the newest truncation point again.
@@ -189,8 +208,9 @@ impl LogRecovery {
         let indexes =
             try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let indexes = indexes.err_into();
-        let ((batches, seal), read) =
-            tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes)?;
+        let voted = losses::voted(&self.bucket, writer, point.terms.keys().copied().collect()).map(Ok);
+        let ((batches, seal), read, voted) =
+            tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes, voted)?;
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
         for (name, index) in segments.iter().zip(read) {
@@ -204,11 +224,18 @@ impl LogRecovery {
         // Every successor needs the final point before it can serve, so waiting here is enough for them all.
         let has_read_lease = point.has_read_lease || batches.iter().any(|batch| batch.has_read_lease);
         let lease_ends = OptionFuture::from(has_read_lease.then(|| read_lease::wait_out(&self.host)));
-        let decisions = join(self.decide(&batches, peers), lease_ends).await.0?;
+        let mut terms = losses::furthest(batches.iter().map(|batch| &batch.terms).chain([&point.terms]));
+        let new_terms = terms.keys().copied().filter(|term| !point.terms.contains_key(term)).collect();
+        let voted_since = losses::voted(&self.bucket, writer, new_terms);
+        let (decisions, _, voted_since) =
+            tokio::join!(biased; self.decide(&batches, &mut terms, peers), lease_ends, voted_since);
+        expect_stored(writer, point.position, (&batches, seal), point.stored.max(voted).max(voted_since))?;
+        let undecided = decisions.iter().filter(|(_, it)| it.is_none()).map(|(&txn, _)| txn).collect();
         let clock = batches.iter().map(|batch| batch.clock).fold(point.clock, Ord::max);
         let id = self.host.random();
         let compact = move || {
-            let counts = |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] == Decision::Commit);
+            let counts =
+                |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] != Some(Decision::Abort));
             let frames = segment::frames(&batches, counts);
             (!frames.is_empty()).then(|| segment::encode(id, &frames))
         };
@@ -228,6 +255,9 @@ impl LogRecovery {
             has_read_lease: false,
             clock,
             sealed_index: Some(chunks),
+            stored: Stored::default(),
+            terms,
+            undecided,
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
             == Created::Ours
@@ -238,26 +268,61 @@ impl LogRecovery {
     }
 
     /// Finds the decision for every prepare in `batches`. It tries the cheapest source first: the log's own
-    /// records, then live sequencers, and last the sealing of their terms.
+    /// records, then live sequencers, and last the sealing of their terms. A prepare has none if its term is damaged.
+    /// `terms` gets all that we have then heard of theirs.
     async fn decide(
         &self,
         batches: &[Arc<Batch>],
+        terms: &mut Terms,
         peers: &impl RecoveryPeers,
-    ) -> Result<Map<TxnId, Decision>, Corrupt> {
+    ) -> Map<TxnId, Option<Decision>> {
         let decisions = &self.resolver.decisions;
-        batches
-            .iter()
-            .flat_map(|batch| &batch.decisions)
-            .for_each(|&(txn, decision)| decisions.learn(txn, decision));
-        let prepares: Vec<_> =
-            batches.iter().flat_map(|batch| &batch.entries).filter_map(|entry| entry.prepare).collect();
-        let in_doubt: Vec<_> = prepares.iter().copied().filter(|&txn| decisions.get(txn).is_none()).collect();
-        tokio::select! {
-            biased;
-            () = peers.consult(&in_doubt) => {}
-            () = self.resolver.found_damaged(&in_doubt) => {}
+        terms.iter().for_each(|(&term, &end)| decisions.hear(term, end));
+        let mut found = Map::default();
+        for &(txn, decision) in batches.iter().flat_map(|batch| &batch.decisions) {
+            found.insert(txn, Some(decision));
+            // If we have sealed its term we know as much, unless that had lost an object.
+            if !decisions.is_sealed(txn.term) {
+                decisions.learn(txn, decision);
+            }
         }
-        self.resolver.resolve(prepares).await
+        let (mut unnoted, mut partners) = (Vec::new(), BTreeSet::<IncarnationId>::new());
+        for batch in batches {
+            let prepares = batch.entries.iter().filter_map(|entry| entry.prepare);
+            for txn in prepares.filter(|txn| !found.contains_key(txn)) {
+                unnoted.push(txn);
+                partners.extend(&batch.partners);
+            }
+        }
+        let in_doubt = Vec::from_iter(unnoted.iter().copied().filter(|&txn| decisions.get(txn).is_none()));
+        let resolving = async {
+            tokio::select! {
+                biased;
+                () = peers.consult(&in_doubt) => {}
+                () = self.resolver.found_damaged(&in_doubt) => {}
+            }
+            self.resolver.resolve_each(unnoted).await
+        };
+        // An abort that only a sealed term shows may be a commit whose decision is lost. The other voters would have
+        // heard of that, so we ask their logs, and begin before we know whether we must.
+        let hearing = join_all(partners.into_iter().map(|partner| losses::heard_by(&self.bucket, partner)));
+        let hearing = hearing.shared();
+        let resolved = tokio::select! {
+            biased;
+            resolved = resolving => resolved,
+            never = hearing.clone().then(|_| pending()) => never,
+        };
+        for (txn, decision) in resolved {
+            let (mut decision, sealed) = (decision.ok(), decisions.sealed(txn.term));
+            if decision.is_none() || (decision == Some(Decision::Abort) && sealed.is_some()) {
+                let heard = hearing.clone().await.into_iter().filter_map(|it| it.get(&txn.term).copied());
+                let end = heard.fold(decisions.stored_below(txn.term), Ord::max);
+                terms.entry(txn.term).and_modify(|known| *known = end.max(*known)).or_insert(end);
+                decision.take_if(|_| sealed.is_some_and(|sealed| sealed.expect(end).is_err()));
+            }
+            found.insert(txn, decision);
+        }
+        found
     }
 
     /// Deletes a dead incarnation's log, except for the seals that fence it, and trims its decision logs.
@@ -276,6 +341,9 @@ impl LogRecovery {
                 has_read_lease: false,
                 clock: sealed.clock,
                 sealed_index: Some(BTreeMap::new()),
+                stored: Stored::default(),
+                terms: sealed.terms.clone(),
+                undecided: Vec::new(),
             };
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
@@ -287,7 +355,7 @@ impl LogRecovery {
         let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
         for folder in (0..keys::SEGMENT_PREFIXES)
             .map(|variant| keys::segments(writer, variant))
-            .chain([keys::log(writer)])
+            .chain([keys::log(writer), keys::milestones(writer)])
         {
             let ours =
                 bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());

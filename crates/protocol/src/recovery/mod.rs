@@ -6,7 +6,7 @@
 //! 1. Read the log's newest truncation point.
 //! 2. Read the batches from there on, and put a *seal* in the first free position, and in each free one
 //!    within a window of it.
-//! 3. Get a decision for every prepare in those batches.
+//! 3. Get a decision for every prepare in those batches. One whose term is damaged stays undecided.
 //! 4. Compact the batches into one more segment, leaving out the prepares that aborted.
 //! 5. Publish a *final* truncation point, which records the first seal and indexes all the segments by shard.
 //! 6. Read the newest truncation point again, and start over unless it is a final one.
@@ -16,6 +16,8 @@
 //! point shows it. So the rule is:
 //!
 //! > **A log has ended when its newest truncation point is a final one.**
+//!
+//! A free position that some batch or decision knows to have been stored is a loss, and the log is then not recovered.
 //!
 //! The result is a [`SealedLog`], from which each successor reads only its own shards' entries.
 //!
@@ -27,6 +29,7 @@
 //! and the final truncation points stay for ever, so that a writer that wakes up still finds them.
 
 mod log_recovery;
+mod losses;
 mod seal;
 mod sealed_log;
 

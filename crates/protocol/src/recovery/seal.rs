@@ -19,9 +19,11 @@ use super::sealed_log::Damage;
 use crate::{
     keys,
     names::{IncarnationId, Position},
+    stored::Stored,
     wal::{
         WINDOW,
         entry::{Batch, LogObject, seal_body},
+        truncation::MILESTONE_EVERY,
     },
 };
 
@@ -36,14 +38,9 @@ pub(crate) async fn seal(
     start: Position,
 ) -> Result<(Vec<Arc<Batch>>, Position), Damage> {
     let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
-    let folder = keys::log(writer);
-    let listed = bucket.list(&folder, after.as_deref()).await;
-    let sizes: Map<u64, u64> =
-        listed.iter().filter_map(|it| Some((keys::number_in(&folder, &it.key)?, it.size))).collect();
+    let sizes = sizes_in(bucket, &keys::log(writer), after.as_deref()).await;
     let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
-    let seal_size = seal_body().len() as u64;
-    let last_batch =
-        sizes.iter().filter(|(_, size)| **size != seal_size).map(|(&position, _)| position).max();
+    let last_batch = last_batch(&sizes);
     if first_free == 0 && was_truncated(bucket, writer).await {
         return Err(Damage::Missing(keys::truncation_points(writer)));
     }
@@ -63,19 +60,64 @@ pub(crate) async fn seal(
             if let Some(seal) = first_seal.filter(|seal| position + 1 == seal + WINDOW) {
                 return match last_batch.filter(|last| *last >= seal + WINDOW) {
                     None => Ok((batches, Position(seal))),
-                    // With so much gone from the start of the log, it is the point that says so which is lost.
-                    Some(_)
-                        if seal == start.0 && batches.first().is_none_or(|it| it.position.0 > seal + 1) =>
-                    {
-                        Err(Damage::Missing(keys::truncation_points(writer)))
-                    }
-                    Some(_) => Err(Damage::Missing(keys::position(writer, Position(seal)))),
+                    Some(_) if batches.is_empty() => Err(Damage::Missing(keys::truncation_points(writer))),
+                    Some(_) => Err(lost(writer, start, &batches, Position(seal))),
                 };
             }
         }
         // A writer that is still running fills up to a window in each round trip, so we reach further.
         reach = reach.end..first_seal.map_or(reach.end + 3 * WINDOW, |seal| seal + WINDOW);
     }
+}
+
+/// Stops the writer of a log that cannot be read, so no object is believed. Its next position is within one step of its
+/// newest milestone, or follows its last batch. We seal all of those, and enough beyond them though that batch is lost.
+pub(super) async fn fence(bucket: &Bucket, writer: IncarnationId) {
+    let milestone = async || sizes_in(bucket, &keys::milestones(writer), None).await.into_keys().max();
+    loop {
+        let from = milestone().await;
+        let sizes = sizes_in(bucket, &keys::log(writer), None).await;
+        let end = last_batch(&sizes).unwrap_or(0).max(from.unwrap_or(0).saturating_add(MILESTONE_EVERY));
+        // A seal in position 0 would hide the loss of a truncation point, and a writer that has stored anything is past it.
+        let free = (from.unwrap_or(1)..end.saturating_add(4 * WINDOW)).filter(|it| !sizes.contains_key(it));
+        let free = Vec::from_iter(free.map(|position| keys::position(writer, Position(position))));
+        if free.is_empty() && milestone().await == from {
+            return;
+        }
+        let put_seal = async |key: String| bucket.create_unchecked(&key, seal_body()).await;
+        stream::iter(free.into_iter().rev()).for_each_concurrent(READS_AT_ONCE, put_seal).await;
+    }
+}
+
+/// The size of each numbered object in a folder.
+async fn sizes_in(bucket: &Bucket, folder: &str, after: Option<&str>) -> Map<u64, u64> {
+    let listed = bucket.list(folder, after).await;
+    listed.iter().filter_map(|it| Some((keys::number_in(folder, &it.key)?, it.size))).collect()
+}
+
+fn last_batch(sizes: &Map<u64, u64>) -> Option<u64> {
+    let seal_size = seal_body().len() as u64;
+    sizes.iter().filter(|(_, size)| **size != seal_size).map(|(&position, _)| position).max()
+}
+
+/// Fails if a position that we have sealed had been `stored`. The other arguments are those of [`seal`], and its result.
+pub(super) fn expect_stored(
+    writer: IncarnationId,
+    start: Position,
+    (batches, first_seal): (&[Arc<Batch>], Position),
+    stored: Stored,
+) -> Result<(), Damage> {
+    let stored = batches.iter().map(|batch| batch.stored).fold(stored, Ord::max);
+    let is_sealed = |position: &Position| batches.binary_search_by_key(position, |it| it.position).is_err();
+    let mut seals = (first_seal.0..first_seal.0 + WINDOW).map(Position).filter(is_sealed);
+    seals.find(|&seal| stored.contains(seal)).map_or(Ok(()), |gap| Err(lost(writer, start, batches, gap)))
+}
+
+/// Names what is missing from a log that had no `gap` when it was written.
+fn lost(writer: IncarnationId, start: Position, batches: &[Arc<Batch>], gap: Position) -> Damage {
+    // With so much gone from the start of the log, it is the point that says so which is lost.
+    let is_point = gap == start && batches.first().is_some_and(|first| first.position > gap.next());
+    Damage::Missing(if is_point { keys::truncation_points(writer) } else { keys::position(writer, gap) })
 }
 
 /// Whether the log's first position has been deleted. No segment is made before that position is taken.

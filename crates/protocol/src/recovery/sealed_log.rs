@@ -1,13 +1,14 @@
 //! The result of log recovery: an index from each shard to its entries in a dead node's segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucket::{Bucket, envelope::Corrupt};
 use futures::future::try_join_all;
 
 use crate::{
-    keys,
-    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, Version},
+    commit, keys,
+    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
+    stored::Terms,
     wal::{
         Entry,
         segment::{self, Chunk},
@@ -35,6 +36,8 @@ pub struct SealedLog {
     pub(super) clock: Timestamp,
     pub(super) chunks: BTreeMap<ShardId, Vec<Chunk>>,
     pub(super) holdings: Holdings,
+    pub(super) terms: Terms,
+    pub(super) undecided: Vec<TxnId>,
     /// When we read that truncation point, as counted by `LogRecovery::moment`.
     pub(crate) read_at: u64,
 }
@@ -83,6 +86,21 @@ impl SealedLog {
             let read = read.ok_or_else(|| Damage::Missing(keys::segment(self.writer, chunk.segment)))?;
             entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
         }
+        self.decide(bucket, &mut entries, after).await?;
         Ok(entries)
+    }
+
+    /// Drops those of the undecided prepares after `after` that aborted. It fails while their term is still damaged.
+    async fn decide(&self, bucket: &Bucket, entries: &mut Vec<Entry>, after: Version) -> Result<(), Corrupt> {
+        let undecided =
+            |entry: &Entry| entry.prepare.filter(|txn| entry.version > after && self.undecided.contains(txn));
+        for term in BTreeSet::from_iter(entries.iter().filter_map(undecided).map(|txn| txn.term)) {
+            let sealed = commit::log::seal(bucket, term).await?;
+            sealed.expect(self.terms.get(&term).copied().unwrap_or_default())?;
+            entries.retain(|it| {
+                undecided(it).is_none_or(|txn| txn.term != term || sealed.committed.contains(txn))
+            });
+        }
+        Ok(())
     }
 }

@@ -17,7 +17,7 @@ use super::{
     entry::Batch,
     log::Log,
     segment::{self, Frames, SegmentName},
-    truncation::{Holding, Holdings, TruncationPoint},
+    truncation::{Holding, Holdings, TruncationPoint, milestone},
 };
 use crate::{
     keys,
@@ -110,6 +110,9 @@ impl Compactor {
                 has_read_lease: self.log.has_read_lease(),
                 clock: self.log.clock().latest(),
                 sealed_index: None,
+                stored: self.log.stored_so_far(),
+                terms: self.log.terms(),
+                undecided: Vec::new(),
             };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
@@ -122,6 +125,11 @@ impl Compactor {
                 (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
             garbage.extend((point.number > 0).then(|| keys::truncation_point(writer, point.number)));
+            let (old, new) = (milestone(point.position), milestone(position));
+            if new > old {
+                self.bucket.put(&keys::milestone(writer, new), envelope::wrap(&())).await;
+                garbage.push(keys::milestone(writer, old));
+            }
             self.bucket.delete(garbage).await;
             point = next;
         }

@@ -6,7 +6,10 @@ use bucket::envelope;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::names::{Decision, IncarnationId, Position, ShardId, Timestamp, TxnId, Version};
+use crate::{
+    names::{Decision, IncarnationId, Position, ShardId, Timestamp, TxnId, Version},
+    stored::{Stored, Terms},
+};
 
 /// One new version of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +51,11 @@ pub(crate) struct Batch {
     pub has_read_lease: bool,
     /// The writer's clock when it sent this. Every successor stamps its writes above it.
     pub clock: Timestamp,
+    /// What the writer knew when it sent this, of its own log and of the terms whose decisions speak of that log.
+    pub stored: Stored,
+    pub terms: Terms,
+    /// The other logs in which the transactions of these prepares have theirs.
+    pub partners: Vec<IncarnationId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

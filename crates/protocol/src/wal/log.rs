@@ -8,7 +8,7 @@
 //! what lets a successor fence it with a bounded number of seals. `models/wal.py` checks these rules.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     mem,
     sync::{
         Arc,
@@ -29,10 +29,11 @@ use super::{
 };
 use crate::{
     clock::Clock,
-    commit::Outcome,
+    commit::{Decisions, Outcome},
     keys,
-    names::{Decision, IncarnationId, Position, Timestamp, TxnId},
+    names::{Decision, IncarnationId, Position, Term, Timestamp, TxnId},
     pacer::Pacer,
+    stored::{Stored, Terms},
     tuning::Tuning,
 };
 
@@ -41,6 +42,8 @@ use crate::{
 pub(crate) const WINDOW: u64 = 16;
 /// A batch this large is sent without waiting for its window, and encoded on another thread.
 const LARGE_BATCH: usize = 1 << 20;
+/// How many terms a batch names. Recovery reads the last decision of each.
+const TERMS_NAMED: usize = 4;
 
 /// A batch, and the outcomes of the prepares in it.
 struct Written {
@@ -80,6 +83,10 @@ struct Open {
     /// How many appends and confirmations are waiting for this batch.
     demand: usize,
     waiting: Waiting,
+    /// Whether it is the first to name some term. The next then follows at once, so that the bucket can lose either and
+    /// the other still leads recovery to that term's decisions.
+    names_a_term: bool,
+    follows_at_once: bool,
 }
 
 /// A batch that has been sent, and is not yet part of the stored prefix of the log.
@@ -99,6 +106,8 @@ struct State {
     unstored: Positions,
     /// The batches of the stored prefix that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
+    /// The terms of our latest prepares, oldest first, and how far each is known to be stored.
+    terms: VecDeque<(Term, Position)>,
     pacer: Pacer,
     ended: bool,
 }
@@ -106,6 +115,26 @@ struct State {
 impl State {
     fn durable_below(&self) -> Position {
         Position(self.next.0 - self.flights.len() as u64)
+    }
+
+    fn stored(&self) -> Stored {
+        let sent = self.flights.iter().map(|flight| flight.written.batch.position);
+        Stored::new(self.durable_below(), sent.filter(|&position| !self.unstored.contains(position)))
+    }
+
+    fn prepare_in(&mut self, term: Term) {
+        if !self.terms.iter().any(|(named, _)| *named == term) {
+            if self.terms.len() == TERMS_NAMED {
+                self.terms.pop_front();
+            }
+            self.terms.push_back((term, Position(0)));
+            self.open.names_a_term = true;
+        }
+    }
+
+    fn terms(&mut self, decisions: &Decisions) -> Terms {
+        self.terms.iter_mut().for_each(|(term, end)| *end = decisions.stored_below(*term).max(*end));
+        self.terms.iter().copied().collect()
     }
 
     /// A gate that opens when the open position is stored, and all that `earlier` is waiting for.
@@ -126,6 +155,7 @@ pub struct Log {
     bucket: Bucket,
     writer: IncarnationId,
     clock: Arc<Clock>,
+    decisions: Arc<Decisions>,
     /// The highest clock in a batch that is stored.
     stored_clock: AtomicU64,
     state: Mutex<State>,
@@ -146,6 +176,7 @@ impl Log {
         host: &Host,
         bucket: &Bucket,
         clock: &Arc<Clock>,
+        decisions: &Arc<Decisions>,
         writer: IncarnationId,
         tuning: &Tuning,
     ) -> Arc<Self> {
@@ -154,6 +185,7 @@ impl Log {
             bucket: bucket.for_class(Class::Commit),
             writer,
             clock: clock.clone(),
+            decisions: decisions.clone(),
             stored_clock: AtomicU64::new(0),
             state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
             durable_bytes: AtomicUsize::new(0),
@@ -186,6 +218,7 @@ impl Log {
         // The compactor relies on this outcome to leave an aborted prepare out of its segment.
         assert_eq!(entry.prepare, prepare.as_ref().map(Outcome::txn), "a prepare needs its own outcome");
         self.demand(|state| {
+            entry.prepare.inspect(|txn| state.prepare_in(txn.term));
             let open = &mut state.open;
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
@@ -239,6 +272,21 @@ impl Log {
     /// cause a batch to be sent.
     pub fn note(&self, txn: TxnId, decision: Decision) {
         self.state.lock().open.decisions.push((txn, decision));
+    }
+
+    /// Sends the decisions that have been noted, if no batch is due anyway.
+    pub fn send_notes(&self) {
+        if !self.state.lock().open.decisions.is_empty() {
+            self.confirm();
+        }
+    }
+
+    pub fn stored_so_far(&self) -> Stored {
+        self.state.lock().stored()
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
+        self.state.lock().terms(&self.decisions)
     }
 
     /// The shortest gap between batches at present.
@@ -320,9 +368,9 @@ impl Log {
             let due = {
                 let state = self.state.lock();
                 let is_ready = !state.ended && state.open.demand > 0 && state.flights.len() < window;
-                let is_large = state.open.bytes >= LARGE_BATCH;
+                let is_due = state.open.bytes >= LARGE_BATCH || state.open.follows_at_once;
                 is_ready
-                    .then(|| if is_large { Instant::default() } else { state.pacer.next_send(&self.bucket) })
+                    .then(|| if is_due { Instant::default() } else { state.pacer.next_send(&self.bucket) })
             };
             match (due, self.host.now()) {
                 (None, _) => self.work.notified().await,
@@ -340,17 +388,33 @@ impl Log {
         if state.ended {
             return;
         }
-        let Open { entries, prepares, decisions, bytes, demand, waiting } = mem::take(&mut state.open);
-        let position = state.next;
+        let Open { entries, prepares, decisions, bytes, demand, waiting, names_a_term, .. } =
+            mem::take(&mut state.open);
+        let (position, stored, terms) = (state.next, state.stored(), state.terms(&self.decisions));
         assert!(position.0 < state.durable_below().0 + WINDOW, "a successor would not seal {position:?}");
         (state.next, state.unstored) = (position.next(), state.unstored.with(position));
         state.pacer.sent(now, demand);
         let has_read_lease = self.has_read_lease();
         let lease_from = has_read_lease.then(|| self.host.uptime());
         let (writer, clock) = (self.writer, self.clock.now());
-        let batch = Arc::new(Batch { writer, position, entries, decisions, has_read_lease, clock });
+        let voters = prepares.iter().flat_map(Outcome::voters).copied();
+        let partners = Vec::from_iter(BTreeSet::from_iter(voters.filter(|&voter| voter != writer)));
+        let batch = Arc::new(Batch {
+            writer,
+            position,
+            entries,
+            decisions,
+            has_read_lease,
+            clock,
+            stored,
+            terms,
+            partners,
+        });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now });
+        if names_a_term {
+            (state.open.demand, state.open.follows_at_once) = (1, true);
+        }
         drop(state);
 
         let log = self.clone();

@@ -3,7 +3,8 @@
 //!
 //! The object is an index followed by one chunk per shard. A chunk is a run of frames. Each frame is
 //! compressed and checksummed on its own, so merging segments only copies bytes, until the last merge
-//! [fuses](fuse) them. Aborted prepares are left out, so the reader of a segment needs no decisions.
+//! [fuses](fuse) them. Aborted prepares are left out, so the reader of a segment needs no decisions,
+//! but for those that a final truncation point calls undecided.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -196,6 +197,9 @@ mod tests {
             decisions: Vec::new(),
             has_read_lease: false,
             clock: Default::default(),
+            stored: Default::default(),
+            terms: Default::default(),
+            partners: Vec::new(),
         };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::segment::{Chunk, SegmentName};
 use crate::{
     keys,
-    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, Version},
+    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
+    stored::{Stored, Terms},
 };
 
 /// What a log's writer knew of one shard that it held. It may have published a later snapshot since, or
@@ -33,6 +34,15 @@ pub struct Holding {
 }
 
 pub(crate) type Holdings = BTreeMap<ShardId, Holding>;
+
+/// Before a writer deletes any position from a multiple of this on, it stores that multiple as a *milestone*. So its log can
+/// be fenced without its truncation point.
+pub(crate) const MILESTONE_EVERY: u64 = 512;
+
+/// The milestone that goes with a truncation point at `position`. That of position 0 is never stored.
+pub(crate) fn milestone(position: Position) -> Position {
+    Position(position.0 - position.0 % MILESTONE_EVERY)
+}
 
 /// Point 0 is the default: the log begins at position 0. It is never stored.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -51,6 +61,12 @@ pub(crate) struct TruncationPoint {
     /// this indexes all the segments by shard. A final point is never deleted, or else the writer could wake
     /// up and reuse its number.
     pub sealed_index: Option<BTreeMap<ShardId, Vec<Chunk>>>,
+    /// As in a batch.
+    pub stored: Stored,
+    pub terms: Terms,
+    /// Only in a final point: the prepares in its segments whose terms were unreadable, or had lost their last object.
+    /// They keep only their own shards from being served, until that object is restored.
+    pub undecided: Vec<TxnId>,
 }
 
 impl TruncationPoint {

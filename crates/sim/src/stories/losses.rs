@@ -32,7 +32,8 @@ pub fn prepare(setup: &mut Setup) {
 }
 
 /// A cluster is killed under load. Without any one object, each database then has the same rows as with it, or gives an
-/// error that names an object. It stays so when the nodes that found that are replaced in their turn.
+/// error that names an object. It stays so when the nodes that found that are replaced in their turn. Of the last
+/// objects, which nothing need speak of, we ask only that no payment is halved.
 pub async fn the_bucket_loses_one_object(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     for _ in 0..cluster.dice.within(0..3) {
@@ -68,8 +69,29 @@ pub async fn the_bucket_loses_one_object(cluster: &Cluster) -> Step {
             }
         }
     }
+    for kind in ["/log/", "/decision/"] {
+        let last =
+            Vec::from_iter(content.keys().filter(|key| key.contains(kind) && !can_be_missed(key, &content)));
+        if last.is_empty() {
+            continue;
+        }
+        let lost = cluster.dice.pick(&last);
+        cluster.bucket.restore(&content);
+        cluster.bucket.lose(lost);
+        if total(&read_through_new_nodes(cluster).await?).is_some_and(|found| Some(found) != total(&expected))
+        {
+            return Err(Halt::Wrong(format!("a payment is halved without {lost}")));
+        }
+    }
     cluster.bucket.restore(&content);
     Ok(())
+}
+
+/// The money in all databases, if all answer.
+fn total(databases: &[Rows]) -> Option<i64> {
+    let cents =
+        |row: &String| row.split_once(" has ").map_or(0, |(_, cents)| cents.parse().expect("a number"));
+    databases.iter().map(|rows| Some(rows.as_ref().ok()?.iter().map(cents).sum::<i64>())).sum()
 }
 
 /// Nothing need speak of a term's last decision, or of a log's last window of batches.
@@ -85,7 +107,7 @@ fn can_be_missed(key: &str, content: &BTreeMap<String, Bytes>) -> bool {
 }
 
 /// All of a database, or the error that says which object is lost.
-type Rows = Result<String, String>;
+type Rows = Result<Vec<String>, String>;
 
 /// Starts every node, reads every database, and kills the nodes again.
 async fn read_through_new_nodes(cluster: &Cluster) -> Step<Vec<Rows>> {
@@ -102,14 +124,17 @@ async fn read(cluster: &Cluster, database: u32) -> Step<Rows> {
     let name = database_name(database);
     let query = format!(
         "SELECT id || ' ' || items FROM {name}.lists UNION ALL SELECT id || ' ' || written_by FROM {name}.payments \
-         UNION ALL SELECT id || ' ' || cents FROM {name}.accounts ORDER BY 1"
+         UNION ALL SELECT id || ' has ' || cents FROM {name}.accounts ORDER BY 1"
     );
     let (mut found, mut last) = (None, String::new());
     let is_answered = async || {
         match async { cluster.log_in(cluster.dice.within(cluster.machines())).await?.query(&query).await }
             .await
         {
-            Ok(answers) => found = Some(Ok(answers[0].rows.iter().filter_map(|row| row.text(0)).collect())),
+            Ok(answers) => {
+                found =
+                    Some(Ok(answers[0].rows.iter().filter_map(|row| row.text(0)).map(String::from).collect()))
+            }
             Err(failure) if failure.code() == Some("XX001") => found = Some(Err(failure.to_string())),
             Err(failure) => last = failure.to_string(),
         }

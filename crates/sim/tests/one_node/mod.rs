@@ -9,9 +9,15 @@ pub const SECOND: Duration = Duration::from_secs(1);
 
 /// One node, with the databases `shop` and `mill` and 100 cents in each. It makes snapshots after this long.
 pub fn on_one_node(snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) {
+    on_the_first_of(1, snapshot_after, story);
+}
+
+/// The same, with machines for more nodes.
+pub fn on_the_first_of(machines: usize, snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) {
     let executor = Executor::new(1);
     let mut setup = Setup::draw(&executor.dice);
-    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (1, Latency::S3, pages::Tuning::default());
+    (setup.shape.nodes, setup.bucket_latency, setup.pages) =
+        (machines, Latency::S3, pages::Tuning::default());
     setup.node = node::Tuning { threads_may_block: false, snapshot_after, ..node::Tuning::default() };
     let cluster = Cluster::new(&executor, setup);
     let ended = executor.block_on(async {
