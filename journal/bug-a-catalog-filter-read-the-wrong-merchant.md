@@ -10,6 +10,8 @@ or an expression that may stand for several is refused, unless a database is cal
 
 Negations, rows and subqueries went on reading the path's database, so `schemaname IN (SELECT 'mill')` and `schemaname <> 'shop'` found nothing. Now every use of a schema's column
 is accounted for. One that is compared with a subquery, or negated with any name but the system's, is refused unless another condition confines the query to one database and there is no
-`OR` or `UNION`. One that goes into a function or a row, or that a subquery renames, is refused unless the query is so confined. `\dt` leaves out only the system's schemas, and still lists one database.
+`OR` or `UNION`. So is one that a condition puts into a function or a row. One that a subquery renames is refused if it may then be tested, unless the query is confined.
+The session cannot see inside a view or a function, so the owner refuses one that reads the catalogs if it tests a schema's name, or if the statement has a string or another database's oid.
+`\dt` leaves out only the system's schemas, and still lists one database.
 
-**Tests.** `a_filter_on_a_schema_reads_its_database_or_is_refused` and `a_condition_that_may_admit_other_schemas_is_refused`.
+**Tests.** `a_filter_on_a_schema_reads_its_database_or_is_refused`, `a_condition_that_may_admit_other_schemas_is_refused` and `a_view_of_the_catalogs_is_not_searched_for_another_merchant`.

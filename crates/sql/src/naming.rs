@@ -179,7 +179,8 @@ pub fn explain(mut error: SqlError, statement: &Statement, database: &str, is_mi
     let verbs = ["", "select", "insert", "update", "delete", "with", "table", "values"];
     let is_data = verbs.iter().any(|own| own.eq_ignore_ascii_case(verb))
         || words().any(|word| word.eq_ignore_ascii_case("select"));
-    let is_in_text = || statement.template.to_lowercase().contains(&database.to_lowercase());
+    let is_in_text =
+        || scan::qualifiers(&statement.template, |_| true).is_ok_and(|all| all.contains(database));
     // Any other statement goes to a database if it has a name that only a database can know.
     let is_of_sessions =
         || ["advisory", "backend", "stat"].iter().any(|it| words().any(|word| word.eq_ignore_ascii_case(it)));

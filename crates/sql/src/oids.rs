@@ -7,14 +7,15 @@
 //! Types keep their oids, which plans and prepared statements share between databases. For those, the session has to
 //! remember which database told it the number.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use values::{Result, SqlError, Type, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ALWAYS_THERE, Object, Reached,
+    ALWAYS_THERE, Argument, Object, Reached, Statement,
     catalog::{FIRST_ID, Id, PUBLIC_ID},
+    plan::HiddenCatalogs,
     sqlite::context::Context,
 };
 
@@ -105,17 +106,43 @@ impl Context {
         (id <= self.catalog.last_id()).then_some(id)
     }
 
-    /// A builtin's arguments with this database's own ids in them, unless they have those already.
-    pub fn with_own_ids(&self, types: &[Type], arguments: &[Value]) -> Option<Vec<Value>> {
-        let own = |(ty, value): (&Type, &Value)| match (ty, value) {
-            (Type::Oid, &Value::Int(oid)) => self.moved_from(oid as Id),
-            _ => None,
+    fn is_foreign(&self, oid: Id) -> bool {
+        MOVED.contains(&oid) && self.moves_ids() && self.moved_from(oid).is_none()
+    }
+
+    /// A builtin's arguments, with this database's own ids in them.
+    pub fn with_own_ids<'v>(&self, types: &[Type], arguments: &'v [Value]) -> Result<Cow<'v, [Value]>> {
+        let mut own = Cow::from(arguments);
+        for (at, pair) in types.iter().zip(arguments).enumerate() {
+            let (Type::Oid, &Value::Int(oid)) = pair else { continue };
+            if let Some(id) = self.moved_from(oid as Id) {
+                own.to_mut()[at] = i64::from(id).into();
+            } else if self.is_foreign(oid as Id) {
+                return Err(homeless(oid as Id));
+            }
+        }
+        Ok(own)
+    }
+
+    /// A client of `postgres` expects every merchant's rows from such a view. Any string may be the name of another.
+    pub fn check_hidden_catalogs(&self, hidden: HiddenCatalogs, statement: &Statement) -> Result<()> {
+        let is_foreign = |oid| matches!(oid, Oid::Moved(oid) if self.is_foreign(oid));
+        let may_name_other = |argument: Argument| {
+            argument.oids().into_iter().any(is_foreign)
+                || Type::from_oid(argument.oid).is_none_or(|ty| !ty.is_integer() && ty != Type::Oid)
         };
-        let pairs = || types.iter().zip(arguments);
-        pairs().find_map(own)?;
-        Some(
-            pairs().map(|pair| own(pair).map_or_else(|| pair.1.clone(), |id| i64::from(id).into())).collect(),
-        )
+        if self.moves_ids()
+            && (hidden == HiddenCatalogs::BySchema
+                || statement.template.contains('\'')
+                || statement.typed_arguments().any(may_name_other))
+        {
+            let what = "searching the catalogs through a view or a function, on a connection to postgres,";
+            return Err(SqlError::unsupported(
+                what,
+                "Connect to the database, or query the catalogs themselves.",
+            ));
+        }
+        Ok(())
     }
 
     /// Another database's oid would find nothing here, which the client would take for an answer.

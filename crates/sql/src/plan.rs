@@ -44,7 +44,17 @@ pub struct Plan {
     pub sets_sequence: bool,
     /// It takes a number for a relation, and reads no catalog that the number could come from.
     pub takes_oid: bool,
+    pub hidden_catalogs: HiddenCatalogs,
     pub work: Work,
+}
+
+/// What it reads of the catalogs through a view or a function, where the session cannot see which database it asks about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HiddenCatalogs {
+    None,
+    Whole,
+    /// The stored query tests a schema's name.
+    BySchema,
 }
 
 impl Plan {

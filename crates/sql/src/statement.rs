@@ -349,7 +349,7 @@ impl Argument<'_> {
                 let elements = crate::answer::length_prefixed(bytes.get(20..).unwrap_or_default());
                 elements.flatten().map(binary).collect()
             }
-            _ => (bytes.split(|byte| b"{,} ".contains(byte)))
+            _ => (bytes.split(|byte| b"{}[](),;\" ".contains(byte)))
                 .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
                 .collect(),
         }

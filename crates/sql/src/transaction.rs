@@ -12,7 +12,7 @@ use crate::{
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming,
-    plan::{Plan, Step, Work},
+    plan::{HiddenCatalogs, Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
@@ -229,6 +229,9 @@ impl<'a> Transaction<'a> {
             context.catalog = self.schema.catalog.clone();
         }
         context.check_asked_oids()?;
+        if plan.hidden_catalogs != HiddenCatalogs::None {
+            context.check_hidden_catalogs(plan.hidden_catalogs, statement)?;
+        }
 
         let wanted = plan.parameters.len();
         // A COPY's fields are decoded a row at a time, since as values they take many times their size.

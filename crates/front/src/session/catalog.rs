@@ -7,7 +7,11 @@
 //! Which databases and roles there are is no part of any one database. The session finds that out
 //! inside the client's transaction, so that it is true of the same moment, and sends it with the statement.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+    sync::Arc,
+};
 
 use sql::{
     Leads, PUBLIC, Reached, Statement,
@@ -48,18 +52,15 @@ impl<B: Backend> Session<'_, B> {
         statement: &mut Statement,
         routed: Arc<str>,
     ) -> Result<Arc<str>> {
-        let schemas = match &query.names.subject {
-            Subject::Schemas(schemas) if query.names.system_tables => &**schemas,
-            _ => &Schemas::default(),
-        };
-        let (mut named, mut is_negated) = (Vec::new(), false);
+        let unsaid = Schemas::default();
+        let schemas = query.names.asks_of_schemas.as_deref().unwrap_or(&unsaid);
+        let (mut named, mut left_out) = (BTreeSet::new(), BTreeSet::new());
         for filter in &schemas.filters {
-            let asked = filter.asked(&statement.arguments)?;
-            is_negated |= filter.is_negated() && !asked.is_empty();
-            named.extend(asked.into_iter().filter(|_| !filter.is_negated()));
+            if filter.is_negated() { &mut left_out } else { &mut named }
+                .extend(filter.asked(&statement.arguments)?);
         }
-        named.sort_unstable();
-        named.dedup();
+        // A query of one schema may well leave out some of that schema's rows.
+        let is_negated = !left_out.is_subset(&named);
         let mut is_confined = !named.is_empty();
         let mut found = None;
         for asked in named {
@@ -111,7 +112,9 @@ impl<B: Backend> Session<'_, B> {
         let database = found.unwrap_or_else(|| routed.clone());
         let has_read_others = self.block.has_read_other_catalogs && query.names.system_tables;
         self.block.has_read_other_catalogs |= query.names.system_tables && database != self.own;
-        if database != routed && !query.reads_only_catalog() {
+        let reads_path_too =
+            !query.reads_only_catalog() || (schemas.compares_path && schemas.has_alternatives);
+        if database != routed && reads_path_too {
             return Err(two_catalogs());
         } else if self.is_dumping() && (database != routed || (has_read_others && database == self.own)) {
             let what = "reading another database's catalogs in a read-only transaction with an empty search_path, as pg_dump does,";

@@ -108,6 +108,7 @@ async fn a_name_for_one_database_is_not_found_in_another() {
         ("SELECT public.a FROM theirs.t public", "7"),
         ("DELETE FROM theirs.t public USING (public.t a CROSS JOIN theirs.t b)", REFUSED),
         ("DROP TABLE IF EXISTS theirs.absent", ""),
+        ("SELECT nextval('theirs.absent') AS not_theirs", "42P01"),
     ];
     check(&administrator, &steps).await;
 }
@@ -167,6 +168,16 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
         "@ WHERE schemaname = 'mine' OR starts_with(schemaname, 'th')",
         "SELECT s FROM pg_tables t (s) WHERE s = 'theirs'",
         "SELECT relname FROM pg_class WHERE oid::regclass::text LIKE 'th%.t'",
+        "@ WHERE NOT (tablename = 'x' OR schemaname = 'mine')",
+        "@ WHERE (schemaname = 'mine') IS FALSE",
+        "@ WHERE NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'mine' AND nspname = schemaname)",
+        "@ WHERE schemaname IN (SELECT datname FROM pg_database WHERE datname = 'theirs')",
+        "@ WHERE schemaname IN (current_schema(), 'theirs')",
+        "@ WHERE schemaname = current_schema() OR schemaname = 'theirs'",
+        "@ WHERE schemaname = ANY (current_schemas(false) || '{theirs}')",
+        "@ WHERE schemaname = 'mine' || 2",
+        "SELECT 'theirs' INTERSECT @",
+        "@ t WHERE to_jsonb(t) ->> 'schemaname' = 'theirs'",
         "@ WHERE (schemaname, tablename) = ('theirs', 't')",
         "@ WHERE schemaname || '.' || tablename = 'theirs.t'",
         "@ WHERE starts_with(schemaname, 'th')",
@@ -191,6 +202,15 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
         ("SELECT oid::regclass FROM pg_class WHERE oid::regclass::text = 'theirs.t'", "theirs.t"),
         ("SELECT s FROM (SELECT schemaname AS s, tablename FROM pg_tables) l WHERE tablename = 't'", "mine"),
         ("@ WHERE schemaname NOT LIKE 'pg/_' || '%' ESCAPE '/'", "mine"),
+        (
+            "SELECT 1 WHERE NOT EXISTS (@ WHERE schemaname = 'theirs') AND NOT EXISTS (@ WHERE schemaname = 'theirs')",
+            "",
+        ),
+        ("SELECT relname FROM pg_class WHERE CAST(relnamespace::regnamespace AS text) = 'theirs'", "t"),
+        (
+            "SELECT (SELECT 1 FROM pg_database WHERE datname = 'mine') || tablename FROM pg_tables WHERE schemaname = 'theirs'",
+            "1t",
+        ),
         ("WITH l AS (@) SELECT * FROM l WHERE schemaname = 'theirs'", "theirs"),
         ("SELECT * FROM (@ WHERE tablename = 't') l", "mine"),
     ] {
@@ -237,6 +257,8 @@ async fn an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used() {
         (&format!("SELECT relname FROM pg_class WHERE oid = ANY ('{{{ours},{others}}}')"), REFUSED),
         (&format!("SELECT relname FROM pg_class, theirs.t WHERE oid = {ours}"), REFUSED),
         ("SELECT relname FROM pg_class WHERE oid = 16385", REFUSED),
+        (&format!("SELECT relname FROM pg_class WHERE true AND {ours} IN (oid)"), "ours"),
+        (&format!("SELECT {ours}::regclass FROM t"), REFUSED),
         ("SELECT pg_size_pretty(50000)", "49 kB"),
     ];
     check(&pool, &steps).await;
@@ -340,4 +362,21 @@ async fn a_function_in_a_view_does_not_call_a_table_missing_that_the_path_may_ha
         &[(set_up, ""), ("TABLE theirs.v", "7"), ("SET search_path = mine; TABLE theirs.v", REFUSED)],
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_view_of_the_catalogs_is_not_searched_for_another_merchant() {
+    let (_server, pool) = platform().await;
+    let set_up = "SET search_path = mine; CREATE VIEW listed AS SELECT schemaname AS s FROM pg_tables; \
+                  CREATE VIEW others AS SELECT tablename FROM pg_tables WHERE schemaname = 'theirs'; \
+                  CREATE FUNCTION called(oid) RETURNS name LANGUAGE sql AS 'SELECT relname FROM pg_class WHERE oid = $1'";
+    let oid = ask(&pool, "SELECT 'theirs.t'::regclass::oid").await;
+    let steps = [
+        (set_up, ""),
+        ("TABLE listed", "mine"),
+        ("SELECT s FROM listed WHERE s = 'theirs'", REFUSED),
+        ("TABLE others", REFUSED),
+        (&format!("SELECT called({oid})"), REFUSED),
+    ];
+    check(&pool, &steps).await;
 }

@@ -339,7 +339,7 @@ impl Binder<'_> {
             }
             let mut source = self.shelved(&handles(table), fields(&table.columns), false);
             self.compute_columns(table, &mut source.fields)?;
-            self.reads_catalog = true;
+            self.catalog_reads += 1;
             return Ok((
                 Source { kind: Kind::System, ..source },
                 self.catalog.schema_name(table.schema).map(String::from),
@@ -394,6 +394,7 @@ impl Binder<'_> {
     fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
         let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
         let (used, outer) = (self.used.len(), std::mem::replace(&mut self.view_sources, &view.sources));
+        let catalog_reads = self.catalog_reads;
         let mut source = if self.is_outline {
             Source {
                 sql: "()".into(),
@@ -404,6 +405,7 @@ impl Binder<'_> {
             let (query, scope) = (syntax::query(&view.query)?, Scope::empty(Clause::Plain("a view")));
             self.apart(scope, |binder| binder.subquery_source(&query, Namespace::default(), joining))?
         };
+        self.note_stored_query(&view.query, catalog_reads)?;
         self.used.truncate(used);
         self.view_sources = outer;
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {

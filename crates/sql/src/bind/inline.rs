@@ -160,7 +160,7 @@ impl<'a> Binder<'a> {
         let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
         self.path = function.path.as_deref().unwrap_or(path);
         self.calling.push(object.id);
-        let joins = std::mem::take(&mut self.joins);
+        let (joins, catalog_reads) = (std::mem::take(&mut self.joins), self.catalog_reads);
         let bound = self.apart(scope, |binder| {
             if binder.is_outline {
                 fail!(UNDEFINED_FUNCTION, "");
@@ -170,6 +170,7 @@ impl<'a> Binder<'a> {
         });
         self.calling.pop();
         (self.path, self.view_sources, self.joins) = (path, view_sources, joins);
+        self.note_stored_query(&function.query, catalog_reads)?;
         self.named.truncate(named);
         self.used.truncate(used);
         self.used.push(Part { relation: object.id, column: None });

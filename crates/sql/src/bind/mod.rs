@@ -60,7 +60,7 @@ use crate::{
     Argument, Column, Command, Source,
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
-    plan::{Direct, Explained, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
+    plan::{Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, Tree, refuse},
@@ -268,7 +268,9 @@ pub struct Binder<'a> {
     reads_in_zone: bool,
     sets_sequence: bool,
     takes_oid: bool,
-    reads_catalog: bool,
+    /// How many times a table of the catalogs has been named.
+    catalog_reads: usize,
+    hidden_catalogs: HiddenCatalogs,
     copied: Option<Arc<[Column]>>,
 }
 
@@ -342,7 +344,8 @@ impl<'a> Binder<'a> {
             reads_in_zone: false,
             sets_sequence: false,
             takes_oid: false,
-            reads_catalog: false,
+            catalog_reads: 0,
+            hidden_catalogs: HiddenCatalogs::None,
             copied: None,
         }
     }
@@ -357,6 +360,19 @@ impl<'a> Binder<'a> {
         let found = self.catalog.find(name, self.path);
         found.iter().try_for_each(|it| self.catalog.check_reachable(it.schema(), self.temporary))?;
         Ok(found)
+    }
+
+    /// For the query of a view or a function, which has just been bound. Before it there were `earlier` reads of catalogs.
+    fn note_stored_query(&mut self, query: &str, earlier: usize) -> Result<()> {
+        if self.catalog_reads > earlier {
+            let own = if crate::scan::asks_of_schemas(query)? {
+                HiddenCatalogs::BySchema
+            } else {
+                HiddenCatalogs::Whole
+            };
+            self.hidden_catalogs = self.hidden_catalogs.max(own);
+        }
+        Ok(())
     }
 
     /// Of all that it has bound.
@@ -460,6 +476,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
         takes_oid: plan.takes_oid,
+        hidden_catalogs: plan.hidden_catalogs,
         work: Work::Explain(Box::new(Explained { plan, runs, entries })),
     })
 }
@@ -510,7 +527,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         reads_afresh: !binder.reads_afresh.is_empty(),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
-        takes_oid: binder.takes_oid && !binder.reads_catalog,
+        takes_oid: binder.takes_oid && binder.catalog_reads == 0,
+        hidden_catalogs: binder.hidden_catalogs,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,

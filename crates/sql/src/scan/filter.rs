@@ -29,6 +29,8 @@ pub enum Use {
     Renamed(String),
     /// A subquery hands it on in some other way.
     Lost,
+    /// It is only shown, or sorted by.
+    Shown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,8 @@ enum Form {
     Regex,
     /// It is compared with a relation's name, which may have a qualifier.
     Relation,
+    /// It is joined to something else with `||`.
+    Part,
     /// It, or the column, goes through a function first, or they are compared in some other way.
     Computed,
 }
@@ -84,7 +88,7 @@ impl Filter {
             if ["pg_", "pg\\_", "pg/_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
                 || matches!(
                     (self.form, &**text),
-                    (Form::Like | Form::Computed, "%") | (Form::Regex, "" | "^(.*)$")
+                    (Form::Like | Form::Computed | Form::Part, "%") | (Form::Regex, "" | "^(.*)$")
                 )
             {
                 continue;
@@ -97,6 +101,7 @@ impl Filter {
                     [schema, _, ..] => unescape(schema, "%"),
                     _ => continue,
                 },
+                Form::Part => return Err(Asked { name: text.clone(), is_exact: false }.refusal()),
                 Form::Like => unescape(text, "%_"),
                 Form::Regex => {
                     let whole = text.strip_prefix('^').and_then(|rest| rest.strip_suffix('$'));
@@ -133,15 +138,21 @@ fn unescape(pattern: &str, wildcards: &str) -> Asked {
     asked
 }
 
-/// What becomes of `tokens[at]`, if it is a schema's name or the other side of a comparison with one.
-pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place) -> Option<Use> {
+/// What becomes of `tokens[at]`, if it is a schema's name or the other side of a comparison with one. It may stand
+/// `under_not`, in brackets whose sense is turned round.
+pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, under_not: bool) -> Option<Use> {
     let mut cursor = Cursor::new(text, &tokens[at..]);
     if let Some(filter) = compared_to(cursor) {
-        return Some(Use::Filters(vec![filter]));
-    } else if cursor.eat_any(&["regclass :: text", "regclass :: name"]) {
+        return Some(Use::Filters(vec![Filter { is_negated: under_not, ..filter }]));
+    } else if cursor.eat("- > >") {
+        // A field of a whole row, as JSON.
+        let is_tested = place == Place::Condition && cursor.string().is_ok_and(|field| is_column(&field));
+        return is_tested.then_some(Use::Compared);
+    } else if eat_as_text(&mut cursor, "regclass") {
+        cursor.eat(")");
         let (_, is_negated) = comparison(&mut cursor)?;
         return other_side(cursor, Form::Relation, false)
-            .filter(|it| !is_negated && matches!(it, Use::Filters(_)));
+            .filter(|it| !is_negated && !under_not && matches!(it, Use::Filters(_)));
     } else if !eat_column(&mut cursor) {
         let is_left_out = tokens[at].text(text).ends_with("namespace") && leaves_out_schema(cursor);
         return is_left_out.then_some(Use::Compared);
@@ -185,10 +196,10 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place) -> O
             Place::Condition if is_right_side || cursor.eat_any(&["is null", "is not null"]) => None,
             Place::Condition => Some(Use::Compared),
             Place::Outputs { is_handed_on: _ } | Place::Aliases => Some(Use::Lost),
-            Place::Other => None,
+            Place::Other => Some(Use::Shown),
         };
     };
-    let is_negated = is_negated != says(previous, &["not"]);
+    let is_negated = is_negated || under_not || says(previous, &["not"]);
     let found = other_side(cursor, if is_computed { Form::Computed } else { form }, is_negated);
     found.filter(|found| place == Place::Condition || (!is_negated && matches!(found, Use::Filters(_))))
 }
@@ -230,16 +241,27 @@ fn leaves_out_schema(mut cursor: Cursor) -> bool {
     matches!(other, Some(Use::Filters(filters)) if !filters.iter().all(Filter::is_idle))
 }
 
-fn eat_column(cursor: &mut Cursor) -> bool {
-    let is_column = |name: &str| match name {
+fn is_column(name: &str) -> bool {
+    match name {
         "nspname" | "schemaname" | "schema_name" => true,
         "current_schema" | "information_schema" => false,
         _ => name.ends_with("_schema"),
-    };
-    cursor.eat_any(&["regnamespace :: text", "regnamespace :: name"])
+    }
+}
+
+fn eat_column(cursor: &mut Cursor) -> bool {
+    eat_as_text(cursor, "regnamespace")
         || cursor
             .take(|text, token| (token.is_name() && is_column(&cursor::name(text, token))).then_some(()))
             .is_some()
+}
+
+/// Takes the name of a type such as `regclass`, if a cast to text follows it.
+fn eat_as_text(cursor: &mut Cursor, ty: &str) -> bool {
+    let mut rest = *cursor;
+    let is_cast = rest.eat(ty) && rest.eat_any(&["::", "as"]) && rest.eat_any(&["text", "name", "varchar"]);
+    *cursor = if is_cast { rest } else { *cursor };
+    is_cast
 }
 
 fn eat_cast(cursor: &mut Cursor) -> bool {
@@ -260,15 +282,22 @@ fn compared_to(mut cursor: Cursor) -> Option<Filter> {
 /// Reads one expression. `None` if that is another column for schemas, as in a join.
 fn other_side(mut cursor: Cursor, mut form: Form, is_negated: bool) -> Option<Use> {
     let mut is_list = cursor.eat_any(&["any", "some", "all"]);
-    let (mut operands, mut depth, mut is_join, mut is_of_path) = (Vec::new(), 0, false, false);
+    let (mut operands, mut depth, mut is_join, mut is_of_path, mut is_part) =
+        (Vec::new(), 0, false, false, false);
     while let [token, rest @ ..] = cursor.rest {
         let is_followed_by = |kinds: &[Kind]| rest.first().is_some_and(|next| kinds.contains(&next.kind));
         is_join |= eat_column(&mut { cursor });
-        is_of_path |= { cursor }.eat("current_schema");
         if cursor.eat_any(&["current_schemas", "select current_schema", "select unnest ( current_schemas"]) {
-            return Some(if is_negated { Use::Compared } else { Use::Path });
-        } else if cursor.eat_any(&["select", "values", "table", "with"]) {
+            cursor.take(|_, _| Some(()));
+            // JDBC compares with the first, which is the system's or the temporary one.
+            let is_first = { cursor }.eat("true ) ) [ 1 ]");
+            let is_joined =
+                !operands.is_empty() || cursor.rest.iter().take(4).any(|it| it.text(cursor.text) == "|");
+            return (!is_first).then_some(if is_negated || is_joined { Use::Compared } else { Use::Path });
+        } else if cursor.eat_any(&["select", "values", "table", "with"]) || account::spend(1).is_err() {
             return Some(Use::Compared);
+        } else if cursor.eat_any(&["current_schema ( )", "current_schema"]) {
+            is_of_path = true;
         } else if cursor.eat("array") {
             is_list = false;
             continue;
@@ -297,16 +326,20 @@ fn other_side(mut cursor: Cursor, mut form: Form, is_negated: bool) -> Option<Us
         }
         while eat_cast(&mut cursor) {}
         if cursor.eat("| |") {
-            form = Form::Computed;
+            is_part = true;
         } else if depth <= 0 {
             break;
         }
     }
-    let is_list = is_list && form != Form::Computed;
+    let form = if is_part && form != Form::Relation { Form::Part } else { form };
+    let is_list = is_list && !matches!(form, Form::Computed | Form::Part);
     let filters =
         Vec::from_iter(operands.into_iter().map(|operand| Filter { operand, form, is_list, is_negated }));
     match () {
         _ if is_of_path && is_negated => Some(Use::Compared),
+        _ if is_of_path && form == Form::Name => {
+            Some(if filters.iter().all(Filter::is_idle) { Use::Path } else { Use::Compared })
+        }
         _ if !filters.is_empty() => Some(Use::Filters(filters)),
         _ if is_of_path => Some(Use::Path),
         _ => (!is_join).then_some(Use::Compared),

@@ -133,18 +133,22 @@ impl Query {
                     token.kind == Kind::Operator || says(token, &["in"]) || says(before, &["and"])
                 });
             }
-            let is_other_column = |name: &Token| {
-                says(name, &["and"]) || system::holds_oid(&cursor::name(text, name)) == Some(false)
+            let Some(own) = (token.kind == Kind::Parameter)
+                .then(|| oids.get_mut(token.text(text)[1..].parse::<usize>().ok()? - 1))
+                .flatten()
+            else {
+                continue;
             };
-            if token.kind == Kind::Parameter
-                && let Ok(number) = token.text(text)[1..].parse::<usize>()
-                && let Some(own) = oids.get_mut(number - 1)
-                && !(at.saturating_sub(2)..at).any(|from| ends_in_bound(&tokens[from..at]))
-                && (next.is_some_and(|next| says(next, &["=", "::"]))
-                    || !compared.is_some_and(is_other_column))
+            let is_compared = next.is_some_and(|next| says(next, &["=", "::"]));
+            let column = compared.filter(|_| !is_compared);
+            if (at.saturating_sub(2)..at).any(|from| ends_in_bound(&tokens[from..at]))
+                || column.is_some_and(|name| system::holds_oid(&cursor::name(text, name)) == Some(false))
             {
-                asked.append(own);
+                continue;
             }
+            // After AND it may be the end of a BETWEEN, and then only a number that shows where it is from counts.
+            let may_be_bound = column.is_some_and(|name| says(name, &["and"]));
+            asked.extend(own.drain(..).filter(|oid| !may_be_bound || matches!(oid, Oid::Moved(_))));
         }
         asked
     }
@@ -243,6 +247,14 @@ impl Scanner {
         }
         query(&self.tokens).map(Scanned::Query)
     }
+}
+
+/// Whether a stored query may ask the catalogs about a schema by its name.
+pub(crate) fn asks_of_schemas(text: &str) -> Result<bool> {
+    let mut tokens = Vec::new();
+    Lexer::new(text).next_statement(&mut tokens)?;
+    account::spend(tokens.len())?;
+    Ok(Schemas::of(Cursor::new(text, &tokens)).is_some())
 }
 
 /// The numbers and strings in an expression, as they would be if they were lifted.

@@ -13,7 +13,7 @@ use super::{
     cursor,
     keyword::Keyword,
     lexer::{Kind, Token},
-    subject::Subject,
+    subject::{Schemas, Subject},
 };
 use crate::{PUBLIC, catalog::Name, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS, system};
 
@@ -57,6 +57,7 @@ pub struct Names {
     pub makes_temporary: bool,
     /// What a query of the catalog asks about.
     pub subject: Subject,
+    pub asks_of_schemas: Option<Box<Schemas>>,
 }
 
 impl Names {

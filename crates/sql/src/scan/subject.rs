@@ -15,7 +15,6 @@ use super::{
 pub enum Subject {
     #[default]
     Unsaid,
-    Schemas(Box<Schemas>),
     /// It reads nothing of `pg_database` but `WHERE datname = ...`.
     Database(Operand),
     /// The same, with `current_database()`.
@@ -29,6 +28,8 @@ pub struct Schemas {
     pub filters: Vec<Filter>,
     /// It asks for what the search path makes visible.
     pub follows_path: bool,
+    /// It does so by comparing a schema with the path's.
+    pub compares_path: bool,
     /// It tests a schema's name in a way that no filter stands for.
     pub compares_unknown: bool,
     /// It may test a schema's name where we cannot see.
@@ -41,21 +42,28 @@ pub struct Schemas {
 const MAX_OUTPUT_TOKENS: usize = 1000;
 
 impl Subject {
-    pub(super) fn of(mut cursor: Cursor) -> Self {
-        let is_list = |token: &&Token| token.is_name() && cursor::name(cursor.text, token) == "pg_database";
-        let lists_once = cursor.rest.iter().filter(is_list).count() == 1;
-        let (mut schemas, text, tokens) = (Schemas::default(), cursor.text, cursor.rest);
+    pub(super) fn of(cursor: Cursor) -> Self {
+        let is_list = |at: &usize| {
+            cursor.rest[*at].is_name() && cursor::name(cursor.text, &cursor.rest[*at]) == "pg_database"
+        };
+        let mut lists = (0..cursor.rest.len()).filter(is_list);
+        let only = lists.next().filter(|_| lists.next().is_none());
+        only.and_then(|at| only_database(Cursor::new(cursor.text, &cursor.rest[at + 1..])))
+            .unwrap_or_default()
+    }
+}
+
+impl Schemas {
+    /// `None` if they say nothing of any schema but the system's and the search path's.
+    pub(super) fn of(mut cursor: Cursor) -> Option<Box<Self>> {
+        let (mut schemas, text, tokens) = (Self::default(), cursor.text, cursor.rest);
+        let (negations, mut is_shown, mut compares_rows) = (negations(text, tokens), false, false);
         let (places, mut renamed) = (places(text, tokens), Vec::new());
         for (at, &place) in places.iter().enumerate() {
             cursor.rest = &tokens[at..];
             schemas.follows_path |= tokens[at].text(text).ends_with("_is_visible");
             schemas.has_alternatives |= { cursor }.eat_any(&["or", "union"]);
-            if lists_once
-                && cursor.eat("pg_database")
-                && let Some(only) = only_database(cursor).filter(|_| schemas.filters.is_empty())
-            {
-                return only;
-            }
+            compares_rows |= { cursor }.eat_any(&["intersect", "except"]);
             // As in `pg_tables t (s)`, which renames the schema's column.
             schemas.loses_name |= place == Place::Aliases
                 && tokens[at].kind == Kind::Open
@@ -63,9 +71,10 @@ impl Subject {
                     .iter()
                     .rfind(|it| it.kind != Kind::Word(Keyword::As))
                     .is_some_and(|it| it.is_name() && is_system_table(&cursor::name(text, it)));
-            match filter::around(text, tokens, at, place) {
+            match filter::around(text, tokens, at, place, negations[at]) {
                 Some(Use::Filters(filters)) => schemas.filters.extend(filters),
-                Some(Use::Path) => schemas.follows_path = true,
+                Some(Use::Path) => (schemas.follows_path, schemas.compares_path) = (true, true),
+                Some(Use::Shown) => is_shown = true,
                 Some(Use::Compared) => schemas.compares_unknown = true,
                 Some(Use::Renamed(alias)) => renamed.push(alias),
                 Some(Use::Lost) => schemas.loses_name = true,
@@ -79,12 +88,42 @@ impl Subject {
         {
             uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
         }
-        schemas.loses_name |= uses.values().sum::<usize>() > renamed.len();
+        schemas.loses_name |= uses.values().sum::<usize>() > renamed.len() || (is_shown && compares_rows);
         // What names only the system's schemas says nothing of the database.
         schemas.filters.retain(|it| !it.is_idle());
         let says_nothing = schemas.filters.is_empty() && !schemas.compares_unknown && !schemas.loses_name;
-        if says_nothing { Self::Unsaid } else { Self::Schemas(Box::new(schemas)) }
+        (!says_nothing).then(|| Box::new(schemas))
     }
+}
+
+/// For each token, whether it is in brackets that leave rows of the catalogs out, as after `NOT` or before `IS FALSE`.
+/// Until the query has read a catalog, there are no such rows: `SELECT NOT EXISTS (...)` asks about what it names.
+fn negations(text: &str, tokens: &[Token]) -> Vec<bool> {
+    let is_at = |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at..]).eat_any(phrases);
+    // Each such pair of brackets counts from where it opens until it closes.
+    let (mut changes, mut outer, mut reads_catalog) = (vec![0; tokens.len()], Vec::new(), false);
+    for (at, token) in tokens.iter().enumerate() {
+        if token.kind == Kind::Open {
+            outer.push((at, reads_catalog));
+        } else if token.kind == Kind::Close
+            && let Some((open, outside)) = outer.pop()
+        {
+            let is_negated = is_at(open.saturating_sub(1), &["not ("])
+                || is_at(open.saturating_sub(2), &["not in (", "not exists (", "> all ("])
+                || is_at(at + 1, &["is false", "is not true", "= false"]);
+            let change = i32::from(is_negated && outside);
+            (changes[open], changes[at]) = (change, -change);
+            // What EXISTS has read gives the query no rows.
+            reads_catalog = outside || (reads_catalog && !is_at(open.saturating_sub(1), &["exists"]));
+        } else if token.is_name() {
+            let name = cursor::name(text, token);
+            reads_catalog |= name == "information_schema" || is_system_table(&name);
+        }
+    }
+    Vec::from_iter(changes.into_iter().scan(0, |depth, change| {
+        *depth += change;
+        Some(*depth > 0)
+    }))
 }
 
 /// The place of each token.

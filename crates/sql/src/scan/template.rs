@@ -3,7 +3,7 @@
 use values::{Result, Type, fail};
 
 use super::{
-    Placement, Query, Subject,
+    Placement, Query, Schemas, Subject,
     cursor::{self, Cursor},
     keyword::Keyword,
     lexer::{Kind, Token, continues_word},
@@ -117,6 +117,9 @@ pub fn query(
     }
     if names.catalog && is_data {
         names.subject = Subject::of(Cursor::new(text, tokens));
+        if names.system_tables && !walk.sees_schemas {
+            names.asks_of_schemas = Schemas::of(Cursor::new(text, tokens));
+        }
     }
     // A definition always concerns some database, even if we saw no name in it.
     names.catalog |= !is_data;

@@ -81,8 +81,8 @@ impl Builtin {
         if self.strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        let own = context.with_own_ids(self.args, arguments);
-        let mut result = (self.body)(context, own.as_deref().unwrap_or(arguments))?;
+        let arguments = context.with_own_ids(self.args, arguments)?;
+        let mut result = (self.body)(context, &arguments)?;
         if self.result == Oid {
             context.show_oid(&mut result, &context.unmoved());
         }
