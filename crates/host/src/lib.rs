@@ -15,7 +15,7 @@ mod workers;
 
 use std::{sync::Arc, time::Duration};
 
-pub use fair::{Admission, Debts, FairQueue, Stage, TenantThreads, Thread, give_way};
+pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
 use futures::future::BoxFuture;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_runtime};

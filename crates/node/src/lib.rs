@@ -91,6 +91,7 @@ impl Node {
         let clock = Clock::new(&host);
         let retention = Retention::new(&host, &bucket, &clock, &config.tuning.protocol);
         let shared = Arc::new(Shared {
+            under_way: host::UnderWay::new(host.threads()),
             host,
             bucket,
             clock,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucket::Bucket;
 use front::Front;
-use host::{Host, Instant, Network};
+use host::{Host, Instant, Network, UnderWay};
 use pages::PageStore;
 use protocol::{Clock, Decisions, IncarnationId, Log, Members, Retention};
 use sql::Engine;
@@ -21,6 +21,7 @@ pub struct Shared {
     pub pages: Arc<PageStore>,
     pub engine: Engine,
     pub front: Arc<Front>,
+    pub under_way: UnderWay,
     pub claims: Claims,
     pub metrics: Metrics,
     pub started_at: Instant,

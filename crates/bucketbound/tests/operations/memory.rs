@@ -128,3 +128,16 @@ async fn an_open_transaction_pays_for_its_pages_as_the_allocator_rounds_them() -
     }
     panic!("it holds more than its share");
 }
+
+/// Each of its pools has 192 MiB however small the node is, or it could take no import.
+#[tokio::test]
+#[should_panic(expected = "a small node took over its memory and a quarter")]
+async fn known_bug_large_statements_outgrow_a_small_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "192MiB"])).await.unwrap();
+    let client = &mut connect(&cluster, 0).await.unwrap();
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await.unwrap();
+    let _ = client.query(&insert(105)).await;
+    let peak = cluster.node(0).peak_resident_bytes().unwrap();
+    assert!(peak <= 240 << 20, "a small node took over its memory and a quarter: {peak} bytes");
+}

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use lab::{
+    bucket::Faults,
     chaos::MEMORY_OVERHEAD,
     client::{Connection, Login},
     cluster::Cluster,
@@ -236,5 +237,24 @@ async fn a_role_that_may_only_read_takes_no_turn_from_writers() -> Result<()> {
 
     let reads = try_join_all(readers.iter_mut().map(|reader| reader.query(READ)));
     timeout(9 * SECOND / 2, reads).await.context("the readers are taking turns")??;
+    Ok(())
+}
+
+/// A node of two threads has 256 of them under way, so the last waits for five of the bucket's answers, or is refused.
+#[tokio::test]
+async fn a_merchants_flood_of_brief_transactions_queues_behind_itself() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--threads", "2"])).await?;
+    let administrator = &mut connect(&cluster, 0).await?;
+    insist(
+        administrator,
+        "CREATE DATABASE m; CREATE TABLE m.t (a int); CREATE USER m; GRANT ALL ON DATABASE m TO m",
+    )
+    .await?;
+    let mut flood = try_join_all((0..1100).map(|_| log_in(&cluster, 0, "m", "m"))).await?;
+    cluster.set_faults(Some(0), Faults { delay: SECOND / 2, ..Faults::default() }).await?;
+    let began = std::time::Instant::now();
+    join_all(flood.iter_mut().map(|connection| connection.query("TABLE t"))).await;
+    assert!(began.elapsed() >= 2 * SECOND);
     Ok(())
 }

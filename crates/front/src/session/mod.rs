@@ -201,6 +201,11 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     async fn converse(&mut self, link: &mut Link<'_>) -> Result<std::convert::Infallible, Closed> {
+        // Coming and going cost as much as a brief turn, and no bucket round trip spaces them out.
+        if let Some(tenant) = self.access.tenant() {
+            self.await_turn().await;
+            self.front.debts.charge(&tenant, Debts::BRIEF, self.front.host.now());
+        }
         self.replies.authentication(0, &[]);
         self.settings.current.report(&mut self.told, &mut self.replies);
         self.replies.cancel_key(self.seat.process, self.seat.line.secret);

@@ -207,6 +207,18 @@ async fn a_role_that_keeps_what_the_modest_need_loses_its_sessions() {
     merchant.expect("E(57P01) closed").await;
 }
 
+/// Each is charged a quarter of a millisecond, of the fifth of a thread that a role may take.
+#[tokio::test]
+async fn a_role_that_keeps_logging_in_waits_for_its_turns() {
+    let ((server, _merchant), began) = (merchant().await, std::time::Instant::now());
+    for _ in 0..1000 {
+        let mut again = Wire::new(server.accept().0);
+        again.write(&startup(&["user", "m"])).await;
+        again.receive_until_ready(1).await;
+    }
+    assert!(began.elapsed() > Duration::from_secs(1));
+}
+
 #[tokio::test]
 async fn replies_that_the_session_makes_are_not_much_longer_than_their_request() {
     let (new, long) = (Messages::default, "x".repeat(16_000));

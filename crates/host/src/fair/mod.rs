@@ -1,7 +1,7 @@
 //! How tenants share a node.
 //!
 //! Wherever work must wait for the node, tenants take turns in a [`FairQueue`]. [`Admission`] has one for when the
-//! processors are behind.
+//! processors are behind, and [`UnderWay`] keeps one merchant from putting them there.
 //!
 //! Brief work runs where it is, on the threads that serve requests, because handing it over would cost
 //! more than doing it. [`Debts`] holds back whoever takes more than brief turns there. Long work runs on
@@ -11,6 +11,7 @@ mod admission;
 mod debts;
 mod queue;
 mod threads;
+mod under_way;
 
 use std::{future::poll_fn, task::Poll};
 
@@ -18,6 +19,7 @@ pub use admission::{Admission, Stage};
 pub use debts::Debts;
 pub use queue::FairQueue;
 pub use threads::{TenantThreads, Thread};
+pub use under_way::{Counted, UnderWay};
 
 /// Lets other tasks run first. Unlike tokio's `yield_now`, it needs no runtime.
 pub async fn give_way() {

@@ -26,6 +26,8 @@ use crate::{
     shared::Shared,
 };
 
+/// How long a merchant's transaction waits behind its others. With its other waits, a refusal still comes in 5 s.
+const WAIT_BEHIND_OWN: Duration = Duration::from_secs(2);
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
 /// A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client need not
@@ -112,6 +114,20 @@ impl Client {
         Err(if may_commit { Refusal::Unknown(Cause::Overdue) } else { Refusal::Retry(Cause::Overdue) })
     }
 
+    async fn count_under_way(
+        &self,
+        merchant: &Arc<str>,
+        cancel: &Cancel,
+    ) -> Result<host::Counted<'_>, Refusal> {
+        let shared = &self.node.shared;
+        tokio::select! {
+            biased;
+            counted = shared.under_way.begin(merchant) => Ok(counted),
+            _ = cancel.wait() => Err(why_canceled(cancel)),
+            () = async { shared.host.sleep(WAIT_BEHIND_OWN).await } => Err(Cause::Overloaded.into()),
+        }
+    }
+
     async fn retry(
         &self,
         shard: &ShardId,
@@ -129,6 +145,10 @@ impl Client {
             };
         }
         let host = &self.node.shared.host;
+        let _counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
+            Some(merchant) => Some(Box::pin(self.count_under_way(merchant, cancel)).await?),
+            None => None,
+        };
         self.node.current().admit(Stage::Clients, &task).await?;
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         let (mut losses, mut last_cause) = (0, None);
