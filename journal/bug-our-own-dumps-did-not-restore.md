@@ -8,3 +8,7 @@ a dump has an empty search path and makes tables later. PostgreSQL reads the que
 until then. That also lets a `DELETE` run after a check's function has lost its table.
 
 "a function's query is read only when it is called" and "indexes as a dump spells them" in `answers/cases/meanings.sql` show it.
+
+PostgreSQL's regression scripts showed two more, in the text of views. `= ANY ((SELECT array_agg(...))::int[])` lost its cast, which changes no value but tells an
+array from a subquery's rows. And a table that had gained a column with the name of an outer `USING` made that name ambiguous: as in PostgreSQL, the table is now
+given a list of names in which the new column has another. "A view's definition reads back as what it was" in `answers/cases/regression.sql` shows both.

@@ -45,6 +45,8 @@ median emptied the table. A review found that before it was merged. The binder n
 
 ## Differences that remain
 
+This is as it stood then. [A later entry](reading-the-regression-scripts.md) reads and lists each.
+
 Most are about the server and not the data: oids, TOAST tables, statistics, and the catalogs' rows about what is built in. Others are orders and ties that the query
 leaves open, and clocks. We take some statements that PostgreSQL would not, such as `COPY ... FREEZE` into an old table, or the use of an enum's label in the transaction
 that adds it. [sql.md](../docs/sql.md) lists those that an application could notice.

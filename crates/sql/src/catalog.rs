@@ -33,6 +33,10 @@ pub struct Catalog {
     pub comments: Vec<(Part, String)>,
     /// Apart from the others, because a key's constraint shares its index's oid.
     pub constraint_comments: Vec<(Id, String)>,
+    /// The labels that the open transaction has added to enums. No committed catalog has any, so they are
+    /// encoded after the rest, and only if there are some.
+    #[serde(skip)]
+    pub new_labels: Vec<Id>,
 }
 
 /// A relation, or one of its columns.
@@ -341,15 +345,19 @@ impl Catalog {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("plain data serializes")
+        let mut bytes = postcard::to_extend(self, vec![FORMAT]).expect("plain data serializes");
+        bytes.extend(self.new_labels.iter().flat_map(|id| id.to_le_bytes()));
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
             Some((&FORMAT, rest))
-                if let Some(catalog) = postcard::from_bytes(rest).ok().filter(Self::is_sound) =>
+                if let Ok((catalog, labels)) = postcard::take_from_bytes(rest)
+                    && Self::is_sound(&catalog) =>
             {
-                Ok(catalog.without_lost_owners())
+                let new_labels = labels.as_chunks().0.iter().copied().map(Id::from_le_bytes).collect();
+                Ok(Self { new_labels, ..catalog }.without_lost_owners())
             }
             _ => fail!(CORRUPT, "the database's catalog is damaged, or of a newer format"),
         }

@@ -259,7 +259,7 @@ impl Catalog {
             (self.labels(ty), if ty.is_array() { value.array() } else { std::slice::from_ref(value) });
         for item in items.iter().filter(|item| !item.is_null()) {
             account::spend(1 + labels.len() / 4)?;
-            if !labels.iter().any(|label| label.text == item.text()) {
+            let Some(label) = labels.iter().find(|label| label.text == item.text()) else {
                 let name = self.object(id).map_or("", |object| &object.name);
                 fail!(
                     INVALID_TEXT,
@@ -267,7 +267,19 @@ impl Catalog {
                     values::quote_identifier(name),
                     item.text()
                 );
-            }
+            };
+            self.check_committed(ty, label)?;
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL lets nothing use a label before the transaction that added it has committed.
+    pub fn check_committed(&self, ty: Type, label: &Label) -> Result<()> {
+        if self.new_labels.contains(&label.id) {
+            let ty = ty.element().unwrap_or(ty);
+            let message = format!("unsafe use of new value \"{}\" of enum type {ty}", label.text);
+            return Err(SqlError::new(SqlState::UNSAFE_NEW_LABEL, message)
+                .with_hint("New enum values must be committed before they can be used."));
         }
         Ok(())
     }

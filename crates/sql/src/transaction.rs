@@ -79,7 +79,9 @@ impl<'a> Transaction<'a> {
         answers: &mut Vec<Answer>,
         drawn: &mut Vec<Drawn>,
     ) -> Result<bool> {
-        let one_read = matches!(statements, [only] if !only.may_write()) && !self.schema.has_deferrable_keys;
+        let one_read = matches!(statements, [only] if !only.may_write())
+            && !self.schema.has_deferrable_keys
+            && self.schema.catalog.new_labels.is_empty();
         if !one_read {
             self.connection.execute("BEGIN", ())?;
         }
@@ -102,6 +104,12 @@ impl<'a> Transaction<'a> {
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
             let checked = run::check_deferred(self.connection, &self.schema, None);
             self.connection.check_order().and(checked)?;
+        }
+        if last && !self.schema.catalog.new_labels.is_empty() {
+            self.begin_defining()?;
+            let mut catalog = (*self.schema.catalog).clone();
+            catalog.new_labels.clear();
+            self.schema = self.caches.schema(&catalog.encode(), || Ok(catalog))?;
         }
         if *self.defined {
             schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;

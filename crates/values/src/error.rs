@@ -115,6 +115,7 @@ impl SqlState {
     pub const OBJECT_IN_USE: Self = Self(*b"55006");
     pub const FIXED_SETTING: Self = Self(*b"55P02");
     pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
+    pub const UNSAFE_NEW_LABEL: Self = Self(*b"55P04");
     pub const SHUTTING_DOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
 

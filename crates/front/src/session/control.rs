@@ -64,6 +64,9 @@ impl<B: Backend> Session<'_, B> {
         if let Control::Set { local: true, .. } = control {
             self.warn_outside_block("SET LOCAL");
         }
+        if let Control::Savepoint(_) | Control::Release(_) | Control::RollbackTo(_) = control {
+            self.block.fresh_starts.clear();
+        }
         let tag = match control {
             Control::Begin { tag, modes } => {
                 self.begin(*modes)?;

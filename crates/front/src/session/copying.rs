@@ -56,7 +56,7 @@ impl CopyIn {
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn copy(&mut self, copy: &Copy, ends_query: bool) -> Result<()> {
-        let Copy { direction, query, options } = copy;
+        let Copy { direction, query, options, freezes } = copy;
         let (database, format) = (self.route(query)?, field_format(options));
         if *direction == Direction::Out {
             if options.null.len() > MAX_NULL_BYTES {
@@ -81,6 +81,12 @@ impl<B: Backend> Session<'_, B> {
         let described = self.describe_routed(routed).await?;
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
+        }
+        if *freezes && !self.block.fresh_starts.iter().any(|definition| copy.is_named_by(definition)) {
+            return Err(SqlError::unsupported(
+                "COPY FREEZE into a table that was not just created or truncated in this transaction",
+                "Leave FREEZE out: it changes nothing here.",
+            ));
         }
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());

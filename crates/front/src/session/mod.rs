@@ -541,6 +541,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 self.block.has_written_unchecked |= query.switches_triggers();
                 self.pending.changes_schema |= query.may_change_schema;
+                self.block.fresh_starts.extend(query.begins_afresh().then(|| query.template.clone()));
                 self.make_room(statement.size_in_bytes()).await?;
                 let routed = self.routed(database, statement).await?;
                 if routed.statement.sets_sequence() && !routed.statement.read_only {

@@ -75,6 +75,8 @@ pub struct Block<T> {
     pub changes: Vec<Change>,
     /// Writes whose types were a guess when they ran. A commit has run them again, and so confirms those.
     pub guesses: Vec<Weak<Prepared>>,
+    /// Each TRUNCATE and CREATE since it last made or left a savepoint.
+    pub fresh_starts: Vec<Arc<str>>,
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
     /// Of the databases that it has used, the one that lets it stay idle least long.
@@ -108,6 +110,7 @@ impl<T> Default for Block<T> {
             changes_roles: false,
             changes: Vec::new(),
             guesses: Vec::new(),
+            fresh_starts: Vec::new(),
             savepoint: None,
             least_patient: None,
             sent_bytes: 0,

@@ -24,10 +24,13 @@ pub enum Collation {
     UcsBasic,
     /// One of those three, from a column's definition or from the type `name`. It gives way to a COLLATE.
     OfColumn,
+    /// The same, for the two that are not "C". PostgreSQL cannot compare columns whose collations have different names.
+    OfPosixColumn,
+    OfUcsColumn,
 }
 
 pub fn of_column(column: &Column) -> Option<Collation> {
-    column.collation.as_ref().map(|_| Collation::OfColumn).or(of_type(column.ty))
+    column.collation.as_deref().map(of_column_named).or(of_type(column.ty))
 }
 
 /// For a value that is not computed from text.
@@ -50,10 +53,18 @@ impl Typed {
             None | Some(Collation::Default) => None,
             own if own == of_type(self.ty) => None,
             Some(Collation::C | Collation::OfColumn) => Some("C"),
-            Some(Collation::Posix) => Some("POSIX"),
-            Some(Collation::UcsBasic) => Some("ucs_basic"),
+            Some(Collation::Posix | Collation::OfPosixColumn) => Some("POSIX"),
+            Some(Collation::UcsBasic | Collation::OfUcsColumn) => Some("ucs_basic"),
         };
         Column { collation: collation.map(Into::into), ..self.declared().column(name) }
+    }
+}
+
+fn of_column_named(name: &str) -> Collation {
+    match name {
+        "POSIX" => Collation::OfPosixColumn,
+        "ucs_basic" => Collation::OfUcsColumn,
+        _ => Collation::OfColumn,
     }
 }
 
@@ -73,7 +84,11 @@ pub fn check_collation(collation: &ObjectName) -> Result<()> {
 }
 
 fn written(values: &[Typed]) -> impl Iterator<Item = Collation> {
-    values.iter().filter_map(|value| value.collation).filter(|it| *it != Collation::OfColumn)
+    use Collation::*;
+    values
+        .iter()
+        .filter_map(|value| value.collation)
+        .filter(|it| matches!(it, Default | C | Posix | UcsBasic))
 }
 
 /// The collation that values which meet in one expression hand on to it.
@@ -84,7 +99,10 @@ pub fn strongest(values: &[Typed]) -> Option<Collation> {
 /// The same, having checked that they agree.
 pub fn common(values: &[Typed]) -> Result<Option<Collation>> {
     let strongest = strongest(values);
-    if written(values).any(|other| Some(other) != strongest) {
+    let differs = |other| Some(other) != strongest;
+    let columns_differ =
+        written(values).next().is_none() && values.iter().filter_map(|it| it.collation).any(differs);
+    if columns_differ || written(values).any(differs) {
         return refuse("mixing two collations");
     }
     Ok(strongest)

@@ -108,6 +108,9 @@ impl Binder<'_> {
         }
         let pair = |(left, right): (Typed, Typed)| {
             let function = values::operator(name, Some(left.ty), right.ty)?;
+            let sides = [left, right];
+            super::collation::common(&sides)?;
+            let [left, right] = sides;
             let (left_type, right_type) = match function.native {
                 Some(Native::Comparison) => (function.args[0], function.args[1]),
                 _ if function.result == Type::Bool && ["=", "<>", "<", "<=", ">", ">="].contains(&name) => {

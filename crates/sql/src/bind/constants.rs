@@ -21,7 +21,9 @@ pub struct Constants {
     /// Whether what is being bound is sure to be alive.
     pub is_alive: bool,
     /// Whether a subquery has been met, whose columns may be constants in disguise.
-    has_subquery: bool,
+    pub has_subquery: bool,
+    /// Whether the next subquery is the whole of a value that is stored. Nothing around it can make it dead.
+    pub stores_subquery: bool,
 }
 
 impl Constants {
@@ -74,6 +76,7 @@ impl Constants {
                     || call.arguments().is_ok_and(|all| all.into_iter().rev().skip(1).all(is_column))
             }),
             In { expr: operand, .. } | Between { expr: operand, .. } => is_column(operand),
+            Subquery(_) => self.stores_subquery,
             Nested(_) | Cast { .. } | UnaryOp { .. } | Array(_) => true,
             _ => false,
         }
@@ -102,6 +105,25 @@ fn is_constant(direct: &Direct) -> bool {
 }
 
 impl Binder<'_> {
+    /// Works out those listed so far, for a statement that is about to fail and so will never run.
+    pub(super) fn try_constants(&self) -> Result<()> {
+        self.constants.found.iter().try_for_each(|constant| self.value_of(constant).map(drop))
+    }
+
+    fn value_of(&self, constant: &Direct) -> Result<Value> {
+        match constant {
+            Direct::Constant(value) => value.copy(),
+            &Direct::Slot(Slot::Argument(index)) if let Some(argument) = self.arguments.get(index) => {
+                argument.decode(self.parameters[index], &Env::default())
+            }
+            Direct::Call(function, arguments) => {
+                let values = arguments.iter().map(|it| self.value_of(it)).collect::<Result<Vec<_>>>()?;
+                function.call(&values, &Env::default())
+            }
+            Direct::Slot(_) | Direct::Builtin(..) => Ok(Value::Null),
+        }
+    }
+
     /// Binds something whose constants are not listed unless `is_alive`.
     pub(super) fn alive_if<T>(
         &mut self,
@@ -117,6 +139,7 @@ impl Binder<'_> {
 
     pub(super) fn as_subquery<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.constants.has_subquery = true;
-        self.alive_if(false, bind)
+        let is_stored = std::mem::take(&mut self.constants.stores_subquery);
+        self.alive_if(is_stored, bind)
     }
 }

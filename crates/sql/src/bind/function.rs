@@ -84,6 +84,8 @@ impl Binder<'_> {
             _ if call.schema.as_ref().is_some_and(|schema| schema != "pg_catalog") => {
                 self.expressions(call.arguments()?)?
             }
+            // Its second argument is a word, which would be taken for a column.
+            _ if call.is_keyword("normalize") => return refuse("the function normalize"),
             _ if call.is_keyword("grouping") && !is_special => return self.grouping(&call.arguments()?),
             _ if call.within_group
                 || (values::is_aggregate(name) && values::is_builtin(name))

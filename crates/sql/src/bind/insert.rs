@@ -1,7 +1,7 @@
 //! The rows that INSERT and COPY propose, and what ON CONFLICT makes of them.
 
 use sqlparser::ast::{self, ConflictTarget, Expr, InsertOverriding, OnConflictAction, SetExpr};
-use values::{Result, Type, fail};
+use values::{Result, SqlState, Type, fail};
 
 use super::{
     Binder, Field, Place, Typed,
@@ -32,19 +32,23 @@ impl<'a> Binder<'a> {
         let (table, name) = (target.table, insert.alias.as_ref().unwrap_or(&target.name));
         let earlier_constants = self.constants.found.len();
         let source = self.new_rows(target, insert)?;
-        // Each of these rows is worked out anyway, and only a draw for an earlier one could tell when.
-        if let NewRows::Values(rows, _) = &source
-            && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
-        {
-            self.constants.found.truncate(earlier_constants);
-        }
-        let earlier_reads = self.reads.len();
+        let (own_constants, earlier_reads) =
+            (earlier_constants..self.constants.found.len(), self.reads.len());
         let on_conflict = insert
             .on_conflict
             .map(|clause| self.row_by_row(|binder| binder.on_conflict(target, name, clause)))
             .transpose()?;
         let (names, _) = self.target_row(target, name, Place::Input(0))?;
         let returning = self.returning(insert.returning, names)?;
+        let on_conflict =
+            on_conflict.transpose().or_else(|unmatched| self.try_constants().and(Err(unmatched)))?;
+        // Each of these rows is worked out anyway, but for a subquery, and only a draw for an earlier one could tell when.
+        if let NewRows::Values(rows, _) = &source
+            && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
+            && !self.constants.has_subquery
+        {
+            self.constants.found.drain(own_constants);
+        }
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
         let is_one_row = matches!(&source, NewRows::Values(rows, _) if rows.len() == 1);
         if on_conflict.is_some() && !is_one_row && self.reads[earlier_reads..].contains(&table.id) {
@@ -158,6 +162,7 @@ impl<'a> Binder<'a> {
         } else if is_default(syntax::unparenthesized(expr)) {
             Ok(None)
         } else {
+            self.constants.stores_subquery = matches!(syntax::unparenthesized(expr), Expr::Subquery(_));
             self.expression(expr).map(Some)
         }
     }
@@ -269,15 +274,22 @@ impl<'a> Binder<'a> {
         Ok(arbiters)
     }
 
+    /// The inner error is that no index fits. PostgreSQL finds that last, once it has worked out the constants.
     fn on_conflict(
         &mut self,
         target: &Target<'a>,
         name: &str,
         clause: &ast::OnConflict,
-    ) -> Result<OnConflict> {
-        let (table, arbiters) = (target.table, self.arbiters(target, name, clause)?);
+    ) -> Result<Result<OnConflict>> {
+        let is_late = |state: &SqlState| {
+            [SqlState::INVALID_COLUMN_REFERENCE, SqlState::WRONG_OBJECT_TYPE].contains(state)
+        };
+        let (table, arbiters) = match self.arbiters(target, name, clause) {
+            Err(error) if !is_late(&error.state) => return Err(error),
+            arbiters => (target.table, arbiters),
+        };
         let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = &clause.action else {
-            return Ok(OnConflict { arbiters, update: None });
+            return Ok(arbiters.map(|arbiters| OnConflict { arbiters, update: None }));
         };
         let (mut names, _) = self.target_row(target, name, Place::Input(0))?;
         names.overlay(self.target_row(target, "excluded", Place::Input(layout::row_types(table).len()))?.0);
@@ -291,7 +303,7 @@ impl<'a> Binder<'a> {
                 assignment: assignment(table, columns),
             })
         })?;
-        Ok(OnConflict { arbiters, update: Some(update) })
+        Ok(arbiters.map(|arbiters| OnConflict { arbiters, update: Some(update) }))
     }
 }
 

@@ -73,12 +73,7 @@ impl<'a> Binder<'a> {
         for clause in clauses {
             let names = if clause.clause_kind == MergeClauseKind::Matched { &both } else { &source };
             let when = |binder: &mut Self| binder.row_by_row(|binder| binder.when(&target, clause));
-            bound.push(
-                self.alive_if(false, |binder| {
-                    binder.within(Scope::new(names.clone(), Clause::UPDATE), when)
-                })?
-                .0,
-            );
+            bound.push(self.within(Scope::new(names.clone(), Clause::UPDATE), when)?.0);
         }
         self.blank_unread(&mut inputs, layout::row_types(table).len());
         let list = join(inputs.iter().map(|input| &input.sql), ", ");

@@ -16,7 +16,7 @@ use super::{
     volatile::unrepeatable,
 };
 use crate::{
-    catalog::Id,
+    catalog::{Id, Table},
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
 };
@@ -105,6 +105,11 @@ impl Binder<'_> {
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
+        let is_materialized =
+            |table: &Table| table.query.is_some() && self.reads[earlier_reads..].contains(&table.id);
+        if locks.contains(&None) && self.catalog.tables.iter().any(is_materialized) {
+            return Err(nothing_to_lock());
+        }
         let locked = if locks.is_empty() { Vec::new() } else { self.keys_of_entries() };
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;

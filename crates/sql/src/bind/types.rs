@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Part},
-    objects::Declared,
+    objects::{Declared, Label},
     sqlite::names,
     syntax::{self, refuse},
 };
@@ -33,7 +33,7 @@ impl Typed {
     }
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
     pub(super) fn data_type(&mut self, written: &DataType) -> Result<Declared> {
         let declared = self.catalog.data_type(written, self.path_of_text())?;
         self.used.extend(
@@ -139,13 +139,17 @@ impl Binder<'_> {
 
     /// `enum_first`, `enum_last` and `enum_range`, which look only at their argument's type.
     pub(super) fn about_enum(&mut self, name: &str, ty: Type) -> Result<Typed> {
-        let mut labels = self.catalog.labels(ty).iter().map(|label| Value::from(&*label.text));
-        self.note(values::Volatility::Stable);
+        // A definition is also bound when nothing runs it.
+        let check =
+            |label| if self.stored.is_some() { Ok(()) } else { self.catalog.check_committed(ty, label) };
+        let read = |label: &'a Label| check(label).map(|()| Value::from(&*label.text));
+        let mut labels = self.catalog.labels(ty).iter().map(read);
         let (value, ty) = match name {
-            "enum_first" => (labels.next(), ty),
-            "enum_last" => (labels.next_back(), ty),
-            _ => (Some(Value::Array(labels.collect())), Type::EnumArray(ty.oid())),
+            "enum_first" => (labels.next().transpose()?, ty),
+            "enum_last" => (labels.next_back().transpose()?, ty),
+            _ => (Some(Value::Array(labels.collect::<Result<_>>()?)), Type::EnumArray(ty.oid())),
         };
+        self.note(values::Volatility::Stable);
         value.map_or_else(
             || refuse(format_args!("{name} of an empty enum")),
             |value| Ok(Typed::constant(value, ty)),

@@ -166,7 +166,9 @@ impl Binder<'_> {
     }
 
     fn equal(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> Result<Typed> {
-        let pairs = left.into_iter().zip(right).map(|(left, right)| self.operator(left, "=", right));
+        // A key may refer to a column of another collation.
+        let plain = |value| Typed { collation: None, ..value };
+        let pairs = left.into_iter().zip(right).map(|(left, right)| self.operator(plain(left), "=", right));
         Ok(connect(&pairs.collect::<Result<Vec<_>>>()?, "AND"))
     }
 

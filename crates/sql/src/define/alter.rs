@@ -8,6 +8,7 @@ use super::{
     constraint::{check_constraint_name, check_durability, no_constraint, without_repeats},
     drop::may_go,
     index::duplicated,
+    table::check_column_name,
     tree::{Alteration, ColumnChange, ColumnDefinition, Constraint, Operation, Rule, Source},
 };
 use crate::{
@@ -28,6 +29,7 @@ enum Pass {
     AddColumn,
     SetNotNull,
     AddConstraint,
+    SetDefault,
     Rest,
 }
 
@@ -46,8 +48,8 @@ fn pass(operation: &Operation) -> Pass {
             Pass::Rest
         }
         AlterColumn(_, SetStatistics(_) | SetStorage(_)) | SetReplicaIdentity(_) | ClusterOn(_) => Pass::Rest,
-        AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) | ValidateConstraint(_) => Pass::Rest,
-        SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
+        AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) => Pass::SetDefault,
+        ValidateConstraint(_) | SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
     }
 }
 
@@ -113,7 +115,7 @@ impl Definer<'_> {
     fn alter_table(&mut self, id: Id, operations: &[Operation]) -> Result<()> {
         self.check_nothing_pending(id, "ALTER TABLE")?;
         let (rest, first): (Vec<_>, Vec<_>) =
-            in_order(operations)?.into_iter().partition(|operation| pass(operation) == Pass::Rest);
+            in_order(operations)?.into_iter().partition(|operation| pass(operation) >= Pass::SetDefault);
         self.check_draws_apart(id, operations)?;
         let mut groups = Vec::new();
         for batch in first.chunk_by(|one, next| pass(one) == pass(next)) {
@@ -134,13 +136,27 @@ impl Definer<'_> {
         }
         // Keys come first, for a foreign key may need one.
         for group in &groups {
-            without_repeats(group)?.iter().try_for_each(|key| self.add_constraint(id, key))?;
+            without_repeats(group)?.iter().try_for_each(|key| self.add_constraint(id, key).map(drop))?;
         }
-        for constraint in groups.drain(..).flatten().filter(|it| !matches!(it.rule, Rule::Key(_))) {
-            self.add_constraint(id, constraint)?;
-        }
-        rest.into_iter().try_for_each(|operation| self.operate(id, operation, &mut Vec::new()))?;
+        let (defaults, rest) =
+            rest.split_at(rest.partition_point(|operation| pass(operation) == Pass::SetDefault));
+        defaults.iter().try_for_each(|operation| self.operate(id, operation, &mut Vec::new()))?;
         self.check_fills(id)?;
+        let mut due = Vec::new();
+        for constraint in groups.drain(..).flatten().filter(|it| !matches!(it.rule, Rule::Key(_))) {
+            let is_foreign = matches!(constraint.rule, Rule::Foreign(_));
+            due.extend(self.add_constraint(id, constraint)?.map(|name| (is_foreign, name)));
+        }
+        rest.iter().try_for_each(|operation| self.operate(id, operation, &mut Vec::new()))?;
+        // The rows are judged only once every operation has been found sound, and by foreign keys last.
+        for operation in operations {
+            if let Operation::AlterColumn(name, ColumnChange::SetNotNull(true)) = operation {
+                let table = self.catalog.table(id);
+                self.validate_not_null(table, table.position(name)?)?;
+            }
+        }
+        due.sort_by_key(|(is_foreign, _)| *is_foreign);
+        due.iter().try_for_each(|(_, name)| self.validate(id, name))?;
         self.check_names(id)
     }
 
@@ -260,7 +276,9 @@ impl Definer<'_> {
                     .iter_mut()
                     .filter(|it| it.owner.is_some_and(|it| it.relation == id));
                 owned.for_each(|sequence| sequence.unlogged = *unlogged);
-                for (child, key) in self.catalog.foreign_keys() {
+                let mut keys = Vec::from_iter(self.catalog.foreign_keys());
+                keys.sort_by_key(|(_, key)| key.id);
+                for (child, key) in keys {
                     check_durability(child, self.catalog.table(key.parent))
                         .map_err(|error| error.with_constraint(&key.name))?;
                 }
@@ -270,6 +288,7 @@ impl Definer<'_> {
     }
 
     fn add_column(&mut self, id: Id, definition: &ColumnDefinition) -> Result<()> {
+        check_column_name(self.catalog.table(id), &definition.name)?;
         let position = self.declare_column(id, definition)?;
         self.declare_source(id, position, definition)?;
         self.check_fills(id)?;
@@ -304,17 +323,20 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn add_constraint(&mut self, id: Id, constraint: &Constraint) -> Result<()> {
+    /// Returns its name, if the rows have yet to be checked against it.
+    fn add_constraint(&mut self, id: Id, constraint: &Constraint) -> Result<Option<String>> {
         self.declare_constraint(id, constraint, false)?;
         let table = self.catalog.table(id);
         let name = match &constraint.rule {
             Rule::Key(key) if key.kind == IndexKind::PrimaryKey => {
                 let not_null = |position| self.validate_not_null(table, position);
                 layout::locator(table).into_iter().try_for_each(not_null)?;
-                return self.rebuild(id, &[]);
+                return self.rebuild(id, &[]).map(|()| None);
             }
             Rule::Key(_) | Rule::Exclusion(_) => {
-                return self.store_index(table, table.indexes.last().expect("it was just declared"));
+                return self
+                    .store_index(table, table.indexes.last().expect("it was just declared"))
+                    .map(|()| None);
             }
             Rule::Check { .. } => table.checks.last().map(|check| check.name.clone()),
             Rule::Foreign(_) => {
@@ -325,7 +347,7 @@ impl Definer<'_> {
                 Some(key.name.clone())
             }
         };
-        name.filter(|_| !constraint.not_valid).map_or(Ok(()), |name| self.validate(id, &name))
+        Ok(name.filter(|_| !constraint.not_valid))
     }
 
     /// Makes a constraint of a unique index, which takes the constraint's name.
@@ -433,10 +455,7 @@ impl Definer<'_> {
                 self.binder().fill(&column)?;
             }
             (SetDefault(None), _) => column.fill = Fill::Null,
-            (SetNotNull(true), _) => {
-                self.validate_not_null(table, position)?;
-                column.not_null = true;
-            }
+            (SetNotNull(true), _) => column.not_null = true,
             (SetNotNull(false), _)
                 if table.primary_key().is_some() && layout::locator(table).contains(&position) =>
             {

@@ -114,6 +114,9 @@ impl Definer<'_> {
         let (table, primary) = (self.catalog.table(declared.table), *kind == IndexKind::PrimaryKey);
         check_width(columns.len() + include.len())?;
         if has_repeats(columns) {
+            if declared.table_is_new {
+                table.positions(columns)?;
+            }
             fail!(DUPLICATE_COLUMN, "a column appears twice in a constraint");
         }
         let (columns, include) = (table.positions(columns)?, table.positions(include)?);
@@ -161,7 +164,9 @@ impl Definer<'_> {
             deferrable,
             deferred,
         } = written;
-        let (table, parent) = (self.catalog.table(declared.table), self.table_named(parent)?);
+        let table = self.catalog.table(declared.table);
+        declared.name.map_or(Ok(()), |name| check_constraint_name(table, name))?;
+        let parent = self.table_named(parent)?;
         crate::catalog::Relation::Table(parent).of_kind(crate::Object::Table)?;
         check_durability(table, parent)?;
         let columns = table.positions(columns)?;

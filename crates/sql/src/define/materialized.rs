@@ -36,7 +36,7 @@ impl Definer<'_> {
             parameters: Vec::new(),
         };
         self.catalog.table_mut(id).query = Some(Box::new(view));
-        let count = self.populate(id, with_data)?;
+        let count = self.populate(id, with_data, true)?;
         Ok(with_data.then(|| Answer::counted(Command::Select, count)))
     }
 
@@ -58,11 +58,11 @@ impl Definer<'_> {
                 "cannot refresh materialized view \"{name}\" concurrently without a unique index"
             );
         }
-        self.populate(table.id, with_data).map(drop)
+        self.populate(table.id, with_data, false).map(drop)
     }
 
     /// Readers see the old rows until the transaction commits, so every refresh is a concurrent one.
-    fn populate(&mut self, id: Id, with_data: bool) -> Result<u64> {
+    fn populate(&mut self, id: Id, with_data: bool, is_new: bool) -> Result<u64> {
         self.catalog.table_mut(id).is_unpopulated = !with_data;
         let table = self.catalog.table(id);
         self.delete("DELETE FROM", table)?;
@@ -71,7 +71,11 @@ impl Definer<'_> {
         binder.view_sources = &view.sources;
         let query = binder.subquery(&*syntax::query(&view.query)?)?;
         binder.check_populated()?;
-        self.run(&format!("INSERT INTO {} {}", layout::table(table), query.sql())).map_err(|error| {
+        self.run_without(
+            is_new.then_some(id),
+            &format!("INSERT INTO {} {}", layout::table(table), query.sql()),
+        )
+        .map_err(|error| {
             table
                 .indexes
                 .iter()

@@ -98,8 +98,10 @@ impl<'a> Definer<'a> {
             Definition::AlterSchema(name, to) => self.alter_schema(name, to.as_deref()),
             Definition::CreateSequence { name, if_not_exists, options } => {
                 let schema = self.home(name)?;
-                let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(None) };
-                self.create_sequence((schema, name), Type::Int8, options, None).map(drop)
+                if *if_not_exists && self.catalog.find_in(schema, &name.name).is_some() {
+                    return Ok(None);
+                }
+                self.create_sequence((schema, name.name.clone()), Type::Int8, options, None).map(drop)
             }
             Definition::Alter { kind, name, if_exists, alteration } => match self.find(name) {
                 None if *if_exists => self.check_absent(name),
@@ -187,9 +189,15 @@ impl<'a> Definer<'a> {
 
     /// Runs SQL that may call our functions, and returns whether it gave a row.
     fn run(&self, sql: &str) -> Result<bool> {
-        let (catalog, bytes) = account::measure(|| Arc::new(self.catalog.clone()));
+        self.run_without(None, sql)
+    }
+
+    /// The same, while the catalogs do not list the table that it is filling for the first time.
+    fn run_without(&self, new: Option<Id>, sql: &str) -> Result<bool> {
+        let (mut catalog, bytes) = account::measure(|| self.catalog.clone());
         account::spend(bytes / 8)?;
-        self.runner.connection.context().catalog = catalog;
+        catalog.tables.retain(|table| Some(table.id) != new);
+        self.runner.connection.context().catalog = Arc::new(catalog);
         Ok(self.runner.first(&finish(sql), Inputs::default(), &[])?.is_some())
     }
 

@@ -163,7 +163,8 @@ impl Definer<'_> {
                 }
             }
             ObjectChange::AddLabel { label, if_not_exists, beside } => {
-                self.add_label(id, label, *if_not_exists, beside.as_ref())
+                let added = self.add_label(id, label, *if_not_exists, beside.as_ref());
+                added.map(|added| self.catalog.new_labels.extend(added))
             }
             ObjectChange::RenameLabel(old, new) => self.rename_label(id, old, new),
             ObjectChange::Rule(rule) => self.apply_rule(id, rule),

@@ -35,7 +35,8 @@ impl Definer<'_> {
             };
             let position = old.position(name)?;
             let mut column = old.columns[position].clone();
-            if using.is_some() && matches!(column.fill, Fill::Generated(_)) {
+            if let (Some(using), Fill::Generated(_)) = (using, &column.fill) {
+                binder.over_row(&*self.qualified(&**using)?, old, STORED, "transform expressions")?;
                 fail!(
                     INVALID_COLUMN_DEFINITION,
                     "cannot specify USING when altering type of generated column"

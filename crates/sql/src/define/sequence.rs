@@ -141,6 +141,9 @@ impl Definer<'_> {
             );
         }
         (sequence.min, sequence.max, sequence.start) = (min, max, start);
+        if new {
+            self.free(sequence.schema, sequence.name.clone())?;
+        }
         if let Some(column) = owner {
             sequence.owner = self.owner(sequence, column.as_ref())?;
         }

@@ -137,7 +137,10 @@ impl Definer<'_> {
         if !with_data {
             return Ok(None);
         }
-        self.run(&format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()))?;
+        self.run_without(
+            Some(id),
+            &format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()),
+        )?;
         Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())))
     }
 
@@ -223,7 +226,7 @@ impl Definer<'_> {
             Some(_) => return refuse("an identity column's sequence in another schema"),
         };
         let owner = Part { relation: table, column: Some(position) };
-        self.create_sequence((schema, self.free(schema, name)?), column.ty, options, Some(owner))
+        self.create_sequence((schema, name), column.ty, options, Some(owner))
     }
 
     pub(super) fn identity(&mut self, table: Id, position: usize, identity: &Identity) -> Result<Fill> {

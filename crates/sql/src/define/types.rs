@@ -49,7 +49,7 @@ impl Definer<'_> {
         let (schema, id) = (self.home(name)?, Type::nth_enum(self.catalog.new_id()).oid());
         self.check_type_name(schema, &name.name)?;
         self.add_object(id, schema, &name.name, Body::Enum(Vec::new()))?;
-        labels.iter().try_for_each(|label| self.add_label(id, label, false, None)).map_err(
+        labels.iter().try_for_each(|label| self.add_label(id, label, false, None).map(drop)).map_err(
             |error| match error.state {
                 // PostgreSQL leaves this to an index of its catalog.
                 SqlState::DUPLICATE_OBJECT => SqlError::new(SqlState::UNIQUE_VIOLATION, error.message)
@@ -94,19 +94,19 @@ impl Definer<'_> {
         Ok(labels)
     }
 
-    /// `beside` is another label, and whether the new one comes after it.
+    /// `beside` is another label, and whether the new one comes after it. Returns its oid, if it is new.
     pub(super) fn add_label(
         &mut self,
         id: Id,
         text: &str,
         if_not_exists: bool,
         beside: Option<&(String, bool)>,
-    ) -> Result<()> {
+    ) -> Result<Option<Id>> {
         let (label_id, labels) = (self.catalog.new_id(), self.labels_mut(id)?);
         check_label(text)?;
         if position(labels, text).is_ok() {
             return if if_not_exists {
-                Ok(())
+                Ok(None)
             } else {
                 fail!(DUPLICATE_OBJECT, "enum label \"{text}\" already exists")
             };
@@ -126,7 +126,7 @@ impl Definer<'_> {
             (1..).zip(&mut *labels).for_each(|(number, label): (u16, _)| label.order = number.into());
         }
         labels.insert(at, Label { id: label_id, text: text.into(), order: order(labels) });
-        Ok(())
+        Ok(Some(label_id))
     }
 
     /// Cells hold their labels, so this writes each row that has the old one.

@@ -136,8 +136,12 @@ impl Changer<'_> {
         let mut waiting = Vec::new();
         self.candidates(write, |changer, change, others| {
             changer.check_early(&write.table, &change)?;
-            if write.on_conflict().is_none() {
-                changer.report(&mut progress, &change, others)?;
+            if write.on_conflict().is_none()
+                && let Err(error) = changer.report(&mut progress, &change, others)
+            {
+                // A row's constraints come before its RETURNING, if they can be judged yet.
+                let made = if waiting.is_empty() { changer.make(&mut progress, change) } else { Ok(()) };
+                return made.and(Err(error));
             }
             match write.streams {
                 true => changer.make(&mut progress, change),
@@ -194,18 +198,19 @@ impl Changer<'_> {
 
     fn make<'p>(&mut self, progress: &mut Progress<'p, '_, '_>, mut change: Change<'p>) -> Result<()> {
         let (table, clause) = (&progress.write.table, progress.write.on_conflict());
+        let mut reported = Ok(());
         if let (Some(clause), Change::Insert(proposed)) = (clause, &mut change) {
             let Some(resolved) = self.resolve(table, clause, std::mem::take(proposed), &progress.affected)?
             else {
                 return Ok(());
             };
             change = resolved;
-            self.report(progress, &change, &[])?;
+            reported = self.report(progress, &change, &[]);
         }
         // The table's own constraints come first.
         let hidden = self.hiding_view(progress.write, change.row())?;
         self.store(progress, change)?;
-        hidden.map_or(Ok(()), Err)
+        hidden.map_or(reported, Err)
     }
 
     /// The error for the first view WITH CHECK OPTION that would not show this row.

@@ -20,9 +20,18 @@ pub struct Copy {
     /// `COPY t (a, b) FROM STDIN` on the way in. On the way out, `COPY t TO STDOUT` or a query.
     pub query: Query,
     pub options: CopyOptions,
+    pub freezes: bool,
 }
 
 impl Copy {
+    /// Whether a definition names the table that is being filled, as far as its words tell.
+    pub fn is_named_by(&self, definition: &str) -> bool {
+        let is_gap = |letter: char| !letter.is_alphanumeric() && letter != '_';
+        let table = self.query.template["copy".len()..].trim_start().split(['(', ' ', '\t', '\n']).next();
+        let table = table.and_then(|name| name.rsplit(is_gap).find(|word| !word.is_empty()));
+        table.is_some_and(|table| definition.split(is_gap).any(|word| word.eq_ignore_ascii_case(table)))
+    }
+
     pub fn is_of_table(&self) -> bool {
         self.query.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy"))
     }
@@ -103,7 +112,8 @@ pub fn parse(mut cursor: Cursor, mut scan: impl FnMut(&[Token]) -> Result<Query>
     if query.parameters > 0 || query.may_change_schema {
         fail!(SYNTAX_ERROR, "COPY takes a table, or a query without parameters");
     }
-    Ok(Copy { direction, query, options: options(&mut cursor)? })
+    let given = options(&mut cursor)?;
+    Ok(Copy { direction, query, freezes: given.freeze == Some(true), options: given.complete()? })
 }
 
 /// The options that the client gave, before defaults are filled in.
@@ -120,7 +130,7 @@ struct Given {
 }
 
 /// Both spellings: `WITH (FORMAT csv, HEADER)` and the older `WITH CSV HEADER`.
-fn options(cursor: &mut Cursor) -> Result<CopyOptions> {
+fn options(cursor: &mut Cursor) -> Result<Given> {
     let mut given = Given::default();
     cursor.eat("with");
     if cursor.eat_kind(Kind::Open) {
@@ -131,7 +141,7 @@ fn options(cursor: &mut Cursor) -> Result<CopyOptions> {
     while !cursor.rest.is_empty() {
         given.read(cursor, false)?;
     }
-    given.complete()
+    Ok(given)
 }
 
 impl Given {

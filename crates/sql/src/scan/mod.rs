@@ -85,6 +85,12 @@ impl Query {
         ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
     }
 
+    /// Whether it is TRUNCATE or CREATE, after which `COPY ... FREEZE` may fill a table.
+    pub fn begins_afresh(&self) -> bool {
+        let is_it = |verb: &str| verb.eq_ignore_ascii_case("truncate") || verb.eq_ignore_ascii_case("create");
+        self.may_change_schema && self.words().next().is_some_and(is_it)
+    }
+
     /// Whether it may be `ALTER TABLE ... ENABLE TRIGGER`, or `DISABLE`, as far as its words tell.
     pub fn switches_triggers(&self) -> bool {
         let says = |wanted: &str| self.words().any(|word| word.eq_ignore_ascii_case(wanted));

@@ -36,7 +36,9 @@ pub static EXTENSIONS: [Extension; 8] = [
         name: "citext",
         version: "1.6",
         comment: "data type for case-insensitive character strings",
-        functions: "citext",
+        functions: "citext citext_cmp citext_eq citext_ge citext_gt citext_hash citext_hash_extended citext_larger citext_le \
+            citext_lt citext_ne citext_pattern_cmp citext_pattern_ge citext_pattern_gt citext_pattern_le citext_pattern_lt \
+            citext_smaller",
     },
     Extension {
         name: "pg_stat_statements",
@@ -115,6 +117,7 @@ pub fn add(table: &mut Scalars) {
     table.refuse("translate(citext, citext, text) -> text");
     table.refuse("split_part(citext, citext, int4) -> text");
     table.refuse("regexp_match(citext, citext[, text]) -> text[]");
+    table.refuse("regexp_split_to_array(citext, citext[, text]) -> text[]");
     table.refuse("regexp_replace(citext, citext, text[, text]) -> text");
 }
 

@@ -102,6 +102,9 @@ fn nth_match(call: &Call, flags_at: usize) -> Result<Option<Range<usize>>> {
 }
 
 pub fn add_generators(table: &mut Generators) {
+    // These ignore case. Without them, the overloads for `text` would be picked, which do not.
+    table.refuse("regexp_split_to_table(citext, citext[, text]) -> text");
+    table.refuse("regexp_matches(citext, citext[, text]) -> text[]");
     table.add("regexp_split_to_table(text, text[, text]) -> text", |call| split(call).map(rows));
     table.add("regexp_matches(text, text[, text]) -> text[]", |call| {
         let flags = flags(call, 2);

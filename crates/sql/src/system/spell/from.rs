@@ -38,6 +38,8 @@ pub struct Scope<'a> {
     pub visible: Vec<Field>,
     /// The definitions in its WINDOW clause.
     pub windows: Vec<String>,
+    /// The names in the USING of each join that the entry at hand is in.
+    using: Vec<Vec<String>>,
 }
 
 /// The entries of a FROM clause that are not joins.
@@ -62,6 +64,18 @@ fn written(factor: &TableFactor) -> Option<(Name, Option<&TableAlias>)> {
     })
 }
 
+fn kind_of(operator: &JoinOperator) -> Option<(&'static str, &JoinConstraint)> {
+    use JoinOperator::*;
+    Some(match operator {
+        Join(on) | Inner(on) => ("", on),
+        CrossJoin(on) => ("CROSS ", on),
+        Left(on) | LeftOuter(on) => ("LEFT ", on),
+        Right(on) | RightOuter(on) => ("RIGHT ", on),
+        FullOuter(on) => ("FULL ", on),
+        _ => return None,
+    })
+}
+
 fn rename(fields: &mut [Field], alias: Option<&TableAlias>) {
     let columns = alias.iter().flat_map(|alias| &alias.columns);
     fields.iter_mut().zip(columns).for_each(|(field, column)| field.name = syntax::name(&column.name));
@@ -69,8 +83,8 @@ fn rename(fields: &mut [Field], alias: Option<&TableAlias>) {
 
 impl<'a> Scope<'a> {
     pub fn outermost(style: Style<'a>, view: &'a View) -> Self {
-        let (members, names, entries, visible, windows) = Default::default();
-        Self { style, depth: 0, view, outer: None, members, names, entries, visible, windows }
+        let (members, names, entries, visible, windows, using) = Default::default();
+        Self { style, depth: 0, view, outer: None, members, names, entries, visible, windows, using }
     }
 
     pub fn inner(&self, levels: usize) -> Scope<'_> {
@@ -158,19 +172,17 @@ impl<'a> Scope<'a> {
 
     fn joined(&mut self, entry: &TableWithJoins) -> Option<String> {
         let first = self.visible.len();
+        let joins =
+            entry.joins.iter().map(|join| kind_of(&join.join_operator)).collect::<Option<Vec<_>>>()?;
+        for (_, constraint) in joins.iter().rev() {
+            let columns = if let JoinConstraint::Using(columns) = constraint { &columns[..] } else { &[] };
+            self.using.push(columns.iter().map(|column| syntax::local(column).ok()).collect::<Option<_>>()?);
+        }
         let mut text = self.factor(&entry.relation)?;
-        for join in &entry.joins {
-            use JoinOperator::*;
-            let (kind, constraint) = match &join.join_operator {
-                Join(on) | Inner(on) => ("", on),
-                CrossJoin(on) => ("CROSS ", on),
-                Left(on) | LeftOuter(on) => ("LEFT ", on),
-                Right(on) | RightOuter(on) => ("RIGHT ", on),
-                FullOuter(on) => ("FULL ", on),
-                _ => return None,
-            };
+        for (join, (kind, constraint)) in entry.joins.iter().zip(joins) {
             let middle = self.visible.len();
             let mut right = self.factor(&join.relation)?;
+            let columns = self.using.pop()?;
             if self.style.pretty && matches!(join.relation, TableFactor::NestedJoin { .. }) {
                 right = format!("({right})");
             }
@@ -186,11 +198,7 @@ impl<'a> Scope<'a> {
                         INDENT,
                     )
                 }
-                JoinConstraint::Using(columns) => {
-                    let columns = columns
-                        .iter()
-                        .map(|column| syntax::local(column).ok())
-                        .collect::<Option<Vec<_>>>()?;
+                JoinConstraint::Using(_) => {
                     self.merge(first, middle, kind, &columns)?;
                     format!(
                         " USING ({})",
@@ -229,6 +237,7 @@ impl<'a> Scope<'a> {
         }
         let ((name, alias), called) = (written(factor)?, self.names.get(self.entries.len())?.clone());
         let mut lists_columns = alias.is_some_and(|alias| !alias.columns.is_empty());
+        let mut later = Vec::new();
         let (mut text, mut fields, own_name) = match factor {
             TableFactor::Table { args: None, .. } if let Some(fields) = self.member(&name) => {
                 (quote(&name.name), fields.clone(), Some(&*name.name))
@@ -236,6 +245,8 @@ impl<'a> Scope<'a> {
             TableFactor::Table { args: None, inheritance, .. } if !lists_columns => {
                 let (relation, width) = self.relation(&name)?;
                 let columns = relation.columns().iter().take(width).filter(|column| !column.dropped);
+                later = self.renamed_later_columns(relation, width)?;
+                lists_columns = !later.is_empty();
                 let fields = columns.map(|column| Field {
                     name: column.name.clone(),
                     value: Spelt::column(String::new(), column),
@@ -268,12 +279,12 @@ impl<'a> Scope<'a> {
         (1..fields.len())
             .all(|at| fields[..at].iter().all(|earlier| earlier.name != fields[at].name))
             .then_some(())?;
-        if alias.is_some() || own_name != Some(&called) {
+        if alias.is_some() || own_name != Some(&called) || lists_columns {
             text += &format!(" {}", quote(&called));
         }
         if lists_columns {
-            text +=
-                &format!("({})", Vec::from_iter(fields.iter().map(|field| quote(&field.name))).join(", "));
+            let names = fields.iter().map(|field| &field.name).chain(&later);
+            text += &format!("({})", Vec::from_iter(names.map(|name| quote(name))).join(", "));
         }
         for Field { name, value } in &mut fields {
             *value = Spelt {
@@ -287,6 +298,28 @@ impl<'a> Scope<'a> {
         self.entries
             .push((alias.map_or(name.clone(), |alias| Name::plain(syntax::name(&alias.name))), fields));
         Some(indented(&text, INDENT))
+    }
+
+    /// A column that a relation has gained since the view was made must not be taken for one that a USING names.
+    /// Gives all such columns' names if one has to change for that, and otherwise none.
+    fn renamed_later_columns(&self, relation: Relation, width: usize) -> Option<Vec<String>> {
+        let is_joined = |name: &String| self.using.iter().any(|names| names.contains(name));
+        let later = || {
+            relation.columns().iter().skip(width).filter(|column| !column.dropped).map(|column| &column.name)
+        };
+        if !later().any(is_joined) {
+            return Some(Vec::new());
+        }
+        let is_free =
+            |name: &String| !is_joined(name) && relation.columns().iter().all(|column| column.name != *name);
+        let rename = |name: &String| match is_joined(name) {
+            true => (1..)
+                .map(|number| format!("{name}_{number}"))
+                .find(is_free)
+                .filter(|name| name.len() <= values::MAX_NAME_BYTES),
+            false => Some(name.clone()),
+        };
+        later().map(rename).collect()
     }
 
     /// Spells something that sees the entries before it, or does not.

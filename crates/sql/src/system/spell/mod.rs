@@ -270,14 +270,8 @@ impl Speller<'_> {
             Expr::AllOp { left, compare_op, right } if let Expr::Subquery(query) = &**right => {
                 self.against_subquery(left, &bare_name(compare_op), "ALL", query)
             }
-            Expr::AnyOp { left, compare_op, right, .. } => {
-                let (left, right) = (self.expression(left)?, self.expression(right)?);
-                self.quantified(left, &bare_name(compare_op), "ANY", right)
-            }
-            Expr::AllOp { left, compare_op, right } => {
-                let (left, right) = (self.expression(left)?, self.expression(right)?);
-                self.quantified(left, &bare_name(compare_op), "ALL", right)
-            }
+            Expr::AnyOp { left, compare_op, right, .. } => self.against_array(left, compare_op, "ANY", right),
+            Expr::AllOp { left, compare_op, right } => self.against_array(left, compare_op, "ALL", right),
             other => self.call(other),
         }
     }
@@ -474,13 +468,40 @@ impl Speller<'_> {
         let members = self.unify([vec![subject.clone()], members].concat())?;
         let array =
             Spelt::new(format!("ARRAY[{}]", list(&members[1..])), members[0].ty.array()?, Shape::Atom);
-        self.quantified(subject, name, quantifier, array)
+        self.quantified(subject, name, quantifier, array, false)
     }
 
-    fn quantified(&self, left: Spelt, name: &str, quantifier: &str, array: Spelt) -> Option<Spelt> {
+    fn against_array(
+        &mut self,
+        left: &Expr,
+        operator: &BinaryOperator,
+        quantifier: &str,
+        array: &Expr,
+    ) -> Option<Spelt> {
+        let mut uncast = array;
+        while let Expr::Cast { expr, .. } | Expr::Nested(expr) = uncast {
+            uncast = expr;
+        }
+        let (left, array) = (self.expression(left)?, self.expression(array)?);
+        self.quantified(left, &bare_name(operator), quantifier, array, matches!(uncast, Expr::Subquery(_)))
+    }
+
+    fn quantified(
+        &self,
+        left: Spelt,
+        name: &str,
+        quantifier: &str,
+        array: Spelt,
+        is_subquery: bool,
+    ) -> Option<Spelt> {
         let [left_type, element, _] = Self::signature(left.ty, name, array.ty.element().unwrap_or(array.ty))?;
         let left = self.operand(&self.coerce(left, left_type)?, &[]);
-        let array = self.operand(&self.coerce(array, element.array()?)?, &[]);
+        let value = self.coerce(array, element.array()?)?;
+        let mut array = self.operand(&value, &[]);
+        // Without a cast, even one that does nothing, it would be read as rows and not as one array.
+        if is_subquery && value.shape == Shape::Operator {
+            array += &format!("::{}", self.type_name(value.ty, value.typmod));
+        }
         Some(self.compound(
             format!("{left} {} {quantifier} ({array})", self.operator_name(name, left_type)),
             Type::Bool,

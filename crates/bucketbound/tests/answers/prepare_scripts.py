@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""Prepares PostgreSQL's regression scripts for the `scripts` test, by writing their data files into them.
+
+    apt-get source postgresql-15
+    prepare_scripts.py postgresql-15-*/src/test/regress FOLDER
+    SCRIPTS=FOLDER/sql SETUP=FOLDER/test_setup.sql REPORT=FOLDER/report.txt \\
+        cargo test --workspace --test answers scripts -- --ignored --nocapture
+
+FOLDER must be an absolute path, since the test runs in its crate's folder.
+"""
+
+import re
+import sys
+from pathlib import Path
+
+LOAD = re.compile(r"\\set filename :abs_srcdir '/(data/\w+\.data)'\n(COPY \w+ FROM) :'filename';\n")
+
+source, folder = map(Path, sys.argv[1:])
+(folder / "sql").mkdir(parents=True, exist_ok=True)
+for script in sorted((source / "sql").glob("*.sql")):
+    # Latin-1 keeps every byte, whatever the script's encoding.
+    text = LOAD.sub(
+        lambda load: f"{load[2]} stdin;\n{(source / load[1]).read_text('latin-1')}\\.\n",
+        script.read_text("latin-1"),
+    )
+    place = folder if script.stem == "test_setup" else folder / "sql"
+    (place / script.name).write_text(text, "latin-1")

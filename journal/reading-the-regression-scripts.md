@@ -1,0 +1,45 @@
+# Reading the differences in PostgreSQL's regression scripts
+
+[An earlier entry](fewer-refusals.md) counted 159 statements with another answer, or that only one side ran, and did not list them. They have now been run again and read,
+with those that give another error or order. The scripts are those of 15.20, which has more of them, and the server was 15.18.
+`crates/bucketbound/tests/answers/prepare_scripts.py` says how to repeat it. A run takes three minutes.
+
+| Of 43,680 statements | Before | After |
+|---|---|---|
+| The same answer, or the same error | 30,941 | 30,953 |
+| Refused | 12,490 | 12,526 |
+| Another answer | 116 | 107 |
+| Accepted, where PostgreSQL fails | 64 | 43 |
+| Failed, where PostgreSQL answers | 28 | 11 |
+| Another error, or another order of rows | 41 | 40 |
+
+## What was wrong
+
+- [A table made from the catalogs listed itself](bug-a-new-table-listed-itself.md).
+- [Two kinds of view were dumped as text that would not restore](bug-our-own-dumps-did-not-restore.md).
+- [A label could be used before its commit](bug-a-label-was-used-before-its-commit.md).
+- [`COPY ... FREEZE`, mixed collations and locks on a materialized view were taken](bug-writes-that-postgres-refuses-were-taken.md).
+- `normalize(x, NFC)` was said to name an unknown column. It is refused.
+
+The scripts of citext, pgcrypto (without PGP) and uuid-ossp were run too, and showed that [three functions heeded case](bug-patterns-on-citext-heeded-case.md).
+So were 115 of the scripts above with each `EXPLAIN` taken off its query, and with partitions, inheritance and geometry turned into plain tables and text, so that
+what follows them is not lost to a refusal. Those 31,993 statements showed no new wrong row. One query of ten million rows took over a minute, which ended its script.
+
+## The 201 that remain
+
+None gives other rows of an application's tables, beyond what PostgreSQL leaves open or has since put right. Lines are those of the prepared scripts. Four more in `timestamp` and
+`timestamptz` come and go, since they count rows that were stored within the same hundredth of a second.
+
+| Count | Why | Where |
+|---|---|---|
+| 17 | Bugs of 15.18, which served as the reference. Our answer is the one in 15.20's `expected` files, or a plan where 15.18 fails to make one | gist 195; join 1111 1117 1565 1571 2194 2229 2238; jsonb 1848 1851 1876 1877 1938 1941; subselect 411 414 616 |
+| 13 | The order of rows without `ORDER BY`, or among ties, and so which row a window function or a `FETCH` comes to. PostgreSQL leaves it open | cluster 261; groupingsets 65; rowsecurity 1725 1733; window 24 34 78 262 480 850 855 1230 1408 |
+| 12 | Numbers that each server picks for itself: oids (and an order by them), sizes, the temporary schema's name, a sequence's `log_cnt` | advisory_lock 5; create_index 4689; indexing 498 514; mvcc 22; sequence 140; stats 20 458 471 479 486; tablespace 75 |
+| 39 | The catalogs describe machinery that we lack: TOAST tables, statistics, the triggers behind foreign keys, `attmissingval`. Two of these copy the rows about TOAST into a table | alter_table 795 799 1775 1783 2449 2461 2475 2488; cluster 80; create_index 4625 4643 4717 4721 4730; fast_default 253 264 272 309; json 126; jsonb 1112; polymorphism 647 652; rowsecurity 1747 1754; rowtypes_alter 1313; rules 899; stats 310 315; stats_ext 131 303 344 370 405 429 714 850; strings 577 587; tablespace 77 |
+| 43 | The catalogs list few of the built-in functions, operators, casts, views, indexes and settings, and give a column of a type that we lack as text | btree_index 40123 40134; collate.icu.utf8 1; create_aggregate 202 229 240; create_am 100; indexing 72; misc_functions 111; misc_sanity 47 60; opr_sanity (all 21); privileges 1362 1612; rules 778 782; sequence 15; sysviews 56; type_sanity (all 5) |
+| 26 | Rights are on whole databases, and nothing has an owner. So `OWNER TO` and `AUTHORIZATION` take a role that does not exist, as a dump from elsewhere needs, and the schema is made (its nine later uses count too). A grant that changes nothing does not look for its object, a role owns nothing that would stop its `DROP`, and a view is read with the reader's rights | create_index 4758; create_procedure 260; create_role 79; dependency 40 45; event_trigger (all 12); privileges 766 768 769 1354 1674; rowsecurity 2180; security_label 22; stats_ext 1755 1760 |
+| 5 | A failed `CREATE INDEX CONCURRENTLY` leaves no invalid index here, and `REINDEX` has nothing to do | create_index 4010 4328 4596 4598 4605 |
+| 2 | We give the right answer where PostgreSQL meets a limit of its own: a long pattern, and `money` in a recursive `UNION` | regex 110; with 35 |
+| 3 | A planner's setting that we ignore takes `NaN`, `to_regnamespace('a.b')` is NULL, and a search path of one space is shown as empty | guc 151; namespace 7; regproc 122 |
+| 9 | We fail, and change nothing, where PostgreSQL goes on: a table moved into `pg_catalog`, temporary objects written in a read-only transaction, a cursor's error at `DECLARE`. One `LATERAL` join that 15.18 cannot plan goes over our memory limit | alter_table 2431 2433 2435; join 2244; sequence 286 290; transactions 91 92 267 |
+| 32 | Both fail, with another SQLSTATE. Most are psql's `:variables`, which the test sends as they are, in a transaction that has failed: we say 25P02 before we parse. The others have two mistakes, or name a function in `pg_temp` | advisory_lock 21; copy 98; copy2 88; matview 131; mvcc 41; stats 140 141 143 145 146 157 178 180 233 235 246 248 260 264; temp 170 179; tuplesort 291 296; txid 79 80 101; vacuum 224; window 1784 1785; xid 133 134 155 |
