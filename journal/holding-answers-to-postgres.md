@@ -108,7 +108,7 @@ on several owners in any order. Carrying each draw back to the session would cos
 This list is as it stood then. [A later entry](checks-that-postgres-makes.md) removed the parser's gaps, the lax `FOR UPDATE` and more.
 
 - **Whether an error in an expression is met** is up to the plan, in SQL. PostgreSQL folds `1 / 0` even for a table with no
-  rows, and drops `NULL + x / 0` without trying it. The generator counts these apart, and fails if they pass 1%.
+  rows, and drops `NULL + x / 0` without trying it. The generator [now fails on these too](bug-the-comparisons-passed-differences.md).
 - PostgreSQL parses a whole multi-statement query before it runs any of it. We parse ahead only what follows a COMMIT,
   so that `INSERT ...; COMMIT; SELEC 1` commits nothing. Elsewhere the error undoes what came before it anyway, and parsing would
   cost every transaction.

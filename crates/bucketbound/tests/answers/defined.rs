@@ -62,18 +62,10 @@ impl Outcomes {
                 let without_names: String = ours.message.split('"').step_by(2).collect();
                 (format!("refused: {without_names}"), sql.into(), Some(false))
             }
-            // PostgreSQL works out constants even if no row needs them.
-            Verdict::Different { ours, real }
-                if real.state.starts_with("22") && ours.lines.iter().any(|line| line == "UPDATE 0") =>
-            {
-                ("plan: only PostgreSQL met an error".into(), sql.into(), Some(false))
-            }
-            // Of two mistakes in a statement, or two violations, either may be met first.
             Verdict::Different { ours, real } => {
                 let both_fail = !ours.state.is_empty() && !real.state.is_empty();
-                let kind = if both_fail { "another error" } else { "DIFFERENT" };
                 let text = format!("{context}: {}", report(&request, &ours, &real));
-                (format!("{kind}: {} and {}", ours.state, real.state), text, both_fail.then_some(false))
+                (format!("DIFFERENT: {} and {}", ours.state, real.state), text, both_fail.then_some(false))
             }
         };
         self.0.push((kind, text));
@@ -81,9 +73,8 @@ impl Outcomes {
     }
 }
 
-async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
-    let (mut pair, mut grammar) =
-        (servers.pair(seed).await?, Rules::new(include_str!("generator/definitions.txt"), seed));
+async fn round(mut pair: Pair, seed: u64) -> Result<Vec<(String, String)>> {
+    let mut grammar = Rules::new(include_str!("generator/definitions.txt"), seed);
     let (mut outcomes, mut looks) = (Outcomes::default(), Outcomes::default());
     'steps: for step in 0..STEPS_PER_ROUND {
         // PostgreSQL uses up a sequence's values in a statement that fails, and we may not.
@@ -132,7 +123,8 @@ async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
 async fn generated_definitions_get_postgres_answers() -> Result<()> {
     let servers = Servers::start().await?;
     let first = setting("SEED", 0);
-    let rounds = stream::iter(first..first + setting("ROUNDS", 24)).map(|seed| round(&servers, seed));
+    let rounds = stream::iter(first..first + setting("ROUNDS", 24))
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
     let mut tally = BTreeMap::<_, Vec<_>>::new();
     for (kind, example) in rounds.buffer_unordered(24).try_concat().await? {
         tally.entry(kind).or_default().push(example);
@@ -154,7 +146,6 @@ async fn generated_definitions_get_postgres_answers() -> Result<()> {
     let total = count("");
     println!("{total} requests");
     assert_eq!(count("DIFFERENT"), 0, "some requests got other answers");
-    assert!(count("another error") <= total / 50, "too many errors differ to blame double mistakes");
     assert!(count("refused") <= total / 20, "too much was refused");
     assert!(count("same answer") >= total / 2, "too few requests were valid");
     Ok(())

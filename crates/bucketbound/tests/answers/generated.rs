@@ -11,7 +11,7 @@ use lab::fuzz::setting;
 
 use crate::{
     generator::Generator,
-    pair::{Servers, Verdict, report},
+    pair::{Pair, Servers, Verdict, report},
     wire::{Reply, Request},
 };
 
@@ -20,20 +20,28 @@ const STATEMENTS_PER_ROUND: usize = 250;
 /// What became of the requests, each kind with its count and examples.
 type Tally = BTreeMap<String, Vec<String>>;
 
-/// SQL does not say which rows an expression is tried on, or in what order. So whether a division by
-/// zero or the like is met at all, and which of two violations is met first, is up to the plan.
-fn depends_on_plan(ours: &Reply, real: &Reply) -> Option<&'static str> {
-    let in_expression = |reply: &Reply| reply.state.starts_with("22") || reply.state == "21000";
-    let in_row = |reply: &Reply| in_expression(reply) || reply.state.starts_with("23");
-    match (ours.state.as_str(), real.state.as_str()) {
-        ("", _) if in_expression(real) => Some("plan: only PostgreSQL met an error"),
-        (_, "") if in_expression(ours) => Some("plan: only we met an error"),
-        _ => (in_row(ours) && in_row(real)).then_some("plan: each met another error first"),
+/// SQL does not say which rows an expression is tried on, so whether a query meets an overflow is up to its plan. These
+/// have been read, and are of that kind: the round, how the query begins, and our SQLSTATE and PostgreSQL's. No write
+/// belongs here, nor a pair of errors. Other seeds fail on about one such query in 5,000, which must then be read too.
+const LEFT_TO_THE_PLAN: [(u64, &str, [&str; 2]); 2] = [
+    // The overflow is of constants, in a subquery, and no row of ours needs it.
+    (10, "SELECT CASE WHEN r2.ok THEN r2.id ELSE position(r1.t IN r1.t) END AS c1,", ["", "22003"]),
+    // It is in the last member of a NOT IN, which PostgreSQL tries first as the cheapest.
+    (41, "SELECT justify_interval(r1.span) AS c1, (r1.i / nullif((r1.id + (0 + r1.id", ["", "22003"]),
+];
+
+fn kind_of_difference(seed: u64, request: &Request, ours: &Reply, real: &Reply) -> String {
+    let is_listed = LEFT_TO_THE_PLAN.iter().any(|(round, start, states)| {
+        *round == seed && request.sql.starts_with(start) && *states == [&*ours.state, &*real.state]
+    });
+    let what = if is_write(request) { "write" } else { "query" };
+    match is_listed {
+        true => "left to the plan".into(),
+        false => format!("DIFFERENT: {} and {} for a {what}", ours.state, real.state),
     }
 }
 
-async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
-    let mut pair = servers.pair(seed).await?;
+async fn round(mut pair: Pair, seed: u64) -> Result<Vec<(String, String)>> {
     let mut generator = Generator::new(seed);
     let mut outcomes = Vec::new();
     let mut requests = generator.setup();
@@ -54,8 +62,7 @@ async fn round(servers: &Servers, seed: u64) -> Result<Vec<(String, String)>> {
                     break;
                 }
                 Verdict::Different { ours, real } => {
-                    let kind = depends_on_plan(&ours, &real)
-                        .map_or(format!("DIFFERENT: {} and {}", ours.state, real.state), str::to_owned);
+                    let kind = kind_of_difference(seed, request, &ours, &real);
                     outcomes.push((kind, format!("round {seed}: {}", report(request, &ours, &real))));
                     // After a write that only one of them made, all else would differ too.
                     if is_write(request) && (ours.state.is_empty() || real.state.is_empty()) {
@@ -79,7 +86,8 @@ fn is_write(request: &Request) -> bool {
 async fn generated_statements_get_postgres_answers() -> Result<()> {
     let servers = Servers::start().await?;
     let first = setting("SEED", 0);
-    let rounds = stream::iter(first..first + setting("ROUNDS", 64)).map(|seed| round(&servers, seed));
+    let rounds = stream::iter(first..first + setting("ROUNDS", 64))
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
     let mut tally = Tally::new();
     for (kind, example) in rounds.buffer_unordered(32).try_concat().await? {
         tally.entry(kind).or_default().push(example);
@@ -99,7 +107,6 @@ async fn generated_statements_get_postgres_answers() -> Result<()> {
     let total = count("");
     println!("{total} requests");
     assert_eq!(count("DIFFERENT"), 0, "some requests got other answers");
-    assert!(count("plan") <= total / 100, "too many errors differ to blame the plans");
     assert!(count("refused") <= total / 20, "too much was refused");
     assert!(count("same answer") >= total * 3 / 4, "too few requests were valid");
     Ok(())

@@ -1,6 +1,8 @@
 //! Both servers, and a session on each.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
 use lab::{
     cluster::Cluster,
     postgres::{self, Postgres},
@@ -9,8 +11,10 @@ use tempfile::TempDir;
 
 use crate::{
     common::without_latency,
-    wire::{Reply, Request, Wire},
+    wire::{Busy, Reply, Request, Wire},
 };
+
+const MAX_ATTEMPTS: u64 = 20;
 
 pub struct Servers {
     cluster: Cluster,
@@ -23,8 +27,9 @@ impl Servers {
     pub async fn start() -> Result<Self> {
         let dir = tempfile::tempdir()?;
         let cluster = Cluster::start(without_latency(dir.path(), 2)).await?;
-        let postgres =
-            Postgres::start(&postgres::Options { settings: vec!["jit=off".into()], ..Default::default() })?;
+        // Statistics would change PostgreSQL's plans, at a moment that the clock picks.
+        let settings = vec!["jit=off".into(), "autovacuum=off".into()];
+        let postgres = Postgres::start(&postgres::Options { settings, ..Default::default() })?;
         Ok(Self { cluster, postgres, _dir: dir })
     }
 
@@ -43,6 +48,23 @@ impl Servers {
             wire.run(&format!("SET search_path = d{number}")).await?;
         }
         Ok(Pair { ours, real })
+    }
+
+    /// Plays a round in a new database until it gets through without a 40001, which a busy machine may cause at any
+    /// request. That request may have drawn from a sequence, so the two could not be compared from there on.
+    pub async fn undisturbed<T>(&self, seed: u64, round: impl AsyncFn(Pair) -> Result<T>) -> Result<T> {
+        let mut cause = String::new();
+        for attempt in 0..MAX_ATTEMPTS {
+            let mut pair = self.pair(seed + (attempt << 40)).await?;
+            pair.ours.stop_when_busy();
+            match round(pair).await {
+                Err(error) => cause = error.downcast::<Busy>()?.0,
+                played => return played,
+            }
+            println!("round {seed} begins again: {cause}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        bail!("round {seed} got 40001 every time: {cause}")
     }
 
     /// Sessions that are connected to a new database on each side.

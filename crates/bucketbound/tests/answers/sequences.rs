@@ -7,7 +7,7 @@ use lab::fuzz::setting;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::{
-    pair::{Servers, Verdict, report},
+    pair::{Pair, Servers, Verdict, report},
     wire::Request,
 };
 
@@ -88,20 +88,14 @@ impl Generator {
     }
 }
 
-async fn round(servers: &Servers, seed: u64) -> Result<()> {
-    let (mut pair, mut generator) = (servers.pair(seed).await?, Generator(StdRng::seed_from_u64(seed)));
+async fn round(mut pair: Pair, seed: u64) -> Result<()> {
+    let mut generator = Generator(StdRng::seed_from_u64(seed));
     let mut script = vec![SET_UP.to_owned()];
     script.extend((0..12).flat_map(|_| generator.transaction()));
     for (sent, sql) in script.iter().enumerate() {
         let request = Request::parse(sql);
         match pair.compare(&request).await? {
             Verdict::Same(_) => {}
-            // On a busy machine. It may have drawn values, so the two would differ from here on.
-            Verdict::Refused(ours)
-                if ours.state == "40001" && !ours.message.contains("another transaction") =>
-            {
-                break;
-            }
             Verdict::Refused(ours) => {
                 bail!("seed {seed}:\n{}\n{}", script[..=sent].join(";\n"), ours.message)
             }
@@ -116,6 +110,7 @@ async fn round(servers: &Servers, seed: u64) -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn sequences_give_the_values_that_postgres_gives() -> Result<()> {
     let (servers, first) = (Servers::start().await?, setting("SEED", 0));
-    let rounds = stream::iter(first..first + setting("ROUNDS", 100)).map(|seed| round(&servers, seed));
+    let rounds = stream::iter(first..first + setting("ROUNDS", 100))
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
     rounds.buffer_unordered(16).try_collect().await
 }

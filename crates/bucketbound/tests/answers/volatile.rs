@@ -7,7 +7,7 @@ use lab::fuzz::setting;
 
 use crate::{
     generator::Rules,
-    pair::{Servers, Verdict, report},
+    pair::{Pair, Servers, Verdict, report},
     wire::Request,
 };
 
@@ -19,8 +19,7 @@ enum Outcome {
     Different(String),
 }
 
-async fn round(servers: &Servers, seed: u64) -> Result<Vec<Outcome>> {
-    let mut pair = servers.pair(seed).await?;
+async fn round(mut pair: Pair, seed: u64) -> Result<Vec<Outcome>> {
     let mut rules = Rules::new(include_str!("generator/volatile.txt"), seed);
     for sql in rules.draw("setup") {
         pair.ours.run(&sql).await?;
@@ -44,7 +43,8 @@ async fn round(servers: &Servers, seed: u64) -> Result<Vec<Outcome>> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn volatile_calls_are_evaluated_as_often_as_in_postgres() -> Result<()> {
     let (servers, first) = (Servers::start().await?, setting("SEED", 0));
-    let rounds = stream::iter(first..first + setting("ROUNDS", 32)).map(|seed| round(&servers, seed));
+    let rounds = stream::iter(first..first + setting("ROUNDS", 32))
+        .map(|seed| servers.undisturbed(seed, async move |pair| round(pair, seed).await));
     let outcomes = rounds.buffer_unordered(16).try_concat().await?;
     let (total, mut refused, mut different) = (outcomes.len(), Vec::new(), Vec::new());
     for outcome in outcomes {

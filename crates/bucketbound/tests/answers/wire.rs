@@ -1,6 +1,6 @@
 //! A connection that writes down what the server says, since drivers hide much of it.
 
-use std::time::Duration;
+use std::{fmt, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use bytes::BytesMut;
@@ -59,10 +59,21 @@ impl Reply {
     }
 }
 
+/// A 40001 that was not for a conflict, with its request and message.
+#[derive(Debug)]
+pub struct Busy(pub String);
+
+impl fmt::Display for Busy {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
 pub struct Wire {
     stream: TcpStream,
     input: BytesMut,
     in_transaction: bool,
+    stops_when_busy: bool,
 }
 
 impl Wire {
@@ -75,6 +86,7 @@ impl Wire {
             stream: TcpStream::connect(address).await?,
             input: BytesMut::new(),
             in_transaction: false,
+            stops_when_busy: false,
         };
         wire.stream.set_nodelay(true)?;
         let mut output = BytesMut::new();
@@ -89,6 +101,11 @@ impl Wire {
         self.in_transaction
     }
 
+    /// For a session that is alone in its database. From now on a 40001 is no reply, but [`Busy`] or a failure.
+    pub fn stop_when_busy(&mut self) {
+        self.stops_when_busy = true;
+    }
+
     /// For a statement that must work.
     pub async fn run(&mut self, sql: &str) -> Result<()> {
         let reply = self.send(&Request::parse(sql)).await?;
@@ -101,6 +118,11 @@ impl Wire {
         let (was_in_transaction, mut retries) = (self.in_transaction, 0..MAX_RETRIES);
         loop {
             let reply = self.send_once(request).await?;
+            if reply.state == "40001" && self.stops_when_busy {
+                let what = format!("{}: {}", request.sql, reply.message);
+                ensure!(!reply.message.contains("another transaction"), "a conflict with nobody, in {what}");
+                bail!(Busy(what));
+            }
             if reply.state != "40001" || was_in_transaction || self.in_transaction || retries.next().is_none()
             {
                 return Ok(reply);

@@ -132,6 +132,7 @@ impl<T> Block<T> {
             status: self.status.clone(),
             interactive: None,
             changes: self.changes.clone(),
+            fresh_starts: self.fresh_starts.clone(),
             guesses: self.guesses.clone(),
             savepoint: None,
             least_patient: self.least_patient.clone(),

@@ -32,3 +32,9 @@ fn an_index_puts_no_cast_before_the_condition_of_a_view() {
         "SELECT id FROM (SELECT * FROM fields) f WHERE bill = 1 AND kind = 'number' AND value::int > 0",
     );
 }
+
+#[test]
+#[should_panic(expected = "the answer is ERROR 22P02")]
+fn known_bug_lag_works_out_a_row_that_it_never_reaches() {
+    assert_answered("SELECT lag(value::int) OVER (ORDER BY id) FROM fields");
+}
