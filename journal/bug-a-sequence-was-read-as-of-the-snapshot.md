@@ -7,7 +7,7 @@ a value that had been given out in the last round trip.
 ceiling are given out before their reservation is durable.
 
 **The fix.** In an interactive transaction, a statement that reads a counter is first told where that stands now, and its replays are told the same. That
-replaces the transaction's own record of what it had moved, and costs such a statement a round trip. A read of one database that turns out to have read a counter runs
-again on the tip. It changes the peer format.
+replaces the transaction's own record of what it had moved, and costs such a statement a round trip. Any other read that turns out to have read a counter runs
+again on the tip, which across databases takes their locks for a moment. It changes the peer format.
 
 **The test.** The story `a_sequence_is_read_while_others_draw`.

@@ -171,3 +171,19 @@ async fn known_bug_a_whole_transaction_conflicts_on_a_busy_row_that_its_role_may
         _ = futures::future::join_all((0..4).map(keep_busy)) => {}
     }
 }
+
+/// Only new pages can go to the bucket before the commit.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes a minute"]
+#[should_panic(expected = "transaction writes over 256 MiB")]
+async fn known_bug_a_lone_copy_that_changes_all_of_a_large_index_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "4GiB"])).await.unwrap();
+    let key = "lpad(id::text, 8, '0') || repeat('x', 900)";
+    let create = format!("CREATE TABLE notes (id int, key text GENERATED ALWAYS AS ({key}) STORED UNIQUE)");
+    insist(&mut client, &create).await.unwrap();
+    let ids = |first, step| String::from_iter((first..600_000).step_by(step).map(|id| format!("{id}\n")));
+    let loaded = client.copy_in("COPY notes (id) FROM STDIN", ids(0, 2).as_bytes()).await;
+    assert!(loaded.is_ok(), "the first load failed");
+    client.copy_in("COPY notes (id) FROM STDIN", ids(1, 8).as_bytes()).await.unwrap();
+}

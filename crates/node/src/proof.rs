@@ -70,6 +70,10 @@ impl Proven<Results> {
         Self(Results::default())
     }
 
+    pub fn has_read_sequence(&self) -> bool {
+        self.0.answers.iter().any(Answer::has_read_sequence)
+    }
+
     pub fn tie(&mut self, reservation: sql::Reservation) {
         front::tie_answers(&mut self.0.answers, reservation);
     }

@@ -1,8 +1,16 @@
 //! Taking [precedence](crate::shard::precedence) on shards, and keeping it from lapsing.
 //!
-//! It is taken in the order of the shards' names, so no two transactions wait long for each other.
+//! A shard's writers must not suffer for trouble elsewhere. So a transaction waits only briefly for a second shard, and
+//! gives up all that it has once its session has stood still for a moment, unless it is at work on its only shard.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use host::TICK;
 use parking_lot::Mutex;
@@ -20,36 +28,63 @@ use crate::{
 /// How long a transaction that has no precedence yet lets waiting writers go first. They may have to wait for another
 /// such transaction, on another shard.
 const INTERMISSION: Duration = Duration::from_secs(2);
-/// For a shard that comes before one that the transaction has already. Its holder may be waiting for that.
-const PATIENCE_OUT_OF_ORDER: Duration = Duration::from_millis(300);
+/// For each further shard, whose holder may be waiting for one of ours. It is jittered, so that one of the two wins.
+const PATIENCE: Duration = Duration::from_millis(200);
+/// A few round trips.
+const MOST_IDLE_TICKS: u32 = 4;
 
 /// The shards that a transaction has asked for. They are released when this is dropped.
 pub struct Ahead {
     node: Arc<Incarnations>,
     token: Token,
-    shards: Arc<Mutex<BTreeSet<ShardId>>>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    shards: BTreeSet<ShardId>,
+    /// The number of the session's call that concerns its only shard, and nothing else.
+    own_call: Option<u64>,
+    is_given_up: bool,
 }
 
 impl Ahead {
-    pub fn new(node: &Arc<Incarnations>, token: Token) -> Self {
-        let ahead = Self { node: node.clone(), token, shards: Arc::default() };
-        let (host, node, shards) = (&node.shared.host, node.clone(), Arc::downgrade(&ahead.shards));
+    /// `calls` counts the session's calls that have ended.
+    pub fn new(node: &Arc<Incarnations>, token: Token, calls: Arc<AtomicU64>) -> Self {
+        let ahead = Self { node: node.clone(), token, state: Arc::default() };
+        let (host, node, state) = (&node.shared.host, node.clone(), Arc::downgrade(&ahead.state));
         host.duty(async move {
-            while let Some(shards) = shards.upgrade().map(|shards| shards.lock().clone()) {
-                tell_owners(&node, &shards, Notice::Renew(token));
+            let (mut seen, mut idle_ticks) = (calls.load(Relaxed), 0);
+            while idle_ticks < MOST_IDLE_TICKS {
                 node.shared.host.sleep(TICK).await;
+                let Some(state) = state.upgrade() else { return };
+                let (mut state, call) = (state.lock(), calls.load(Relaxed));
+                let is_idle = std::mem::replace(&mut seen, call) == call && state.own_call != Some(call);
+                idle_ticks = if is_idle { idle_ticks + 1 } else { 0 };
+                state.is_given_up = idle_ticks == MOST_IDLE_TICKS;
+                let notice = if state.is_given_up { Notice::Release } else { Notice::Renew };
+                tell_owners(&node, &state.shards, notice(token));
             }
         });
         ahead
     }
 
+    pub fn is_given_up(&self) -> bool {
+        self.state.lock().is_given_up
+    }
+
+    /// The session's call of this number is for one shard alone.
+    pub fn note_call(&self, call: u64, shard: &ShardId) {
+        let mut state = self.state.lock();
+        state.own_call = state.shards.iter().all(|own| own == shard).then_some(call);
+    }
+
     /// What to ask this shard's owner, unless it has been asked.
     pub fn ask_for(&self, shard: &ShardId) -> Option<Task> {
-        let mut shards = self.shards.lock();
-        let wait = match shards.last() {
-            None => Wait { grace: INTERMISSION, ..Wait::new(Waiter::First).to_finish() },
-            Some(last) if last < shard => Wait::new(Waiter::Alone).to_finish(),
-            Some(_) => Wait { patience: PATIENCE_OUT_OF_ORDER, ..Wait::new(Waiter::Alone) },
+        let shards = &mut self.state.lock().shards;
+        let wait = match shards.is_empty() {
+            true => Wait { grace: INTERMISSION, ..Wait::new(Waiter::First).to_finish() },
+            false => Wait { patience: self.node.shared.host.jitter(PATIENCE), ..Wait::new(Waiter::Alone) },
         };
         let claim = Claim { node: self.node.current().me, token: self.token };
         shards.insert(shard.clone()).then_some(Task::Precede(claim, wait))
@@ -58,7 +93,7 @@ impl Ahead {
 
 impl Drop for Ahead {
     fn drop(&mut self) {
-        tell_owners(&self.node, &self.shards.lock(), Notice::Release(self.token));
+        tell_owners(&self.node, &self.state.lock().shards, Notice::Release(self.token));
     }
 }
 

@@ -1,7 +1,13 @@
 //! A client connection's side of a transaction: split it by shard, send it on, and try again when
 //! that is both safe and likely to help.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use front::{Backend, Cancel, Ending, Inquiry, Outcome, Report, Routed, Transaction};
 use host::Stage;
@@ -44,6 +50,8 @@ pub struct Client {
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
     /// Those that it would need to run again.
     pub reservations: Arc<Mutex<Reservations>>,
+    /// How many of its calls have ended, which shows whether it is getting anywhere.
+    pub calls: Arc<AtomicU64>,
 }
 
 /// A transaction being put together.
@@ -82,7 +90,7 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        Self { node, failed_on: Arc::default(), reservations: Arc::default() }
+        Self { node, failed_on: Arc::default(), reservations: Arc::default(), calls: Arc::default() }
     }
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
@@ -106,7 +114,10 @@ impl Client {
         };
         tokio::select! {
             biased;
-            reply = self.retry(shard, task, creates, cancel) => return reply,
+            reply = self.retry(shard, task, creates, cancel) => {
+                self.calls.fetch_add(1, Relaxed);
+                return reply;
+            }
             () = overdue => {}
         }
         tracing::warn!(database = %shard, "gave up a request that is overdue");

@@ -10,7 +10,10 @@
 
 mod listing;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
 use futures::future::join_all;
@@ -30,6 +33,8 @@ use crate::rpc::{
     plan::{Goal, Part, Results, Step, Token, digests},
     refusal::{Cause, Refusal},
 };
+
+const ATTEMPTS_TO_GO_FIRST: usize = 8;
 
 /// What the transaction has done on one shard.
 struct Touched {
@@ -311,6 +316,7 @@ impl Interactive {
         }
         let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
+        self.note_call(&part.shard);
         self.client.ask_cancellably(&part, task, cancel).await
     }
 
@@ -450,24 +456,36 @@ impl Interactive {
         }
     }
 
-    /// Returns the shards on which it is new, or `None` if it waited in vain. A shard that refuses is left to chance,
-    /// since the statements will hear why.
-    async fn take_precedence(
-        &mut self,
-        databases: &BTreeSet<Arc<str>>,
-        cancel: &Cancel,
-    ) -> Option<Vec<ShardId>> {
-        let ahead = self.ahead.get_or_insert_with(|| Ahead::new(&self.client.node, self.token));
-        let mut taken = Vec::new();
-        for shard in databases.iter().cloned().map(ShardId) {
-            let Some(task) = ahead.ask_for(&shard) else { continue };
-            match self.client.ask(&shard, task, false, cancel).await {
-                Ok(Reply::Withheld) => return None,
-                Ok(_) => taken.push(shard),
-                Err(_) => {}
+    /// Returns the shards on which it is new. One that refuses is left to chance, since the statements will hear why.
+    async fn take_precedence(&mut self, databases: &BTreeSet<Arc<str>>, cancel: &Cancel) -> Vec<ShardId> {
+        self.ahead.take_if(|ahead| ahead.is_given_up());
+        let mut shards = Vec::from_iter(databases.iter().cloned().map(ShardId));
+        'attempts: for _ in 0..ATTEMPTS_TO_GO_FIRST {
+            let (client, mut taken) = (&self.client, Vec::new());
+            let ahead =
+                self.ahead.get_or_insert_with(|| Ahead::new(&client.node, self.token, client.calls.clone()));
+            for (index, shard) in shards.iter().enumerate() {
+                let Some(task) = ahead.ask_for(shard) else { continue };
+                ahead.note_call(client.calls.load(Relaxed), shard);
+                match client.ask(shard, task, false, cancel).await {
+                    // It is busy, so we wait for it first, while we keep nobody waiting.
+                    Ok(Reply::Withheld) => {
+                        self.ahead = None;
+                        shards.rotate_left(index);
+                        continue 'attempts;
+                    }
+                    Ok(_) => taken.push(shard.clone()),
+                    Err(_) => {}
+                }
             }
+            return taken;
         }
-        Some(taken)
+        Vec::new()
+    }
+
+    /// Before a call that concerns one shard alone.
+    fn note_call(&self, shard: &ShardId) {
+        self.ahead.iter().for_each(|ahead| ahead.note_call(self.client.calls.load(Relaxed), shard));
     }
 
     async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
@@ -492,6 +510,9 @@ impl Interactive {
         draft.add(statements);
         // It may have precedence on a shard where it has no steps.
         draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
+        if let [only] = &draft.parts[..] {
+            self.note_call(&only.shard);
+        }
         outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
     }
 
@@ -579,12 +600,8 @@ impl Transaction for Interactive {
     }
 
     async fn go_first(&mut self, databases: &BTreeSet<Arc<str>>, cancel: &Cancel) -> Result<(), SqlError> {
-        let mut taken = self.take_precedence(databases, cancel).await;
-        if taken.is_none() {
-            self.give_way();
-            taken = self.take_precedence(databases, cancel).await;
-        }
-        let taken = taken.unwrap_or_default();
+        let taken = self.take_precedence(databases, cancel).await;
+        taken.first().inspect(|shard| self.note_call(shard));
         // Once their tips have settled, every way of choosing a version to read finds those.
         join_all(taken.iter().map(|shard| self.client.ask(shard, Task::Exists, false, cancel))).await;
         let may_be_outdated = |touched: &Touched| !touched.steps.is_empty() && taken.contains(&touched.shard);

@@ -84,10 +84,15 @@ impl JointSnapshots {
         let ours = self.claims.open(Token::new(&self.host));
         let claim = plan.parts.first().and_then(|part| part.claim).unwrap_or(ours.of(self.me));
         let results = async {
-            if !self.pin_without_locks(plan, &pins, claim, cancel).await? {
-                self.unpin(plan, &pins);
-                pins = self.pin_under_locks(plan, claim, cancel).await?;
+            if self.pin_without_locks(plan, &pins, claim, cancel).await? {
+                let parts = self.run_parts(plan, &pins, cancel).await?;
+                // A sequence's values are given out before their reservation is durable, so only a tip shows them all.
+                if plan.goal == Goal::Pin || !parts.iter().any(Proven::has_read_sequence) {
+                    return Ok(Proven::jointly(parts, |parts| merge(plan, parts)));
+                }
             }
+            self.unpin(plan, &pins);
+            pins = self.pin_under_locks(plan, claim, cancel).await?;
             let parts = self.run_parts(plan, &pins, cancel).await?;
             Ok(Proven::jointly(parts, |parts| merge(plan, parts)))
         };

@@ -104,10 +104,12 @@ pub async fn a_sequence_is_read_while_others_draw(cluster: &Cluster) -> Step {
     let [_, near, far] = cluster.cast()?;
     let (mut reader, mut drawer) = (log_in(cluster, near, 0).await?, log_in(cluster, far, 0).await?);
     ask(&mut drawer, "CREATE SEQUENCE s; CREATE TABLE t AS SELECT 0::int8 AS n").await?;
+    ask(&mut drawer, "CREATE TABLE d1.public.u (n int)").await?;
     ask(&mut drawer, "BEGIN; SELECT nextval('s')").await?;
     ask(&mut reader, cluster.dice.pick(&["", "BEGIN; TABLE t"])).await?;
     for read in [
         "SELECT last_value FROM s",
+        "SELECT count(*) FROM d1.public.u; SELECT last_value FROM s",
         "SELECT last_value FROM pg_sequences WHERE sequencename = 's'",
         "UPDATE t SET n = (SELECT last_value FROM s) RETURNING n",
     ] {

@@ -8,7 +8,7 @@ use std::{
 use futures::{future::try_join_all, join};
 use lab::client::{Failure, Statement, Style};
 
-use super::Step;
+use super::{Step, payments::Payment};
 use crate::{Cluster, Halt, millis, secs, storm::storm};
 
 /// What goes between the halves of a payment. Each makes the first half run before the end is in sight.
@@ -45,6 +45,26 @@ pub async fn a_whole_transaction_never_conflicts(cluster: &Cluster) -> Step {
 
 pub async fn no_rerun_pays_twice(cluster: &Cluster) -> Step {
     pay_during(cluster, false, storm(cluster)).await
+}
+
+/// It has precedence in one database when it finds the other's owner paused. The roles' owner may be that node too.
+pub async fn a_rerun_meets_a_paused_owner(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let log_in = async || cluster.log_in_to(coordinator, &format!("d{near}")).await.map_err(|_| Halt::Astray);
+    let (mut whole, mut plain) = (log_in().await?, log_in().await?);
+    let create = format!("CREATE SEQUENCE s; CREATE TABLE t (n int); CREATE TABLE d{far}.public.t (n int)");
+    whole.query(&create).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(2)).await;
+    cluster.pause(participant);
+    let request = format!("SELECT setval('s', 5); SELECT currval('s'); TABLE d{far}.public.t");
+    let write = async {
+        cluster.sleep(millis(300)).await;
+        let began = cluster.world.now();
+        plain.query("INSERT INTO t VALUES (1)").await.map_err(|_| Halt::Astray)?;
+        let waited = cluster.world.now() - began;
+        (waited < millis(1500)).then_some(()).ok_or(Halt::Wrong(format!("a bystander waited {waited:?}")))
+    };
+    join!(whole.query(&request), write).1
 }
 
 async fn pay_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Output = Step>) -> Step {
