@@ -9,6 +9,9 @@ use super::Class;
 pub struct Allowance {
     /// Through the log, and as objects of their own.
     pub upload_bytes: usize,
+    /// In the batch that the log has yet to send. It has a bound while the log is late, since that batch will have
+    /// one connection's share of a link that may have become narrow, and the log can go no further until it lands.
+    pub batch_bytes: usize,
     /// What an upload that is in a hurry can count on getting through. Nothing, if even a small one is slow.
     pub prompt_bytes: usize,
 }

@@ -6,7 +6,7 @@ use std::{collections::hash_map::Entry, time::Duration};
 use host::{Instant, POLL_EVERY};
 
 use super::{
-    Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, Verb,
+    Allowance, Class, ClassReport, Flight, LONGEST_WAIT, Limit, Report, Request, SMALL_BYTES, Verb,
     admission::{Admission, Path, Waiter, Windows},
     rate::Rate,
     repeats::Repeats,
@@ -255,7 +255,9 @@ impl State {
         let is_lagging = log_lag > (2 * self.timing.allowed_for(0)).min(LONGEST_WAIT);
         let upload_bytes = if is_lagging { window.least() } else { window.size() };
         let time_to_transfer = (SLOWEST / 5).checked_sub(self.timing.latency());
-        Allowance { upload_bytes, prompt_bytes: time_to_transfer.map_or(0, |it| self.timing.uploaded_in(it)) }
+        let prompt_bytes = time_to_transfer.map_or(0, |it| self.timing.uploaded_in(it));
+        let batch_bytes = if log_lag > self.timing.allowed_for(0) { SMALL_BYTES } else { usize::MAX };
+        Allowance { upload_bytes, batch_bytes, prompt_bytes }
     }
 
     pub fn report(&self, now: Instant) -> Report {

@@ -73,6 +73,7 @@ pub struct Backpressure {
     waiting: [AtomicUsize; 2],
     /// What the scheduler allows, copied here so that writers need not take its lock.
     window: AtomicUsize,
+    batch: AtomicUsize,
     joined: Notify,
 }
 
@@ -89,6 +90,7 @@ impl Backpressure {
             promises: Default::default(),
             waiting: Default::default(),
             window: Default::default(),
+            batch: usize::MAX.into(),
             joined: Notify::default(),
         })
     }
@@ -163,11 +165,15 @@ impl Backpressure {
             Route::Log => self.log.pending_large_bytes().min(MOST_OVERFILL),
             Route::Staged => 0,
         };
+        let in_batch = match (route, self.batch.load(Relaxed)) {
+            (Route::Log, most @ ..usize::MAX) => most.saturating_sub(self.log.unsent_bytes()),
+            _ => usize::MAX,
+        };
         move |bytes| {
             let used = used.saturating_sub(if (bytes as f64) < MIDDLING_BYTES { overfill } else { 0 });
             // The largest writes stop at two thirds, which leaves the last third of the memory to small ones.
             let weight = 1.0 + 0.5 * bytes as f64 / (bytes as f64 + MIDDLING_BYTES);
-            ((window * (1.0 - weight * fullness)) as usize).saturating_sub(used)
+            ((window * (1.0 - weight * fullness)) as usize).saturating_sub(used).min(in_batch)
         }
     }
 
@@ -191,7 +197,9 @@ impl Backpressure {
 
     pub async fn serve_writers(self: Arc<Self>) {
         loop {
-            self.window.store(self.bucket.allowance(self.log.lag()).upload_bytes, Relaxed);
+            let allowance = self.bucket.allowance(self.log.lag());
+            self.window.store(allowance.upload_bytes, Relaxed);
+            self.batch.store(allowance.batch_bytes, Relaxed);
             [Route::Log, Route::Staged].into_iter().for_each(|route| self.serve_queue(route));
             match self.waiting() {
                 0 => drop(self.host.timeout(PROMISE_TERM / 2, self.joined.notified()).await),

@@ -344,6 +344,11 @@ impl Log {
         self.pending_bytes.load(Relaxed)
     }
 
+    /// How many of the pending bytes are in the batch that has yet to be sent.
+    pub fn unsent_bytes(&self) -> usize {
+        self.state.lock().open.bytes
+    }
+
     /// How many of the pending bytes are in entries far larger than a payment's.
     pub fn pending_large_bytes(&self) -> usize {
         self.pending_large_bytes.load(Relaxed)
