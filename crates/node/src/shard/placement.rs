@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 
 use super::{
     open::Shards,
-    snapshots::Snapshotter,
+    snapshots::{Snapshotter, time_for},
     state::{Shard, Tenure},
 };
 use crate::{
@@ -209,8 +209,14 @@ impl Placement {
         // If a snapshot is stuck already, we would stop serving in vain.
         drop(self.health.within_deadline(shard.archive.lock()).await?);
         // Most of a large upload can be done while we still serve.
-        if shard.state.lock().dirty_bytes > 1 << 20 {
+        let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
+        let can_wait = !self.members.is_leaving();
+        if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
             self.snapshotter.snapshot(shard, false).await?;
+            // The next snapshot would be late too, with nobody serving the shard meanwhile.
+            if can_wait && self.host.now() - began > time_for(dirty_bytes) {
+                return Err(Cause::BucketSlow.into());
+            }
         }
         self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
         {

@@ -105,7 +105,7 @@ pub struct Snapshotter {
     compactor: Arc<Compactor>,
     pub backlog: Backlog,
     /// When a snapshot was last late, or transactions were queueing for the link.
-    crowded_at: Mutex<Instant>,
+    crowded_at: Mutex<Option<Instant>>,
 }
 
 impl Snapshotter {
@@ -197,7 +197,7 @@ impl Snapshotter {
             let more_turns = turns.clone().acquire_many_owned(share.min(SNAPSHOTS_AT_ONCE / 2) as u32).await;
             let this = self.clone();
             self.host.duty(async move {
-                let mut allowed = Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES);
+                let mut allowed = time_for(bytes);
                 let mut snapshot = pin!(this.snapshot(&shard, true));
                 let stuck_at = this.host.now() + allowed + STUCK;
                 while this.host.timeout(allowed, &mut snapshot).await.is_none() {
@@ -205,7 +205,7 @@ impl Snapshotter {
                         drop((turn, more_turns));
                         return drop(snapshot.await);
                     }
-                    *this.crowded_at.lock() = this.host.now();
+                    *this.crowded_at.lock() = Some(this.host.now());
                     allowed = TICK;
                 }
                 drop((turn, more_turns));
@@ -218,9 +218,15 @@ impl Snapshotter {
     fn most_at_once(&self, is_crowded: bool, now: Instant) -> usize {
         let mut crowded_at = self.crowded_at.lock();
         if is_crowded {
-            *crowded_at = now;
+            *crowded_at = Some(now);
         }
-        FEWEST_AT_ONCE + (now - *crowded_at).as_secs() as usize
+        FEWEST_AT_ONCE + (now - crowded_at.unwrap_or_default()).as_secs() as usize
+    }
+
+    /// Whether there has lately been a sign that the link is full.
+    pub fn is_link_crowded(&self) -> bool {
+        self.shared.pages.is_rationed()
+            || self.crowded_at.lock().is_some_and(|at| self.host.now() - at < STUCK)
     }
 
     /// Makes the snapshots of the dirtiest shards due, until the others hold two thirds of the budget. A snapshot costs
@@ -342,4 +348,9 @@ impl Snapshotter {
             }
         }
     }
+}
+
+/// A snapshot of so many dirty bytes is late if it takes longer.
+pub fn time_for(bytes: usize) -> Duration {
+    Duration::from_secs_f64(1.0 + bytes as f64 / PROMPT_BYTES)
 }

@@ -246,6 +246,10 @@ impl Members {
         self.advance(|_| true);
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.state.lock().is_leaving
+    }
+
     /// Lifts the cordon that we joined with, unless we are leaving.
     pub fn uncordon(&self) {
         self.advance(|state| state.is_leaving);

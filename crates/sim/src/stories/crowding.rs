@@ -5,8 +5,13 @@ use std::ops::Range;
 use futures::future::{join_all, try_join_all};
 use lab::bucket::Capacity;
 
-use super::{Step, gray::create_blobs, staging::insert};
-use crate::{Cluster, Halt, millis, secs};
+use super::{LONGEST_STALL, Step, gray::create_blobs, staging::insert};
+use crate::{Cluster, Effect, Halt, Requests, Setup, millis, secs};
+
+pub fn loner_with_eager_snapshots(setup: &mut Setup) {
+    super::trio_of_owners(setup);
+    (setup.running, setup.shape.nodes, setup.node.snapshot_after) = (1, 2, secs(1));
+}
 
 /// What is written before the node notices the cut goes out as one batch, and the log can go no further until that lands.
 pub async fn a_busy_nodes_link_is_cut_to_a_trickle(cluster: &Cluster) -> Step {
@@ -28,4 +33,30 @@ pub async fn a_busy_nodes_link_is_cut_to_a_trickle(cluster: &Cluster) -> Step {
     };
     let took = futures::join!(join_all(writes), cut).1;
     (took < secs(22)).then_some(()).ok_or(Halt::Wrong(format!("the log was held up for {took:?}")))
+}
+
+/// Nobody serves a shard while its last snapshot is uploaded, so it stays where it is until snapshots are prompt again.
+pub async fn a_node_joins_while_snapshots_are_late(cluster: &Cluster) -> Step {
+    let newcomer = 1;
+    let manifests = Requests { reads: Some(false), about: "/image/", ..Requests::default() };
+    let late = cluster.bucket.impairments.add(manifests, Effect::Delay(secs(3)));
+    let keep_writing = async |database, until| {
+        while cluster.world.now() < until {
+            if !cluster.until(LONGEST_STALL, async || cluster.serves(0, database).await).await {
+                return Err(Halt::Wrong(format!("database {database} was stopped for a late snapshot")));
+            }
+            cluster.sleep(millis(300)).await;
+        }
+        Ok(())
+    };
+    let write_for = |time| {
+        let until = cluster.world.now() + time;
+        try_join_all(cluster.databases().map(move |database| keep_writing(database, until)))
+    };
+    write_for(secs(4)).await?;
+    futures::join!(write_for(secs(15)), cluster.join(newcomer)).0?;
+    drop(late);
+    write_for(secs(8)).await?;
+    let has_moved = cluster.databases().any(|database| cluster.owner(database) == Some(newcomer));
+    has_moved.then_some(()).ok_or(Halt::Astray)
 }

@@ -124,6 +124,7 @@ pub const STORIES: &[Story] = &stories![
     losses::the_bucket_loses_one_object in losses::prepare,
     strays::strangers_leave_keys_in_every_folder in trio,
     crowding::a_busy_nodes_link_is_cut_to_a_trickle in gray::alone_with_room_for_megabytes,
+    crowding::a_node_joins_while_snapshots_are_late in crowding::loner_with_eager_snapshots,
     transfers::loads_share_a_narrow_link in gray::with_room_for_megabytes,
     transfers::one_nodes_large_uploads_are_lost in gray::with_room_for_megabytes,
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
