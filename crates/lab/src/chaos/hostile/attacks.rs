@@ -69,15 +69,16 @@ impl Site {
         Ok(())
     }
 
-    /// Goes on for at least `length`. An error says which honest client was harmed.
-    pub async fn attack(&self, attack: Attack, length: Duration) -> Result<()> {
+    /// Goes on for at least `length`, beside honest clients who upload `honest_bytes` a second. An error says
+    /// which of them was harmed.
+    pub async fn attack(&self, attack: Attack, length: Duration, honest_bytes: f64) -> Result<()> {
         let for_length = async |work| timeout(length, work).await.unwrap_or(Ok(()));
         match attack {
             Attack::Platform => self.platform().await,
             Attack::Versions => self.versions().await,
             Attack::Schemas => self.schemas().await,
             Attack::Idler => self.idler().await,
-            Attack::Backlog => self.backlog(length).await,
+            Attack::Backlog => self.backlog(length, honest_bytes).await,
             _ => for_length(self.without_end(attack)).await,
         }
     }
@@ -231,10 +232,11 @@ impl Site {
         Ok(())
     }
 
-    async fn backlog(&self, length: Duration) -> Result<()> {
+    async fn backlog(&self, length: Duration, honest_bytes: f64) -> Result<()> {
         let mut loader = self.connect("attacker").await?;
         let update = self.create_pages(&mut loader, "backlog", 1000).await?;
-        let bandwidth = Some((30e6 / length.as_secs_f64()) as u64);
+        // The load needs all that the honest clients leave of the link, for the whole scene.
+        let bandwidth = Some((honest_bytes + 30e6 / length.as_secs_f64()) as u64);
         self.bucket.set_capacity(Capacity { bandwidth, ..Capacity::default() }).await?;
         let noise = "(SELECT string_agg(md5(g::text || h::text), '') FROM generate_series(1, 1000) h)";
         let load = format!("INSERT INTO lair.bulk SELECT {noise} FROM generate_series(1, 1000) g");

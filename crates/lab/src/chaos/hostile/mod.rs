@@ -150,13 +150,19 @@ async fn experiment(chaos: &super::Args, tenants: usize, seed: u64, dir: &Path) 
     watcher.spawn(memory::watch(nodes.clone(), peaks.clone()));
 
     eprintln!("Calm");
+    let (began, before) = (std::time::Instant::now(), site.bucket.stats().await?);
     let calm = bench.stage(Some(args.rate), |_| {}).await?;
+    let uploaded = site.bucket.stats().await?.since(before).bytes_received;
+    let honest_bytes = uploaded as f64 / began.elapsed().as_secs_f64();
+    eprintln!("The honest merchants upload {:.2} MB/s", honest_bytes / 1e6);
     let (mut attacks, mut stages, mut harms) = (Vec::new(), Vec::new(), Vec::new());
     let chosen = args.attacks.as_deref().unwrap_or(Attack::value_variants());
     for &attack in chosen {
         eprintln!("{attack:?}");
-        let (stage, harm) =
-            tokio::join!(bench.stage(Some(args.rate), |_| {}), site.attack(attack, duration * 7 / 6));
+        let (stage, harm) = tokio::join!(
+            bench.stage(Some(args.rate), |_| {}),
+            site.attack(attack, duration * 7 / 6, honest_bytes)
+        );
         let (stage, memory) = (stage?, std::mem::take(&mut *peaks.lock()));
         attacks.push(Outcome { attack, p99_ms: p99s(&calm, &stage), memory });
         harms.extend(harm.err().map(|harm| format!("{attack:?}: {harm:#}")));
