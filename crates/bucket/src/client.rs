@@ -78,6 +78,11 @@ impl Bucket {
         Self { class, rank: self.shared.tasks.fetch_add(1, Relaxed), ..self.clone() }
     }
 
+    /// A handle whose requests go before all others of their class, for a task that has had its wait.
+    pub fn at_front(&self, class: Class) -> Self {
+        Self { class, rank: 0, ..self.clone() }
+    }
+
     fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
         let prefix = xxh3_64(key.split('/').next().unwrap_or(key).as_bytes());
         let folder = xxh3_64(key.rsplit_once('/').map_or(key, |(folder, _)| folder).as_bytes());
@@ -217,6 +222,21 @@ impl Bucket {
     /// How much writers may have on its way, while the oldest write to their log is `log_lag` old.
     pub fn allowance(&self, log_lag: Duration) -> Allowance {
         self.scheduler.state().allowance(log_lag)
+    }
+
+    /// How long our takeovers are queueing for their turn at the bucket.
+    pub fn takeover_wait(&self) -> Duration {
+        self.scheduler.state().admission.connections.takeover_wait(self.host.now())
+    }
+
+    /// Notes the mean of that over our peers, who share the bucket's link and connections with us.
+    pub fn note_peers_wait(&self, wait: Duration) {
+        self.scheduler.state().admission.connections.peers_wait = wait;
+    }
+
+    /// Whether databases are queueing to be opened, here or at our peers.
+    pub fn are_takeovers_queueing(&self) -> bool {
+        self.scheduler.state().admission.connections.are_takeovers_queueing(self.host.now())
     }
 
     pub fn counts(&self) -> Counts {

@@ -8,7 +8,7 @@ use protocol::{ShardId, Timestamp};
 use crate::{
     incarnation::Incarnation,
     rpc::{
-        message::{Handler, Notice, Reply, Request, Response, Task},
+        message::{Handler, Load, Notice, Reply, Request, Response, Task},
         refusal::{Cause, Refusal},
     },
     txn::past::Question,
@@ -88,8 +88,9 @@ impl Handler for Incarnation {
         }
     }
 
-    fn load(&self) -> u32 {
-        self.placement.load()
+    fn load(&self) -> Load {
+        let takeover_wait = self.bucket.takeover_wait().as_millis().try_into().unwrap_or(u16::MAX);
+        Load { rate: self.placement.load(), takeover_wait }
     }
 }
 

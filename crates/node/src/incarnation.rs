@@ -255,6 +255,7 @@ impl Incarnation {
             self.absence.count(now, now - due);
             self.participant.holds.lapse(now, &self.peers);
             self.turns.lapse(now);
+            self.bucket.note_peers_wait(self.peers.takeover_wait(now));
             // These are in no hurry, and take longer.
             if round % 5 == 0 {
                 isolation.check(now);

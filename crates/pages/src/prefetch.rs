@@ -6,6 +6,7 @@
 //! A node cannot see who else uses the link, but it can see the queue: the small reads that transactions wait for
 //! take longer. As in LEDBAT (RFC 6817), the window starts small, grows while those reads are prompt, and
 //! collapses when they are not. The reads of other nodes stand in the same queue, so we yield to them too.
+//! Takeovers that are waiting for a connection are not in that queue, but our peers tell us of theirs.
 //!
 //! That holds only while databases are being opened. Afterwards reads may queue merely because a busy node misses more
 //! often than it can fetch, and fetching ahead is the cure. So we then go by how long our own pieces take.
@@ -166,8 +167,9 @@ fn is_link_busy(store: &PageStore) -> bool {
     let (now, longest) = (store.host.now(), LONGEST_READ + LONGEST_TRANSFER);
     let late = store.bucket.any_older_than(longest);
     let is_stuck = late.is_some_and(|request| store.bucket.stalled_for(&request) > longest);
+    let is_wanted = store.bucket.are_takeovers_queueing();
     let state = store.prefetcher.state.lock();
-    is_stuck || (state.is_queueing(now) && state.is_opening(now))
+    is_stuck || is_wanted || (state.is_queueing(now) && state.is_opening(now))
 }
 
 /// Keeps a window of bytes in flight, until no database is waiting.

@@ -391,7 +391,8 @@ impl PageStore {
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
         let bucket = match urgency {
-            Urgency::Opening => self.bucket.for_task(Class::Takeover),
+            // A takeover that had to list its snapshots, or to read its log first, has stood in the queue already.
+            Urgency::Opening => self.bucket.at_front(Class::Takeover),
             Urgency::Demand => self.bucket.for_class(Class::Read),
             Urgency::Again => self.bucket.for_task(Class::Read),
             Urgency::Bulk | Urgency::Guess => self.bucket.for_class(Class::Bulk),

@@ -142,6 +142,28 @@ async fn next_to_nothing_is_fetched_ahead_while_transactions_queue_for_the_link(
     assert!(node.stats().bucket_bytes_read < get * (17 << 10) + (64 << 10));
 }
 
+/// Our own reads are prompt, but what we fetch ahead takes connections and bytes that those takeovers need.
+#[tokio::test(start_paused = true)]
+async fn nothing_is_fetched_ahead_while_takeovers_queue_at_other_nodes() {
+    let world = loaded(20_000, Tuning::default()).await;
+    world.bucket.note_peers_wait(Duration::from_secs(1));
+    let _owner = world.open(&world.node(64 * MIB), 2).await.unwrap();
+    assert_eq!(world.cost(world.host.sleep(Duration::from_secs(5))).await.1.get, 0);
+    world.bucket.note_peers_wait(Duration::ZERO);
+    assert!(world.cost(world.host.sleep(Duration::from_secs(5))).await.1.get > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_does_not_queue_again_for_its_manifest() {
+    let mut world = loaded(20_000, Tuning::default()).await;
+    world.bucket = world.bucket.with_connections(4);
+    let later = (0..400).map(|_| world.bucket.for_task(bucket::Class::Takeover));
+    let later = futures::future::join_all(later.map(async |bucket| bucket.get("lease").await));
+    let node = world.node(64 * MIB);
+    let (_, (opened, cost)) = futures::join!(later, world.cost(world.open(&node, 2)));
+    assert!(opened.is_ok() && cost.round_trips <= 3, "{cost:?}");
+}
+
 /// It never answers a listing.
 struct Stuck(MemoryStore);
 

@@ -109,7 +109,11 @@ impl State {
         self.repeats.note_answer(request, sent, is_prompt, now);
         self.writing_since.take_if(|_| kind.direction == Direction::Write);
         self.rate.note(false, now);
-        if !request.class.is_urgent() {
+        // More connections would not shorten the queue for a slow server.
+        if request.class == Class::Takeover && !flight.is_suspect {
+            self.admission.connections.note_takeover(flight.queued, now);
+        }
+        if !request.class.is_urgent() && request.class != Class::Background {
             self.admission.connections.note_answer(flight.queued, now);
         }
         if flight.failures > 0 {

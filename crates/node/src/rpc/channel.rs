@@ -25,7 +25,7 @@ use tokio::{
 
 use super::{
     large::Heading,
-    message::{Notice, Request, Response, Task},
+    message::{Load, Notice, Request, Response, Task},
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
@@ -49,9 +49,9 @@ pub struct Card {
 pub enum Frame {
     /// From the caller, naming whom it expects. Sent again when its card changes.
     Hello(Card, IncarnationId),
-    /// From the callee, first and in answer to each ping. It gives its transactions per second, and whether it has a
+    /// From the callee, first and in answer to each ping. It says how busy it is, and whether it has a
     /// connection of its own to the caller.
-    Here(IncarnationId, u32, bool),
+    Here(IncarnationId, Load, bool),
     Ping,
     /// With the time that the caller has left for it.
     Call(u64, Request, Option<Duration>),

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use super::{
     channel::{Frame, Inbox, Outbox},
     large::{Assembly, Large},
-    message::{Request, Response},
+    message::{Load, Request, Response},
     peers::{CallError, Peers},
     witness::Finding,
 };
@@ -53,7 +53,8 @@ enum Path {
 pub enum Ping {
     /// If it has calls of ours, and has said nothing since the last check.
     IfQuiet,
-    /// If it has calls of ours, which it would cancel if it took us for gone. Also if its last pings were slow.
+    /// If it has calls of ours, which it would cancel if it took us for gone. Also if its last pings were slow,
+    /// or told of a queue, which we must not go on yielding to once it has gone.
     IfAwaited,
     Always,
 }
@@ -76,7 +77,7 @@ struct State {
     patience: Duration,
     /// See [`Peers::is_rejoining`].
     rejoining_until: Instant,
-    load: u32,
+    load: Load,
     has_answered: bool,
     /// Since when its port has refused, with nothing to show whether it is dead.
     doubted_since: Option<Instant>,
@@ -110,7 +111,7 @@ impl Link {
             round_trip: HANG_UP_AFTER,
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
-            load: 0,
+            load: Load::default(),
             has_answered: false,
             doubted_since: None,
         };
@@ -142,7 +143,7 @@ impl Link {
         self.state.lock().round_trip
     }
 
-    pub fn load(&self) -> u32 {
+    pub fn load(&self) -> Load {
         self.state.lock().load
     }
 
@@ -229,7 +230,11 @@ impl Link {
         let (is_quiet, is_awaited) = (!mem::take(&mut state.was_heard), !connection.calls.is_empty());
         let is_due = match ping {
             Ping::IfQuiet => is_awaited && is_quiet,
-            Ping::IfAwaited => is_awaited || state.patience.max(state.round_trip) > LEAST_PATIENCE,
+            Ping::IfAwaited => {
+                is_awaited
+                    || state.patience.max(state.round_trip) > LEAST_PATIENCE
+                    || state.load.takeover_wait > 0
+            }
             Ping::Always => true,
         };
         for since in [&mut state.pinged_at, &mut state.awaited_since].into_iter().flatten() {
@@ -396,7 +401,7 @@ impl Link {
     }
 
     /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
-    fn ping_answered(&self, now: Instant, load: u32, reaches_us: bool) {
+    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);

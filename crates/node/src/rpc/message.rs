@@ -399,6 +399,14 @@ pub trait Handler: Send + Sync {
 
     fn notice(&self, notice: Notice);
 
-    /// The transactions per second that the node's shards serve.
-    fn load(&self) -> u32;
+    fn load(&self) -> Load;
+}
+
+/// How busy a node is.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// The transactions per second that its shards serve.
+    pub rate: u32,
+    /// The milliseconds for which its takeovers are queueing for the bucket.
+    pub takeover_wait: u16,
 }

@@ -109,7 +109,15 @@ impl Peers {
 
     /// A peer's transactions per second, when it last said.
     pub fn load(&self, node: IncarnationId) -> u32 {
-        self.links.read().get(&node).map_or(0, |link| link.load())
+        self.links.read().get(&node).map_or(0, |link| link.load().rate)
+    }
+
+    /// For how long our peers' takeovers are queueing for the bucket, on average.
+    pub fn takeover_wait(&self, now: Instant) -> Duration {
+        let links = self.links.read();
+        let answering = links.values().filter(|link| !link.is_silent(now));
+        let sum: u64 = answering.map(|link| u64::from(link.load().takeover_wait)).sum();
+        Duration::from_millis(sum / links.len().max(1) as u64)
     }
 
     pub fn is_connected(&self, node: IncarnationId) -> bool {
