@@ -16,13 +16,13 @@
 //! It can still be dropped. Its claimant [begins again](Takeover::abandon) from a stand-in, at version 0 of its own epoch,
 //! and logs nothing but the drop. The earlier epochs cease to count when that commits, and not before.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use bucket::{Bucket, Listed, envelope::Corrupt};
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{try_join, try_join_all},
+    future::{Either, select, try_join, try_join_all},
 };
 
 use super::lease::Lease;
@@ -185,7 +185,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             // flight.
             let known: Vec<_> = previous.into_iter().chain([lease.clone()]).collect();
             let first_try = self.recover_from(&listing, epoch, &known);
-            let (claimed, first_try) = tokio::try_join!(biased; claim, first_try.map(Ok))?;
+            let (claimed, first_try) = while_claiming(claim, first_try).await?;
             if claimed {
                 let (snapshot, changes, version) = match first_try {
                     Ok(Some(recovered)) => recovered,
@@ -239,8 +239,9 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             (holding.epoch.next(), Vec::from_iter(previous.into_iter().chain([ours.clone()])));
         let claim = ours.create(&self.bucket, self.shard, epoch);
         let witness = Lease::witnessed(&self.bucket, self.shard, epoch);
-        let (true, Ok(Some((snapshot, changes, version))), None) =
-            tokio::join!(biased; claim, self.recover_from(&listing, epoch, &known), witness)
+        let attempt = while_claiming(claim.map(Ok), self.recover_from(&listing, epoch, &known));
+        let (Ok((true, Ok(Some((snapshot, changes, version))))), None) =
+            tokio::join!(biased; attempt, witness)
         else {
             return None;
         };
@@ -440,6 +441,19 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             self.recovery.forget(sealed.writer);
         }
         entries
+    }
+}
+
+/// Rebuilds a shard while its claim is in flight, and says whether that won. If it has not, we stop at once, since the
+/// rest could be megabytes on a full link, which we would then have to read again.
+async fn while_claiming<T>(
+    claim: impl Future<Output = Result<bool, NotAcquired>>,
+    rebuild: impl Future<Output = Result<Option<T>, Damage>>,
+) -> Result<(bool, Result<Option<T>, Damage>), NotAcquired> {
+    match select(pin!(claim), pin!(rebuild)).await {
+        Either::Left((Ok(false), _)) => Ok((false, Ok(None))),
+        Either::Left((claimed, rebuild)) => Ok((claimed?, rebuild.await)),
+        Either::Right((rebuilt, claim)) => Ok((claim.await?, rebuilt)),
     }
 }
 

@@ -5,7 +5,11 @@ use std::ops::Range;
 use futures::future::{join_all, try_join_all};
 use lab::bucket::Capacity;
 
-use super::{LONGEST_STALL, Step, gray::create_blobs, staging::insert};
+use super::{
+    LONGEST_STALL, Step,
+    gray::{commit, create_blobs},
+    staging::insert,
+};
 use crate::{Cluster, Effect, Halt, Requests, Setup, millis, secs};
 
 pub fn loner_with_eager_snapshots(setup: &mut Setup) {
@@ -59,4 +63,36 @@ pub async fn a_node_joins_while_snapshots_are_late(cluster: &Cluster) -> Step {
     write_for(secs(8)).await?;
     let has_moved = cluster.databases().any(|database| cluster.owner(database) == Some(newcomer));
     has_moved.then_some(()).ok_or(Halt::Astray)
+}
+
+/// The node's second life claims the database, and dies before its log says so. The third predicts that same claim.
+pub async fn a_claim_is_lost_to_a_short_life(cluster: &Cluster) -> Step {
+    const MEGABYTES: u64 = 10;
+    create_blobs(cluster).await?;
+    let lose = |about, reads| {
+        cluster
+            .bucket
+            .impairments
+            .add(Requests { about, reads: Some(reads), ..Requests::default() }, Effect::Lose)
+    };
+    let _snapshots = lose("/image/", false);
+    for _ in 0..MEGABYTES {
+        commit(cluster, 0, &insert(cluster, 0, 1000)).await?;
+    }
+    cluster.sleep(secs(3)).await;
+    cluster.kill(0);
+    let pages = lose("/pages/", true);
+    cluster.join(0).await;
+    cluster.world.timeout(secs(3), cluster.serves(0, 0)).await;
+    cluster.kill(0);
+    drop(pages);
+    cluster.join(0).await;
+    cluster.sleep(secs(3)).await;
+
+    cluster.bucket.link.resize(Capacity { bandwidth: Some(4_000_000), ..Capacity::default() });
+    let (began, once) = (cluster.world.now(), secs(MEGABYTES) / 4);
+    cluster.until(secs(30), async || cluster.serves(0, 0).await).await;
+    let took = cluster.world.now() - began;
+    cluster.bucket.link.resize(Capacity::default());
+    (took < once * 8 / 5).then_some(()).ok_or(Halt::Wrong(format!("its load was read twice, in {took:?}")))
 }

@@ -125,6 +125,7 @@ pub const STORIES: &[Story] = &stories![
     strays::strangers_leave_keys_in_every_folder in trio,
     crowding::a_busy_nodes_link_is_cut_to_a_trickle in gray::alone_with_room_for_megabytes,
     crowding::a_node_joins_while_snapshots_are_late in crowding::loner_with_eager_snapshots,
+    crowding::a_claim_is_lost_to_a_short_life in gray::alone_with_room_for_megabytes,
     transfers::loads_share_a_narrow_link in gray::with_room_for_megabytes,
     transfers::one_nodes_large_uploads_are_lost in gray::with_room_for_megabytes,
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
