@@ -10,4 +10,5 @@
 **Tests.** "An alias may be called public", "PREPARE takes a database's own types" and "A function that may be elsewhere is not said to be missing" in `answers/cases/admitted.sql`;
 `a_name_for_one_database_is_not_found_in_another` and `a_function_in_a_view_does_not_call_a_table_missing_that_the_path_may_have`.
 
-The pool's generator, on fresh seeds, found one more: `nextval('o.absent')` was refused, and not reported missing, whenever the database's name was a part of any word in the statement. Now only a qualifier counts.
+The pool's generator, on fresh seeds, found two more. `nextval('o.absent')` was refused, and not reported missing, whenever the database's name was a part of any word in the statement. Now only a qualifier counts.
+And `CREATE TABLE IF NOT EXISTS t (LIKE gone)` gave 42P01 though `t` was there. It is now passed over first ("A table that exists is passed over before its LIKE is looked for").

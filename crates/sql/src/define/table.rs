@@ -66,6 +66,10 @@ impl Definer<'_> {
         constraints: &[Constraint],
         likes: &[super::tree::Like],
     ) -> Result<()> {
+        // A table that is passed over has nothing else looked at.
+        if table.if_not_exists && self.claim(self.home(&table.name)?, &table.name.name, true)?.is_none() {
+            return Ok(());
+        }
         for like in likes.iter().filter(|like| crate::system::table(&like.source, &self.path).is_none()) {
             self.relation(&like.source)?;
         }

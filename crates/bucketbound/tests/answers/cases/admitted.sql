@@ -239,3 +239,8 @@ SELECT to_jsonb(l) FROM f, LATERAL (SELECT length(value) FROM f g WHERE g.id = f
 WITH s AS (TABLE sums), t AS (SELECT id, sum(value::int), count(*) AS n FROM f GROUP BY id), u AS (SELECT * FROM t) SELECT id, n FROM u
 WITH t AS (SELECT id + 0 AS a, -id AS b FROM f) SELECT one.a, other.b FROM t one, t other
 WITH t AS (SELECT id + 0 AS a, -id AS b FROM f), w AS (DELETE FROM f WHERE false) SELECT b FROM t
+
+## A table that exists is passed over before its LIKE is looked for
+CREATE TABLE t (a int)
+CREATE TABLE IF NOT EXISTS t (LIKE absent)
+CREATE TABLE IF NOT EXISTS u (LIKE absent)
