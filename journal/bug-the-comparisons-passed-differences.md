@@ -31,3 +31,5 @@ They fail the test, so that someone reads them.
   that fails in the last row: SQLite works out a window's arguments for every row first, and we did not try to put that off. `known_bug_lag_` shows it.
 - In those 400 rounds of `defined`, about 20 statements have two mistakes and get the other's SQLSTATE. Both sides fail and change nothing. Most are an `ALTER TABLE`
   of two operations, which PostgreSQL takes in three phases and a dozen passes. We did not copy those.
+- In 120 more, one index was spelt otherwise, with the same meaning. PostgreSQL parses an index again when one of its columns changes type, and then casts each
+  element of an `IN` list in place of the array. That is seed 7018.
