@@ -22,7 +22,7 @@ With that fix, one node with an eighth of the cold month-end load still peaked a
 
 Side by side at 1,500 tx/s, the old node then peaked at 329 MiB and the new at 250. Offered five times what it could serve, the new one took 278. Two nodes under `bench --cold` took 256 and 277.
 These were development builds on a crowded machine, with 1.5 million customers. The full size has not been run again.
-A node of 512 MiB that created 20,000 databases took 484, where it once took 730.
+A node of 512 MiB that created 20,000 databases took 484, where it once took 730. Under `chaos --hostile 4` without the scene `backlog`, one took 659 of the 1,024 allowed.
 
 **Cost.** A node under 1 GiB faults more pages in, which we could not tell from the noise. A node may have a few dozen more connections while it fetches ahead. A small node that writes hard keeps more dead pages in the bucket.
 

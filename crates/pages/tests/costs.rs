@@ -367,13 +367,9 @@ async fn snapshots_together_compact_no_more_than_the_node_has_room_for() {
         owner.write("UPDATE t SET v = randomblob(3900) WHERE id % 5 > 2").await;
     }
     let before = node.stats().bucket_bytes_read;
-    let first_reads = async {
-        world.host.sleep(ROUND_TRIP * 3 / 2).await;
-        node.stats().bucket_bytes_read - before
-    };
-    let (bytes, _) =
-        tokio::join!(first_reads, futures::future::join_all(owners.iter_mut().map(|it| it.publish())));
-    assert!((4 << 20..32 << 20).contains(&bytes), "{bytes} bytes were read at once");
+    futures::future::join_all(owners.iter_mut().map(|it| it.publish())).await;
+    let bytes = node.stats().bucket_bytes_read - before;
+    assert!((4 << 20..32 << 20).contains(&bytes), "{bytes} bytes were read, of eight times 5 MB");
 }
 
 #[tokio::test(start_paused = true)]
