@@ -13,3 +13,6 @@ That alone lost no lease in one run, and six in another, since it does nothing u
 - If any other has, the judge ends by sending 24 small trials at once, of which over a third must be prompt. One that merely holds a connection or two fails that, and starts again.
 
 **The tests.** `the_bucket_is_slow_for_most_nodes`, `an_overload_moves_from_node_to_node` and `a_server_of_the_bucket_runs_out_of_connections`.
+
+**What is left.** An outage of the whole bucket counts as many stalls for 16 s, so a node that stays stuck after it is replaced late: `known_bug_an_owner_that_stays_stuck_after_an_outage_is_replaced_late`.
+Remembering stalls for 10 s cures that in the simulator.

@@ -66,3 +66,22 @@ fn known_bug_now_holds_a_later_write_after_every_node_has_restarted() {
         })
     });
 }
+
+/// Every node has stalled, and for 16 s after the bucket is back that keeps them from judging the one that still has.
+#[test]
+#[should_panic(expected = "the stuck owner outlasted the outage by 20 s")]
+fn known_bug_an_owner_that_stays_stuck_after_an_outage_is_replaced_late() {
+    holds("a_node_that_is_cut_off_seals_no_term", |cluster| {
+        Box::pin(async move {
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            cluster.workload.start();
+            let failing = cluster.bucket.impairments.add(Requests::default(), Effect::Fail);
+            cluster.bucket.set_conflicting(owner, true);
+            cluster.sleep(Duration::from_secs(10)).await;
+            drop(failing);
+            let serves = async || cluster.serves((owner + 1) % 5, 0).await;
+            let is_back = cluster.until(Duration::from_secs(20), serves).await;
+            is_back.then_some(()).ok_or(Halt::Wrong("the stuck owner outlasted the outage by 20 s".into()))
+        })
+    });
+}
