@@ -85,3 +85,41 @@ fn known_bug_an_owner_that_stays_stuck_after_an_outage_is_replaced_late() {
         })
     });
 }
+
+/// The bucket has little to spare, and the node comes to make more handovers at once than it can carry.
+#[test]
+#[should_panic(expected = "a drain paused a database for 2 s, though not for 3")]
+fn known_bug_a_drain_on_a_weak_bucket_pauses_databases_for_over_2_seconds() {
+    let prepare = |setup: &mut sim::Setup| {
+        (Story::named("an_owner_is_killed").unwrap().prepare)(setup);
+        (setup.running, setup.shape.nodes, setup.shape.databases, setup.work_is_free) = (2, 2, 200, true);
+        setup.shape.probe_interval = Duration::from_secs(1000);
+    };
+    let story = Story { name: "an_outage", prepare, play: |cluster| Box::pin(drain(cluster)) };
+    for seed in 0..60 {
+        story.run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+async fn drain(cluster: &Cluster) -> Result<(), Halt> {
+    use futures::future::{join, join_all};
+    join_all(cluster.databases().map(|it| cluster.serves(0, it))).await;
+    let leaving = Vec::from_iter(cluster.databases().filter(|&it| cluster.owner(it) == Some(1)));
+    cluster.bucket.limit_rate(300);
+    let longest_pause = async |&database: &u32| {
+        let mut longest = Duration::ZERO;
+        while cluster.owner(database) != Some(0) {
+            cluster.sleep(Duration::from_millis(300)).await;
+            let began = cluster.world.now();
+            cluster.until(Duration::from_secs(30), async || cluster.serves(0, database).await).await;
+            longest = longest.max(cluster.world.now() - began);
+        }
+        longest
+    };
+    let (pauses, ()) = join(join_all(leaving.iter().map(longest_pause)), cluster.shut_down(1)).await;
+    match pauses.into_iter().max().unwrap_or_default().as_secs() {
+        0..2 => Ok(()),
+        2 => Err(Halt::Wrong("a drain paused a database for 2 s, though not for 3".into())),
+        seconds => Err(Halt::Wrong(format!("a drain paused a database for {seconds} s"))),
+    }
+}
