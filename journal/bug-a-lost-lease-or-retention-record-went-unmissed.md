@@ -13,6 +13,7 @@ the earlier period counted again, and history could expire by it. If that record
 
 **Cost.** A takeover that a sealed log predicts makes as many requests as before. Any other makes one more GET, and one for each lease that it reads, in the same round trips. The first write of an epoch
 waits for the slower of two PUTs. Each epoch leaves one more small object, and a change of the retention record takes two round trips and two objects.
+With those GETs a drain on a throttled bucket paused databases for 2.2 s, of 2, so a handover no longer reads the lease before its own.
 A database that was last opened by an earlier build gets its witness when it is next opened, and until then only `verify` reads the old one.
 
 **Tests.** `no_write_is_acknowledged_before_its_lease_has_a_witness`, `a_lost_lease_undoes_nothing_though_it_is_claimed_again`,

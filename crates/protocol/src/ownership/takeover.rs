@@ -389,6 +389,8 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
         }
         let lease = async |number: u64| match known.len().checked_sub((epoch.0 - number) as usize + 1) {
             Some(index) => Ok(known[index].clone()),
+            // Its epoch ended at this very snapshot, so nothing that it says is used.
+            None if snapshot.is_some() && known[0].handed_over_at == snapshot => Ok(known[0].clone()),
             None => Lease::read(&self.bucket, self.shard, Epoch(number)).await,
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;

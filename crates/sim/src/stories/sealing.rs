@@ -163,8 +163,13 @@ pub async fn a_void_truncation_point_takes_a_freed_key(cluster: &Cluster) -> Ste
     let _no_news = traps.stall(Point::before(Verb::Create, "/log/").by(owner));
 
     let void_point = traps.stall(Point::before(Verb::Create, &next).by(first_sealer));
+    // The batches that moved it on would tell the sealer that its seal is void, so it must not see them.
+    let (log, mut hidden) = (points.replace("truncation", "log"), bucket.content());
+    hidden.retain(|key, _| key.contains(&log) && bucket.lose(key));
     drop(sealing);
-    cluster.reach(&void_point).await?;
+    let reached = cluster.reach(&void_point).await;
+    bucket.restore(&bucket.content().into_iter().chain(hidden).collect());
+    reached?;
     let reading = traps.stall(Point::before(Verb::Get, &next));
     cluster.kill(first_sealer);
     let second_sealer = cluster.reach(&reading).await?;
