@@ -21,9 +21,10 @@ mean gives connections up, and nothing is fetched ahead while takeovers queue an
 | `--rounds empty,twice --warm-up 75s`, the second round | Refused after 4 s | Longest queue (s) | Longest outage (s) | Given up |
 |---|---:|---:|---:|---:|
 | Before | Over 500 | 26 | 55 | 1,103 |
-| All but the peers' figure and the lost claim | Over 500 | 18 | 36 | Some |
+| All but the peers' figure and the lost claim | Over 500 | 18 | 36 | 411 |
 | All but the lost claim | 17 | 18 | 26 | 0 |
-| All, in the default four rounds | Some 450 | 20 | 38 | 92 |
+| All, with the witnesses of format 10 | Not counted | Not kept | 23 | 0 |
+| All, in the default four rounds, after the full warm-up | Some 450 | 20 | 38 | 92 |
 
 **The tests.** `connections_go_to_the_node_whose_takeovers_queue_longest`, `nothing_is_fetched_ahead_while_takeovers_queue_at_other_nodes`, `a_takeover_does_not_queue_again_for_its_manifest`,
 and the story `a_claim_is_lost_to_a_short_life`.
@@ -33,7 +34,8 @@ and the story `a_claim_is_lost_to_a_short_life`.
 - **`twice`.** The first round put snapshots off, so there is twice as much log, and a takeover is a dozen requests where it was seven. The first clients ask for the busiest databases, whose logs
   need over 4 s of the link, so some are refused. Once the queue passes about 18 s, their second try comes after 30. From then on connections are the limit, with a sixth of them idle.
 - **`slow`.** The slow server's link is full from the fourth second until every database is open. That takes 50 to 55 MB of its 2 MB/s: about 15 each of manifests and logs, and 25 of the load's pages.
-  So the queue was 20 to 30 s long in each of four runs, whose outages were 34, 61, 64 and 49 s. No order of requests can shorten that. Only fewer bytes can: Zstandard for pages would save a quarter of theirs,
+  So the queue was 20 to 30 s long in the three runs that we logged. The outage was 34 s before the fix, in a run whose segments
+  mostly lay elsewhere, 61 and 64 s with parts of it, and 49 s twice with all. So the fix is not shown to help this round. No order of requests can shorten that. Only fewer bytes can: Zstandard for pages would save a quarter of theirs,
   copies of slow manifests are a tenth of all, and a takeover that lists its snapshots reads 64 KiB of a manifest whose head is 15.
 
 ## Tried, or looked at, and not kept
