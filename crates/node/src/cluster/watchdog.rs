@@ -47,6 +47,8 @@ const MARGIN: u32 = 4;
 const JUDGES: usize = 3;
 /// If this many other nodes have stalled too, and they are over a third, the fault is the bucket's.
 const MANY: usize = 3;
+/// How long another node's stall counts. After an outage of the whole bucket, a node that is still stuck waits this long.
+const LATELY: Duration = Duration::from_secs(10);
 /// If this many have, it may be an overload that has yet to reach the rest, and a stall must last for [`LONG_STALL`].
 const SEVERAL: usize = 2;
 /// From its first report. That leaves time for a takeover within the 30 s that several faults are allowed.
@@ -206,14 +208,14 @@ impl Watchdog {
         let (now, mut stalled_at) = (self.host.now(), self.stalled_at.lock());
         let first = stalled_at.get(&node).filter(|(_, last)| now - *last < STALL).map_or(now, |it| it.0);
         if stalled_at.insert(node, (first, now)).is_none() {
-            stalled_at.retain(|_, (_, last)| now - *last < 2 * STALL);
+            stalled_at.retain(|_, (_, last)| now - *last < LATELY);
         }
     }
 
     /// How many of our peers other than `node` have lately stalled.
     fn others_stalled(&self, node: IncarnationId) -> usize {
         let (now, stalled_at) = (self.host.now(), self.stalled_at.lock());
-        stalled_at.iter().filter(|(peer, (_, last))| **peer != node && now - *last < 2 * STALL).count()
+        stalled_at.iter().filter(|(peer, (_, last))| **peer != node && now - *last < LATELY).count()
     }
 
     /// Whether so many have that we are only lucky, and each replacement would add its takeovers to the overload.

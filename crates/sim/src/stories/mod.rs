@@ -145,6 +145,7 @@ pub const STORIES: &[Story] = &stories![
     verdicts::the_bucket_is_slow_for_most_nodes in gray::nine,
     verdicts::an_overload_moves_from_node_to_node in gray::nine,
     verdicts::a_server_of_the_bucket_runs_out_of_connections in verdicts::four_busy_owners,
+    verdicts::an_owner_stays_stuck_after_an_outage in verdicts::five,
     sealing::the_owner_dies_with_a_gap_in_its_log in trio,
     sealing::a_duplicate_is_found_in_a_gap in trio,
     sealing::a_deposed_owner_goes_on_serving in trio,

@@ -17,6 +17,11 @@ pub fn pair(setup: &mut Setup) {
     (setup.running, setup.shape.nodes) = (2, 2);
 }
 
+pub fn five(setup: &mut Setup) {
+    super::gray::prepare(setup);
+    (setup.running, setup.shape.nodes) = (5, 5);
+}
+
 pub fn four_busy_owners(setup: &mut Setup) {
     super::gray::four(setup);
     (setup.shape.databases, setup.shape.probe_interval) = (24, secs(1));
@@ -274,4 +279,20 @@ pub async fn a_server_of_the_bucket_runs_out_of_connections(cluster: &Cluster) -
         Ok(())
     };
     cluster.keep_leases(fault).await
+}
+
+/// Every node has stalled, and once the bucket is back only one has reason to.
+pub async fn an_owner_stays_stuck_after_an_outage(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let fault = async {
+        let (_harm, outage) = (cluster.harm(Harm::Node(owner)), cluster.harm(Harm::Everyone));
+        let failing = cluster.bucket.impairments.add(Requests::default(), Effect::Fail);
+        cluster.bucket.set_conflicting(owner, true);
+        cluster.sleep(secs(10)).await;
+        drop((failing, outage));
+        cluster.sleep(secs(22)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
 }
