@@ -7,6 +7,4 @@
 **The fix.** It begins with 16 at once, and makes one more for each that takes under 0.8 s, and one fewer for each that does not. So a drain of hundreds of databases takes a second or two longer.
 On a bucket that is slow for everyone, fewer are handed over within the 20 s, and the rest are claimed. It has not been measured again on busy processors.
 
-**That is not a full cure.** The 3.5 s became 2.0 to 2.3 s in 19 seeds of 60. Starting with fewer, or growing more slowly, has not been tried.
-
-**The test.** `known_bug_a_drain_on_a_weak_bucket_pauses_databases_for_over_2_seconds`, which fails in another way at 3 s.
+**The test.** The story `a_node_with_many_databases_leaves`.

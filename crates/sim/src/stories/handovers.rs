@@ -1,10 +1,12 @@
 //! Moving shards between living nodes.
 
-use futures::join;
+use std::time::Duration;
+
+use futures::{future::join_all, join};
 use lab::history::Action;
 
-use super::Step;
-use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, run::tidy, secs};
+use super::{Step, chains::within};
+use crate::{Cluster, Halt, Point, Setup, Verb, cluster::list, millis, run::tidy, secs};
 
 /// A node joins and is given its share. The giver cannot know when the next lease will land, and
 /// lives on with its log unsealed.
@@ -105,4 +107,29 @@ pub async fn a_mark_lands_after_it_was_taken_back(cluster: &Cluster) -> Step {
         return Err(Halt::Wrong("a late heartbeat brought a cordon back".into()));
     }
     tidy(cluster).await.map_err(Halt::Wrong)
+}
+
+pub fn pair_with_many_databases(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.running, setup.shape.nodes, setup.shape.databases, setup.work_is_free) = (2, 2, 200, true);
+    setup.shape.probe_interval = secs(1000);
+}
+
+/// The bucket has too little to spare for all of its handovers at once.
+pub async fn a_node_with_many_databases_leaves(cluster: &Cluster) -> Step {
+    join_all(cluster.databases().map(|it| cluster.serves(0, it))).await;
+    let leaving = Vec::from_iter(cluster.databases().filter(|&it| cluster.owner(it) == Some(1)));
+    cluster.bucket.limit_rate(300);
+    let longest_pause = async |&database: &u32| {
+        let mut longest = Duration::ZERO;
+        while cluster.owner(database) != Some(0) {
+            cluster.sleep(millis(300)).await;
+            let began = cluster.world.now();
+            cluster.until(secs(30), async || cluster.serves(0, database).await).await;
+            longest = longest.max(cluster.world.now() - began);
+        }
+        longest
+    };
+    let (pauses, ()) = join!(join_all(leaving.iter().map(longest_pause)), cluster.shut_down(1));
+    within(secs(2), pauses.into_iter().max().unwrap_or_default())
 }

@@ -175,6 +175,7 @@ pub const STORIES: &[Story] = &stories![
     handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
     handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,
     handovers::decisions_arrive_out_of_order_at_a_handover in trio,
+    handovers::a_node_with_many_databases_leaves in handovers::pair_with_many_databases,
     handovers::a_mark_lands_after_it_was_taken_back in trio,
     takeovers::first_answers_take_few_round_trips in takeovers::prepare_to_count,
     takeovers::a_restarted_node_gets_its_database_back in watched_trio,
