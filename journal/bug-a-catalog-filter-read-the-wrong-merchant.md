@@ -13,5 +13,7 @@ is accounted for. One that is compared with a subquery, or negated with any name
 `OR` or `UNION`. So is one that a condition puts into a function or a row. One that a subquery renames is refused if it may then be tested, unless the query is confined.
 The session cannot see inside a view or a function, so the owner refuses one that reads the catalogs if it tests a schema's name, or if the statement has a string or another database's oid.
 `\dt` leaves out only the system's schemas, and still lists one database.
+At first that also refused what tools send to list tables, which had worked: `NOT IN ('pg_catalog', 'topology')`, `has_schema_privilege(nspname, 'USAGE')`, `left(nspname, 3) <> 'pg_'` and
+`NOT starts_with(nspname, 'pg_')`. Leaving out a name that no database has says no more than leaving out the system's, so these list one database again.
 
 **Tests.** `a_filter_on_a_schema_reads_its_database_or_is_refused`, `a_condition_that_may_admit_other_schemas_is_refused` and `a_view_of_the_catalogs_is_not_searched_for_another_merchant`.

@@ -11,3 +11,6 @@ would not do, since a write may change only columns that the cursor does not sho
 write while the cursor is open, cascades and upserts included. `FETCH` and `MOVE` are refused when they come to a row that has changed. If the query reads a view or a subquery, its rows are not known,
 and any changed row refuses the rest. That adds a flag and a list to the peer format, and a `DELETE` under such a cursor goes row by row.
 "A cursor FOR UPDATE gives no row that was changed ahead of it" shows it.
+
+At first the keys of all joined tables counted, even under `FOR UPDATE OF` one. So a loop over a bill's lines that updated the bill was refused at its second `FETCH`. Now only what is locked counts:
+"A cursor FOR UPDATE OF one table heeds no write to another". A write ahead of the cursor still counts after `ROLLBACK TO` has undone it.

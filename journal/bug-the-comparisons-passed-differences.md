@@ -6,7 +6,8 @@
 | `defined` | Any two errors, in up to 2% of requests, and an error of PostgreSQL's beside our `UPDATE 0` | None |
 | `sequences` | A round ended, and passed, at a 40001 that was not for a conflict. The other generated tests counted any 40001 as a refusal | Such a round begins again in a new database, and passes only when it gets through. A conflict fails at once, since the session is alone |
 
-PostgreSQL now runs without autovacuum, whose statistics would change its plans at a moment that the clock picks.
+PostgreSQL now runs without autovacuum, whose statistics would change its plans at a moment that the clock picks. And each round keeps an older transaction open there, or the
+other rounds' timing would decide when the place of a dead row is reused, and so the order of rows and which error comes first.
 
 ## What they then found
 

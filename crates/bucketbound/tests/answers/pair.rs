@@ -53,6 +53,10 @@ impl Servers {
     /// Plays a round in a new database until it gets through without a 40001, which a busy machine may cause at any
     /// request. That request may have drawn from a sequence, so the two could not be compared from there on.
     pub async fn undisturbed<T>(&self, seed: u64, round: impl AsyncFn(Pair) -> Result<T>) -> Result<T> {
+        // PostgreSQL reuses the place of a dead row once no transaction can see it, so the other rounds would decide the
+        // order of this one's rows, and which of two errors it meets first. While this is open, no place is reused.
+        let mut oldest = Wire::connect(&self.postgres.address()).await?;
+        oldest.run("BEGIN; SELECT txid_current()").await?;
         let mut cause = String::new();
         for attempt in 0..MAX_ATTEMPTS {
             let mut pair = self.pair(seed + (attempt << 40)).await?;

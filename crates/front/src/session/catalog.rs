@@ -60,7 +60,14 @@ impl<B: Backend> Session<'_, B> {
                 .extend(filter.asked(&statement.arguments)?);
         }
         // A query of one schema may well leave out some of that schema's rows.
-        let is_negated = !left_out.is_subset(&named);
+        let mut is_negated = false;
+        for asked in left_out.difference(&named) {
+            // Tools leave out the schemas of extensions. Where there is none of that name, that says nothing.
+            is_negated = is_negated
+                || !asked.is_exact
+                || asked.name == PUBLIC
+                || self.is_visible(&asked.name.as_str().into(), &routed).await?;
+        }
         let mut is_confined = !named.is_empty();
         let mut found = None;
         for asked in named {

@@ -164,6 +164,9 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
         "@ WHERE schemaname <> ALL ('{mine}')",
         "@ WHERE schemaname <> current_schema()",
         "@ WHERE schemaname > 'mine'",
+        "@ WHERE schemaname NOT IN ('absent', 'theirs')",
+        "@ WHERE left(schemaname, 2) = 'th'",
+        "@ WHERE substr(schemaname, 1, 4) NOT IN ('pg_c', 'mine')",
         "@ WHERE schemaname = 'mine' OR schemaname IN (SELECT 'theirs')",
         "@ WHERE schemaname = 'mine' OR starts_with(schemaname, 'th')",
         "SELECT s FROM pg_tables t (s) WHERE s = 'theirs'",
@@ -195,6 +198,11 @@ async fn a_condition_that_may_admit_other_schemas_is_refused() {
     }
     for (query, expected) in [
         ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema')", "mine"),
+        ("@ WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'topology')", "mine"),
+        ("@ WHERE tablename = 't' AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
+        ("@ WHERE tablename = 't' AND left(schemaname, 3) <> 'pg_'", "mine"),
+        ("@ t WHERE tablename = 't' AND substring(t.schemaname FROM 1 FOR 3) != 'pg_'", "mine"),
+        ("@ WHERE tablename = 't' AND NOT starts_with(schemaname, 'pg_')", "mine"),
         ("@ WHERE schemaname = 'theirs' AND schemaname <> 'mine'", "theirs"),
         ("@ WHERE current_schema() = schemaname AND has_schema_privilege(schemaname, 'USAGE')", "mine"),
         ("@ WHERE schemaname IN (SELECT nspname FROM pg_namespace WHERE nspname = 'theirs')", "theirs"),

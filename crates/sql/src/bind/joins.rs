@@ -74,7 +74,7 @@ pub fn reads_a_row(sql: &str) -> bool {
     !aliases(sql).is_empty()
 }
 
-fn is_of(value: &str, alias: &str) -> bool {
+pub fn is_of(value: &str, alias: &str) -> bool {
     aliases(value).into_iter().eq([alias])
 }
 

@@ -37,7 +37,7 @@ pub struct Query {
     pub locks: bool,
     /// Its condition, if SQLite may merge it into a parent and then test the parent's first, on an index of its one table.
     pub guard: Option<String>,
-    /// The key of each table that this locks, if its FROM has nothing else.
+    /// The key of each table that this locks, if it locks nothing else.
     pub locked: Vec<(Id, Vec<Typed>)>,
     /// That of the most volatile call in any of its clauses.
     pub volatility: Volatility,
@@ -111,7 +111,8 @@ impl Query {
 /// A query's outputs as seen from outside it, under an alias.
 pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
     let seen = |(at, field): (usize, &Field)| match field.value.ty {
-        Type::Unknown => field.clone(),
+        // What may stand in for it is right only in its own select list.
+        Type::Unknown => Field { stand_in: None, ..field.clone() },
         _ => Field {
             copied_bytes: field.copied_bytes + field.value.sql.len(),
             ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))

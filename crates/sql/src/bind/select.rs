@@ -110,7 +110,7 @@ impl Binder<'_> {
         if locks.contains(&None) && self.catalog.tables.iter().any(is_materialized) {
             return Err(nothing_to_lock());
         }
-        let locked = if locks.is_empty() { Vec::new() } else { self.keys_of_entries() };
+        let locked = self.keys_of_locked(&names, locks);
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
         self.joins = outer_joins;
@@ -136,13 +136,18 @@ impl Binder<'_> {
         Ok(Query { kind, locked, ..query })
     }
 
-    /// None, unless all entries of the FROM at hand are tables.
-    fn keys_of_entries(&self) -> Vec<(Id, Vec<Typed>)> {
+    /// None, unless all that is locked of the FROM at hand are tables.
+    fn keys_of_locked(&self, names: &Namespace, locks: &[Option<&ObjectName>]) -> Vec<(Id, Vec<Typed>)> {
+        let fields = |name| Some(&names.relation(&syntax::local(name).ok()?).ok()??.fields);
+        let is_locked = |entry: &&joins::Entry| {
+            let is_its = |field: &Field| joins::is_of(&field.value.sql, joins::alias(&entry.sql));
+            locks.iter().any(|name| name.and_then(fields).and_then(|all| all.first()).is_none_or(is_its))
+        };
         let key = |entry: &joins::Entry| {
             let (table, place) = (self.catalog.table(entry.table?), Place::Source(joins::alias(&entry.sql)));
             Some((table.id, layout::locator(table).into_iter().map(|at| place.value(table, at)).collect()))
         };
-        self.joins.entries.iter().map(key).collect::<Option<_>>().unwrap_or_default()
+        self.joins.entries.iter().filter(is_locked).map(key).collect::<Option<_>>().unwrap_or_default()
     }
 
     pub(super) fn select_from(

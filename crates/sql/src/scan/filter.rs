@@ -168,6 +168,11 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
     let mut is_computed = false;
     if let [.., function, open] = before {
         is_computed = open.kind == Kind::Open && says(function, &["lower", "upper"]);
+        if open.kind == Kind::Open
+            && singles_out_nothing(Cursor::new(text, std::slice::from_ref(function)), cursor)
+        {
+            return None;
+        }
     }
     let previous = before.iter().rfind(|token| token.kind != Kind::Open)?;
     let is_listed = says(previous, &["select", "distinct", ","]) && before.last()?.kind != Kind::Open;
@@ -202,6 +207,20 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
     let is_negated = is_negated || under_not || says(previous, &["not"]);
     let found = other_side(cursor, if is_computed { Form::Computed } else { form }, is_negated);
     found.filter(|found| place == Place::Condition || (!is_negated && matches!(found, Use::Filters(_))))
+}
+
+/// Whether a call on a schema's name is one by which tools pass over the system's schemas, or those that they may not use.
+/// `rest` follows that name.
+fn singles_out_nothing(mut function: Cursor, mut rest: Cursor) -> bool {
+    let is_idle = |other| matches!(other, Some(Use::Filters(filters)) if filters.iter().all(Filter::is_idle));
+    if function.eat("starts_with") {
+        rest.eat(",") && is_idle(other_side(rest, Form::Name, false))
+    } else if function.eat_any(&["left", "substr", "substring"]) {
+        while rest.eat_any(&[",", "from", "for"]) && rest.eat_kind(Kind::Number) {}
+        rest.eat(")") && comparison(&mut rest).is_some_and(|(form, _)| is_idle(other_side(rest, form, false)))
+    } else {
+        function.eat("has_schema_privilege")
+    }
 }
 
 /// Where a token stands, as far as a schema's name is concerned.

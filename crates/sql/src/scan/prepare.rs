@@ -89,7 +89,11 @@ pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
             continue;
         };
         account::afford(ty.len())?;
-        statement += &format!("{} {DECLARED}({}, NULL::{ty})", &text[copied..token.start], token.text(text));
+        // A subscript can follow a call only in brackets.
+        let (open, close) =
+            if text[token.end..].trim_start().starts_with('[') { ("(", ")") } else { ("", "") };
+        let (before, parameter) = (&text[copied..token.start], token.text(text));
+        statement += &format!("{before} {open}{DECLARED}({parameter}, NULL::{ty}){close}");
         (copied, *is_used) = (token.end, true);
     }
     if own.values().any(|(_, is_used)| !is_used) {

@@ -164,6 +164,15 @@ BEGIN; DECLARE c CURSOR FOR SELECT v FROM t JOIN heap ON a = id ORDER BY v LIMIT
 FETCH c; UPDATE t SET v = 7 WHERE id = 1; FETCH c; DELETE FROM t WHERE id = 2; FETCH ALL c; UPDATE t SET v = -v; FETCH c
 COMMIT
 
+## A cursor FOR UPDATE OF one table heeds no write to another
+CREATE TABLE bill (id int PRIMARY KEY, total int); CREATE TABLE line (id int PRIMARY KEY, bill int); CREATE VIEW bills AS TABLE bill
+INSERT INTO bill VALUES (1, 0); INSERT INTO line VALUES (1, 1), (2, 1), (3, 1)
+BEGIN; DECLARE c CURSOR FOR SELECT l.id, total FROM bill b JOIN line l ON b.id = bill ORDER BY 1 FOR UPDATE OF l
+DECLARE d CURSOR FOR SELECT line.id, total FROM line JOIN bills ON bills.id = bill ORDER BY 1 FOR UPDATE OF line
+FETCH c; FETCH d; UPDATE bill SET total = 5; DELETE FROM line WHERE id IN (1, 3); FETCH c; FETCH d
+? FETCH c
+ROLLBACK
+
 ## An orphan that was made while triggers were off is not updated unchecked
 CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int REFERENCES p, v int); INSERT INTO p VALUES (2)
 BEGIN; ALTER TABLE t DISABLE TRIGGER ALL; INSERT INTO t VALUES (1, 1), (2, 1); UPDATE t SET v = 2; ALTER TABLE t ENABLE TRIGGER ALL
@@ -213,6 +222,8 @@ PREPARE q (cents, e[]) AS DELETE FROM t WHERE c=$1 AND e = ANY ($2)
 EXECUTE q (1, '{a}')
 EXECUTE q (NULL, '{a}')
 PREPARE r (absent) AS SELECT $1
+PREPARE s (e[]) AS SELECT $1[1]::text AS first
+EXECUTE s ('{a}')
 
 ## A function that may be elsewhere is not said to be missing
 CREATE FUNCTION key() RETURNS bigint LANGUAGE sql AS 'SELECT 7::bigint'
@@ -232,6 +243,8 @@ SELECT id, max FROM again ORDER BY id
 SELECT total FROM again
 SELECT count(*) FROM (SELECT sum(value::int), min(value::int) FROM f) s
 SELECT count(*) FROM (SELECT DISTINCT length(value) / 9, abs(id) FROM f) s
+SELECT count(*) FROM (SELECT 'a' FROM (SELECT abs(id) FROM f) inner_s HAVING count(*) > 9) s
+WITH w AS (TABLE f), alarm AS (SELECT 'many', NULL FROM w HAVING count(*) > 9) SELECT id FROM f WHERE EXISTS (SELECT FROM alarm)
 SELECT count(*) FROM (SELECT abs(id) FROM f UNION SELECT 7) s
 SELECT n FROM (SELECT id + 0 AS n, -id AS key FROM f ORDER BY key LIMIT 1) s
 SELECT id, n FROM f, LATERAL (SELECT value::int, g.id + 1 AS n FROM f g WHERE g.id = f.id ORDER BY 2 LIMIT 1) l ORDER BY id
