@@ -35,4 +35,4 @@ that is alive has heard of the commit, and has written nothing by the time that 
 
 **Tests.** `a_lost_batch_is_named_if_the_next_had_seen_it_stored`, `a_lost_prepare_is_named_by_its_decision` and `a_lost_last_decision_is_named_if_another_log_has_heard_of_it`.
 `the_bucket_loses_one_object` now loses the last objects too, and counts the money. `whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_be_dropped` tries
-every object of one bucket. The two `known_bug_a_lost_last_` tests show what is left.
+every object of one bucket. The three `known_bug_a_lost_last_` tests show what is left.

@@ -46,7 +46,10 @@ pub use liveness::Harm;
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};
-pub use stories::STORIES;
+pub use stories::{
+    STORIES,
+    backups::{back_up, restore},
+};
 pub use trap::{Point, Side, Trap, Traps, Verb};
 
 const fn micros(micros: u64) -> Duration {

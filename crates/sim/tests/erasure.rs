@@ -3,8 +3,9 @@
 mod one_node;
 
 use bucket::envelope;
-use one_node::{SECOND, ask, on_one_node, restart};
-use sim::Cluster;
+use one_node::{SECOND, ask, on_one_node, restart, with_pages};
+use protocol::Lease;
+use sim::{Cluster, Point, Verb};
 
 /// It repeats nothing, so compression leaves it as it is.
 const SECRET: &str = "Qx7Lm2Vb9Kd4Zr1Tw8Hn5Jc3";
@@ -169,6 +170,35 @@ fn a_database_is_purged_once_for_a_deletion_and_never_for_a_payment() {
         let_rows_be_purged(cluster).await;
         assert_eq!(cluster.bucket.keys("/shop/image/"), manifests);
     });
+}
+
+/// A successor takes any listing that shows the lease's snapshot for a fresh one. If there were a later snapshot, it could
+/// stand on objects that its predecessor is about to delete.
+#[test]
+fn a_purge_publishes_nothing_after_the_snapshot_of_a_handover() {
+    for delay in 0..4 {
+        let small = pages::Tuning { object_bytes: 16 << 10, ..pages::Tuning::default() };
+        with_pages(small, 2, 20 * SECOND, async |cluster| {
+            run(cluster, &[PAYMENTS, &payments(20_000)]).await;
+            cluster.sleep(60 * SECOND).await;
+            run(cluster, &["DELETE FROM shop.payments WHERE id % 300 = 0"]).await;
+            cluster.sleep(60 * SECOND).await;
+            cluster.join(1).await;
+            let purging = cluster.traps.stall(Point::before(Verb::Put, "/pages/"));
+            purging.sprung().await;
+            // An idle database is not handed over.
+            assert_eq!(ask(cluster, "SELECT cents FROM shop.balance").await, "100");
+            drop(purging);
+            cluster.sleep(delay * SECOND / 20).await;
+            cluster.shut_down(0).await;
+
+            let key = cluster.bucket.keys("/shop/lease/").remove(0);
+            let lease: Lease = envelope::unwrap(&key, &cluster.bucket.content()[&key]).unwrap();
+            let (named, manifests) = (lease.handed_over_at.unwrap(), cluster.bucket.keys("/shop/image/"));
+            let mut names = manifests.iter().filter_map(|key| pages::SnapshotName::from_key(key));
+            assert_eq!(names.find(|name| name.epoch == named.epoch.0).unwrap().count, named.count);
+        });
+    }
 }
 
 /// The new value takes the pages of the old one, and ends before it did.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, future::pending, pin::pin};
 use bytes::Bytes;
 use futures::{FutureExt, future::select};
 use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
-use sim::{Cluster, Point, Trap, Verb};
+use sim::{Cluster, Halt, Point, SimulatedBucket, Trap, Verb, back_up, restore};
 
 const BALANCE: &str = "SELECT cents FROM shop.balance";
 const PAYMENT: &str =
@@ -216,6 +216,31 @@ fn known_bug_a_lost_last_decision_undoes_its_payments() {
         restart_without(cluster, &cluster.bucket.keys("/decision/").pop().unwrap()).await;
         assert!(ask(cluster, BALANCE).await != "100", "the last decision went unmissed");
     });
+}
+
+/// Its log is recovered while the decision that would show the loss is still on its way.
+#[test]
+#[should_panic(expected = "half of the payment is left")]
+fn known_bug_a_lost_last_prepare_halves_a_payment_whose_decision_is_late() {
+    // A seal may reach the decision's position first, so there are several tries.
+    for delay in 0..12 {
+        on_the_first_of(2, 3600 * SECOND, async |cluster| {
+            cluster.sleep(delay * SECOND).await;
+            let (names, logs, compaction) = pay_across_nodes(cluster).await;
+            let late = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
+            let payment = PAYMENT.replace("shop", &names[0]).replace("mill", &names[1]);
+            select(pin!(ask(cluster, &payment)), pin!(late.sprung())).await;
+            let voter = 1 - late.sprung().await;
+            cluster.kill(voter);
+            cluster.bucket.lose(&cluster.bucket.keys(&logs[voter]).pop().unwrap());
+            drop(compaction);
+            cluster.join(voter).await;
+            balance(cluster, &names[voter]).await;
+            drop(late);
+            let heard = [balance(cluster, &names[0]).await, balance(cluster, &names[1]).await];
+            assert!(heard != ["40", "130"] && heard != ["70", "160"], "half of the payment is left");
+        });
+    }
 }
 
 #[test]
@@ -475,6 +500,26 @@ fn a_drop_whose_transaction_cannot_commit_gives_up_nothing() {
             }
         }
         assert_eq!(ask(cluster, "DROP DATABASE shop; DROP ROLE clerk").await, "");
+    });
+}
+
+/// The drop's vote comes too late, and leaves the owner with a stand-in for the database.
+#[test]
+fn a_backup_keeps_its_last_good_copy_of_a_database_whose_drop_has_failed() {
+    on_one_node(SECOND, async |cluster| {
+        let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+        assert_eq!(ask(cluster, "CREATE ROLE clerk").await, "");
+        assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        lose_newest_snapshot(cluster).await;
+        let late = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+        let mut connection = cluster.log_in(0).await.unwrap();
+        assert!(connection.query("DROP DATABASE shop; DROP ROLE clerk").await.is_err());
+        drop(late);
+        assert!(ask(cluster, BALANCE).await.contains("only to drop it"));
+
+        let second = back_up(cluster, &target, 300 * SECOND).await;
+        assert_eq!(restore(cluster, &target, &[BALANCE.into()]).await, Ok(vec!["100".into()]));
+        assert!(matches!(second, Err(Halt::Wrong(error)) if error.contains("shop")));
     });
 }
 

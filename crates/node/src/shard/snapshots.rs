@@ -308,7 +308,9 @@ impl Snapshotter {
             if through == state.history.newest() && !state.unlogged_uploads.exist() {
                 shard.staging.abandon_after(&state.history.settled().state);
             }
-            let news = (state.covered < Some(through) || archive.is_purging()).then(|| state.past().clone());
+            // A handover's lease must name our last snapshot, so a purge makes none of its own meanwhile.
+            let purges = archive.is_purging() && state.tenure == Tenure::Serving;
+            let news = (state.covered < Some(through) || purges).then(|| state.past().clone());
             (state.history.settled().clone(), through, news)
         };
         let Some(mut past) = news else {

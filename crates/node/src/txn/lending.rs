@@ -19,7 +19,7 @@ use crate::{
     rpc::{
         message::{Forked, Reply},
         plan::{Goal, Part},
-        refusal::{Cause, Refusal},
+        refusal::{Cause, Refusal, unreadable},
     },
     shard::{
         run::{Effort, Runner},
@@ -176,6 +176,10 @@ impl Lending {
             return Ok(Reply::BackedUp(proof.covers(None)));
         }
         let (_, recalled) = self.past.recall(shard, moment, part.tenant(), effort).await?;
+        // A stand-in would take the place of the backup's last good copy.
+        if sql::is_condemned(&recalled.image) {
+            return Err(unreadable(&shard.id, "it was damaged, and its owner has opened it only to drop it"));
+        }
         Ok(Reply::BackedUp(proof.covers(Some(self.fork(&recalled.image, changed_at, part, effort).await?))))
     }
 

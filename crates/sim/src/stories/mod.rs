@@ -5,7 +5,7 @@
 //! is judged all the same. That it does reach its race is shown by the deliberate mistakes.
 
 mod audits;
-mod backups;
+pub mod backups;
 mod births;
 mod chains;
 mod collection;

@@ -14,10 +14,19 @@ pub fn on_one_node(snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) 
 
 /// The same, with machines for more nodes.
 pub fn on_the_first_of(machines: usize, snapshot_after: Duration, story: impl AsyncFnOnce(&Cluster)) {
+    with_pages(pages::Tuning::default(), machines, snapshot_after, story);
+}
+
+/// The same, with pages stored otherwise.
+pub fn with_pages(
+    pages: pages::Tuning,
+    machines: usize,
+    snapshot_after: Duration,
+    story: impl AsyncFnOnce(&Cluster),
+) {
     let executor = Executor::new(1);
     let mut setup = Setup::draw(&executor.dice);
-    (setup.shape.nodes, setup.bucket_latency, setup.pages) =
-        (machines, Latency::S3, pages::Tuning::default());
+    (setup.shape.nodes, setup.bucket_latency, setup.pages) = (machines, Latency::S3, pages);
     setup.node = node::Tuning { threads_may_block: false, snapshot_after, ..node::Tuning::default() };
     let cluster = Cluster::new(&executor, setup);
     let ended = executor.block_on(async {
