@@ -15,5 +15,6 @@ The session cannot see inside a view or a function, so the owner refuses one tha
 `\dt` leaves out only the system's schemas, and still lists one database.
 At first that also refused what tools send to list tables, which had worked: `NOT IN ('pg_catalog', 'topology')`, `has_schema_privilege(nspname, 'USAGE')`, `left(nspname, 3) <> 'pg_'` and
 `NOT starts_with(nspname, 'pg_')`. Leaving out a name that no database has says no more than leaving out the system's, so these list one database again.
+And `~ '^(pg_temp|mill)$'` found nothing of `mill`, since a pattern was judged by its first alternative. It is refused.
 
 **Tests.** `a_filter_on_a_schema_reads_its_database_or_is_refused`, `a_condition_that_may_admit_other_schemas_is_refused` and `a_view_of_the_catalogs_is_not_searched_for_another_merchant`.

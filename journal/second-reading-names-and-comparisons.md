@@ -23,7 +23,7 @@ no longer passes as a pair of errors, so each round now [keeps its dead rows](bu
 
 - [A false `HAVING` gave a row](bug-a-false-having-gave-a-row.md), in a subquery whose literal was not read.
 - [A cursor `FOR UPDATE OF` one table](bug-a-cursor-missed-a-later-write.md) was refused after a write to another.
-- [Tools' lists of tables](bug-a-catalog-filter-read-the-wrong-merchant.md) were refused from `postgres`.
+- [Tools' lists of tables](bug-a-catalog-filter-read-the-wrong-merchant.md) were refused from `postgres`, and a pattern that named a system's schema and then a merchant found nothing.
 - `$1[1]` was a syntax error in a `PREPARE` that declared an array of an enum. "PREPARE takes a database's own types" shows it.
 
 ## What held

@@ -131,6 +131,8 @@ async fn a_filter_on_a_schema_reads_its_database_or_is_refused() {
         ("schemaname LIKE 'th%'", REFUSED),
         ("schemaname LIKE 'their_'", REFUSED),
         ("schemaname ~ 'theirs'", REFUSED),
+        ("schemaname ~ '^(pg_temp|theirs)$'", REFUSED),
+        ("schemaname !~ '^(pg_|information_schema|topology)'", "mine"),
         ("schemaname OPERATOR(pg_catalog.~) '^(th.*)$'", REFUSED),
         ("schemaname = 'the' || 'irs'", REFUSED),
         ("schemaname = ANY ('{mine,theirs}')", REFUSED),

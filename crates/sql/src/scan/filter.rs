@@ -84,8 +84,8 @@ impl Filter {
         let mut all = Vec::new();
         for text in texts {
             let Value::Text(text) = text else { continue };
-            let start = text.trim_start_matches(['^', '(']);
-            if ["pg_", "pg\\_", "pg/_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
+            // A pattern may ask for a database beside the system's schemas.
+            if (is_of_system(text) && (self.is_negated || text.split('|').all(is_of_system)))
                 || matches!(
                     (self.form, &**text),
                     (Form::Like | Form::Computed | Form::Part, "%") | (Form::Regex, "" | "^(.*)$")
@@ -126,6 +126,11 @@ impl Filter {
             Operand::Parameter(index) => arguments.iter().nth(usize::from(*index))?.decode(ty, &env).ok(),
         })
     }
+}
+
+fn is_of_system(pattern: &str) -> bool {
+    let start = pattern.trim_start_matches(['^', '(']);
+    ["pg_", "pg\\_", "pg/_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
 }
 
 fn unescape(pattern: &str, wildcards: &str) -> Asked {
