@@ -37,6 +37,7 @@ pub struct Harms {
     current: Mutex<Vec<Harm>>,
     /// A new fault may strike the successor in mid-takeover, so every wait is counted again from it.
     last_began_at: Mutex<Instant>,
+    relapsed_at: Mutex<Instant>,
 }
 
 /// The harm ends when this is dropped.
@@ -56,6 +57,11 @@ impl Cluster {
         self.harms.current.lock().push(harm);
         *self.harms.last_began_at.lock() = self.world.now();
         Harming(&self.harms, harm)
+    }
+
+    /// A sick node that was killed is back, as sick as before. That is two faults, so a wait may have 30 s from the kill.
+    pub(crate) fn note_relapse(&self) {
+        *self.harms.relapsed_at.lock() = self.world.now();
     }
 
     /// A partition is one fault, however many nodes it cuts off.
@@ -149,6 +155,7 @@ impl Client<'_> {
             since =
                 if cluster.should_serve(node) { since.max(*cluster.harms.last_began_at.lock()) } else { now };
             alone_since = if cluster.has_several_faults() { now } else { alone_since.max(since) };
+            alone_since = alone_since.max(*cluster.harms.relapsed_at.lock());
             if now - since >= UNDER_SEVERAL_FAULTS || now - alone_since >= ANSWERED_WITHIN {
                 return now - since;
             }

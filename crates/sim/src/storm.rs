@@ -8,14 +8,8 @@ use std::time::Duration;
 use futures::{FutureExt, future::join_all};
 
 use crate::{
-    Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather,
-    liveness::ANSWERED_WITHIN,
-    millis,
-    network::CLIENTS,
-    partial::PARTIAL_FAULTS,
-    secs,
-    sickness::{SICKNESSES, Sickness},
-    store::KINDS,
+    Cluster, Halt, Harm, Point, Setup, Side, Verb, Weather, liveness::ANSWERED_WITHIN, millis,
+    network::CLIENTS, partial::PARTIAL_FAULTS, secs, sickness::SICKNESSES, store::KINDS,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -151,10 +145,9 @@ pub async fn storm_of_sick_nodes(cluster: &Cluster) -> Result<(), Halt> {
         let delay = dice.up_to(length / 2);
         cluster.sleep(delay).await;
         let (fault, lasts) = (dice.pick(&FAULTS), dice.up_to(length - delay));
-        let is_struck = async || !matches!(sickness, Sickness::Stutter) && !cluster.is_running(node);
-        // The sick node then comes back as its own successor, and promise 5 counts afresh when a successor fails.
-        if futures::join!(cluster.until(lasts, is_struck), inflict(cluster, fault, lasts, climate)).0 {
-            drop(cluster.harm(Harm::Node(node)));
+        let is_killed = async || !cluster.alive().contains(&node);
+        if futures::join!(cluster.until(lasts, is_killed), inflict(cluster, fault, lasts, climate)).0 {
+            cluster.note_relapse();
         }
     };
     cluster.keep_serving(async { futures::join!(sicken, other).0 }).await

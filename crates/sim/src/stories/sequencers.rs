@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use bucket::envelope;
+use bytes::Bytes;
 use futures::{future::join_all, join};
-use lab::history::{Action, Outcome};
+use lab::history::{Action, Outcome, database_name};
+use protocol::{Lease, ShardId, keys};
 
 use super::{Step, chains::within, crowds};
 use crate::{
@@ -107,6 +110,7 @@ pub async fn a_node_leaves_as_the_sequencer_is_paused(cluster: &Cluster) -> Step
     };
     let (near, giver) = owned_outside(&[sequencer])?;
     let (far, gateway) = owned_outside(&[sequencer, giver])?;
+    let (before, paused) = (cluster.bucket.content(), cluster.incarnation(sequencer)?);
     let payers = (0..4).map(|_| time_payments(cluster, gateway, [near, far], secs(8)));
     let pause = async {
         cluster.sleep(millis(700) + cluster.dice.up_to(millis(600))).await;
@@ -117,8 +121,16 @@ pub async fn a_node_leaves_as_the_sequencer_is_paused(cluster: &Cluster) -> Step
         cluster.shut_down(giver).await;
     };
     let (times, (), ()) = join!(join_all(payers), pause, leave);
-    // It was handed to the sequencer, and so is no bystander.
-    if times.concat().iter().any(|&took| took > secs(10)) {
+    // A database that was handed to the sequencer is no bystander.
+    let is_new_lease = |key: &String| {
+        key.starts_with(&(keys::shard(&ShardId(database_name(near).into())) + "lease/"))
+            && !before.contains_key(key)
+    };
+    let names_sequencer = |(key, stored): (&String, &Bytes)| {
+        is_new_lease(key)
+            && envelope::unwrap(key, stored).is_ok_and(|it: Lease| it.holder.to_string() == paused)
+    };
+    if cluster.bucket.content().iter().any(names_sequencer) {
         return Err(Halt::Astray);
     }
     within(BYSTANDERS_STALL, times.concat().into_iter().max().unwrap_or_default())
