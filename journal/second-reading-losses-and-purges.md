@@ -6,6 +6,7 @@ Someone who had written neither [the purge](bug-an-erased-merchant-stays.md) nor
 
 - [A backup replaced its last good copy of a damaged database with a stand-in.](bug-a-backup-took-a-stand-in-for-a-database.md) Fixed.
 - [A purge published a snapshot after the one that a handover's lease named.](bug-a-purge-outran-a-handover.md) Fixed.
+- [The recovery of a log did not say that it had heard of a commit,](bug-a-recovered-log-did-not-speak-of-its-decisions.md) so losing the decision halved that payment. Fixed.
 - The README had ceased to say that a lost last object can halve a payment, though the journal admitted four ways, and no test showed any. One now does:
   `known_bug_a_lost_last_prepare_halves_a_payment_whose_decision_is_late`. It is open, and no fix was tried. Recovery would have to seal every term that a dead log names, or hear from
   its sequencer what is on its way, and so every crash would hold up or abort other nodes' payments.
@@ -14,6 +15,7 @@ Someone who had written neither [the purge](bug-an-erased-merchant-stays.md) nor
 
 - **No live byte changed.** Three real nodes purged every 18 s, and were killed or shut down every half minute. They ran 3,800 random transactions over pairs of databases, with values of up to 30 KB,
   indexes, savepoints and rollbacks. A model agreed with 958 readings of whole tables and 952 of the past, across 118 copies, and `verify` passed the bucket and its backup.
+  So it went with 2,000 more on nodes of 256 MiB and a retention of 1 s.
 - **By reading:** no file has pointer maps, and no other page in use can begin like a b-tree's. Free blocks lie beyond the gap. An index build holds the lock that a purge needs, and the purge looks
   at the free list again under that lock. What it clears on an undecided version is rewound with that version. No index large enough to spill was built beside a purge.
 - **Upgrade.** Two earlier builds each wrote a bucket and a backup under payments, kills and pauses, and were killed. This build verified both, exported, served, and went on with the backup.
@@ -26,9 +28,9 @@ Someone who had written neither [the purge](bug-an-erased-merchant-stays.md) nor
 
 Each is as strict as before, or stricter.
 
-- The five mistakes that were mended also switch off the new checks, which would hide them. Each still drops the rule that it names. No mistake drops a new check alone, so only `lost_objects.rs` guards those.
+- The six mistakes that were mended also switch off the new code, which would hide them. Each still drops the rule that it names. No mistake drops a new check alone, so only `lost_objects.rs` guards those.
 - `a_void_truncation_point_takes_a_freed_key` hides a log's batches from one sealer and puts them back. The bucket is unsound meanwhile, but what the story then asks is unchanged.
-- `the_bucket_loses_one_object` asks all that it did. Its new part counts the money only if every database answers, and has met none of the four coincidences.
+- `the_bucket_loses_one_object` asks all that it did. Its new part counts the money only if every database answers. It excuses none of the four coincidences, so some seed may yet fail on one.
 - The former `known_bug_` tests now ask for the right answer, where they only ruled out one wrong one. `a_lost_newest_lease_undoes_nothing` no longer takes an error for an answer.
 - `erasure.rs` now looks inside a manifest's head. It still cannot see into a fused segment, which is compressed likewise.
 - The `purge` cases of `models/retention.py` only add behaviour. That model has no handover, which is how the purge's race got past it.

@@ -194,6 +194,35 @@ fn a_lost_last_decision_is_named_if_another_log_has_heard_of_it() {
     });
 }
 
+/// One voter dies, and its recovery hears of the commit from the sequencer. The other has written nothing when it dies too.
+#[test]
+fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it() {
+    on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        let (names, _, compaction) = pay_across_nodes(cluster).await;
+        let (mut silent, decision) =
+            (cluster.bucket.content(), cluster.bucket.keys("/decision/").pop().unwrap());
+        let incarnations = [0, 1].map(|node| cluster.status(node).unwrap().incarnation.to_string());
+        let sequencer = usize::from(decision.contains(&incarnations[1]));
+        cluster.kill(1 - sequencer);
+        drop(compaction);
+        cluster.join(1 - sequencer).await;
+        cluster.sleep(3 * SECOND).await;
+        cluster.machines().for_each(|node| cluster.kill(node));
+        cluster.sleep(SECOND).await;
+
+        let (mut content, is_sequencers) =
+            (cluster.bucket.content(), |key: &str| key.contains(&incarnations[sequencer]));
+        content.retain(|key, _| !is_sequencers(key));
+        silent.retain(|key, _| is_sequencers(key));
+        content.extend(silent);
+        cluster.bucket.restore(&content);
+        restart_without(cluster, &decision).await;
+        assert_eq!(balance(cluster, &names[1 - sequencer]).await, ["130", "70"][sequencer]);
+        let heard = balance(cluster, &names[sequencer]).await;
+        assert!(heard.contains(&decision), "{heard}");
+    });
+}
+
 /// The bucket is then just as if the writer had died before that position arrived.
 #[test]
 #[should_panic(expected = "the last batch went unmissed")]

@@ -314,12 +314,14 @@ impl LogRecovery {
         };
         for (txn, decision) in resolved {
             let (mut decision, sealed) = (decision.ok(), decisions.sealed(txn.term));
+            let mut end = decisions.stored_below(txn.term);
             if decision.is_none() || (decision == Some(Decision::Abort) && sealed.is_some()) {
                 let heard = hearing.clone().await.into_iter().filter_map(|it| it.get(&txn.term).copied());
-                let end = heard.fold(decisions.stored_below(txn.term), Ord::max);
-                terms.entry(txn.term).and_modify(|known| *known = end.max(*known)).or_insert(end);
+                end = heard.fold(end, Ord::max);
                 decision.take_if(|_| sealed.is_some_and(|sealed| sealed.expect(end).is_err()));
             }
+            // After a commit too, since the other voters' logs may not have heard of it.
+            terms.entry(txn.term).and_modify(|known| *known = end.max(*known)).or_insert(end);
             found.insert(txn, decision);
         }
         found
