@@ -30,7 +30,7 @@ Each is as strict as before, or stricter.
 
 - The six mistakes that were mended also switch off the new code, which would hide them. Each still drops the rule that it names. No mistake drops a new check alone, so only `lost_objects.rs` guards those.
 - `a_void_truncation_point_takes_a_freed_key` hides a log's batches from one sealer and puts them back. The bucket is unsound meanwhile, but what the story then asks is unchanged.
-- `the_bucket_loses_one_object` asks all that it did. Its new part counts the money only if every database answers. It excuses none of the four coincidences, so some seed may yet fail on one.
+- `the_bucket_loses_one_object` asks all that it did. Its new part counts the money only if every database answers. It excuses none of the four coincidences, so some seed may yet fail on one. None of the first 2,500 does.
 - The former `known_bug_` tests now ask for the right answer, where they only ruled out one wrong one. `a_lost_newest_lease_undoes_nothing` no longer takes an error for an answer.
 - `erasure.rs` now looks inside a manifest's head. It still cannot see into a fused segment, which is compressed likewise.
 - The `purge` cases of `models/retention.py` only add behaviour. That model has no handover, which is how the purge's race got past it.
