@@ -13,6 +13,7 @@ These are the changes to checkers and fault tests in 7c0362d, 54210c1 and 6a3860
 | The scene `backlog` | Sound, with no check changed. A link narrower than the honest load could be passed by no system. It still has only what the attacker's upload needs to spare, and at the rate that CI uses it is nearly what it was. That CI runs it only for 8 s is an older weakness |
 | `the_only_judge_meets_many_errors` fails a third of requests, not a fifth | Stricter |
 | `judge-without-trial` | It drops the same rule: every trial passes. Its story still catches it |
+| `the_bucket_is_slow_for_most_nodes` lasts 35 s, not 25 | Stricter, and needed. The longer wait for several stalled nodes had hidden the mistake `judge-in-a-crowd`. Without that rule 20 seeds of 20 now fail, and with it none of 150 |
 | `a_node_joins_while_snapshots_are_late` is astray if nothing moves | Sound, since no database may have its home there. If moves stopped for good, every seed would be astray, and the story would fail |
 
 ## Attempts to break the fixes
