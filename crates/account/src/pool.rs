@@ -82,15 +82,18 @@ impl Pool {
 
     /// At whose expense a payer may hold so much, when the pool cannot spare it.
     fn lender<'a>(&self, held: &'a Held, own: usize, total: usize) -> Option<&'a str> {
-        let modest = self.bytes / MODEST;
-        if own > modest || total > self.bytes + self.bytes / OVERDRAFT {
+        if own > self.bytes / MODEST || total > self.bytes + self.bytes / OVERDRAFT {
             return None;
         }
         let (largest, bytes) = held.by_payer.iter().max_by_key(|&(payer, bytes)| (bytes, payer))?;
-        (*bytes > 2 * modest).then_some(largest)
+        self.could_lend(*bytes).then_some(largest)
     }
 
-    /// The payer that must give its memory back, for as long as the modest have overdrawn the pool.
+    fn could_lend(&self, own: usize) -> bool {
+        own > 2 * (self.bytes / MODEST)
+    }
+
+    /// The payer that must give its memory back, for as long as the modest have overdrawn the pool and it holds much.
     pub fn debtor(&self) -> Option<Box<str>> {
         self.has_debtor.load(Relaxed).then(|| self.held.lock().debtor.clone())?
     }
@@ -180,7 +183,9 @@ impl Reservation {
             let lender = (manner == Manner::Borrow).then(|| self.pool.lender(&held, own, total));
             held.debtor = Some(lender.flatten().ok_or(Refusal::Share)?.into());
         }
-        if total <= self.pool.bytes || (own == 0 && held.debtor.as_ref() == Some(&self.payer)) {
+        if total <= self.pool.bytes
+            || (!self.pool.could_lend(own) && held.debtor.as_ref() == Some(&self.payer))
+        {
             held.debtor = None;
         }
         self.pool.has_debtor.store(held.debtor.is_some(), Relaxed);

@@ -33,6 +33,18 @@ fn a_debtor_that_gives_nothing_back_costs_an_eighth_more() {
 }
 
 #[test]
+fn a_debtor_that_has_paid_is_left_alone_though_the_pool_is_still_overdrawn() {
+    let pool = Arc::new(Pool::new(6400));
+    let mut largest = pool.reservation("largest");
+    assert_eq!(largest.resize(300), Ok(()));
+    let mut modest = Vec::from_iter((0..100).map(|tenant| pool.reservation(&tenant.to_string())));
+    modest.retain_mut(|reservation| reservation.resize(100).is_ok());
+    assert!(largest.is_recalled());
+    assert_eq!(largest.resize(10), Ok(()));
+    assert!(pool.bytes_held() > 6400 && !largest.is_recalled());
+}
+
+#[test]
 fn a_debtors_running_statement_is_refused_though_it_asks_for_no_more() {
     let pool = Arc::new(Pool::new(6400 * MIB));
     let reservation = Some(pool.reservation("largest"));

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -38,6 +38,7 @@ pub struct Ahead {
     node: Arc<Incarnations>,
     token: Token,
     state: Arc<Mutex<State>>,
+    is_ahead: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -49,9 +50,15 @@ struct State {
 }
 
 impl Ahead {
-    /// `calls` counts the session's calls that have ended.
-    pub fn new(node: &Arc<Incarnations>, token: Token, calls: Arc<AtomicU64>) -> Self {
-        let ahead = Self { node: node.clone(), token, state: Arc::default() };
+    /// `calls` counts the session's calls that have ended. `is_ahead` is set for as long as this lasts.
+    pub fn new(
+        node: &Arc<Incarnations>,
+        token: Token,
+        calls: Arc<AtomicU64>,
+        is_ahead: Arc<AtomicBool>,
+    ) -> Self {
+        is_ahead.store(true, Relaxed);
+        let ahead = Self { node: node.clone(), token, state: Arc::default(), is_ahead };
         let (host, node, state) = (&node.shared.host, node.clone(), Arc::downgrade(&ahead.state));
         host.duty(async move {
             let (mut seen, mut idle_ticks) = (calls.load(Relaxed), 0);
@@ -93,6 +100,7 @@ impl Ahead {
 
 impl Drop for Ahead {
     fn drop(&mut self) {
+        self.is_ahead.store(false, Relaxed);
         tell_owners(&self.node, &self.state.lock().shards, Notice::Release(self.token));
     }
 }

@@ -4,7 +4,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -52,6 +52,8 @@ pub struct Client {
     pub reservations: Arc<Mutex<Reservations>>,
     /// How many of its calls have ended, which shows whether it is getting anywhere.
     pub calls: Arc<AtomicU64>,
+    /// Whether its transaction keeps other writers waiting. Their places under way must not be what it waits for.
+    pub is_ahead: Arc<AtomicBool>,
 }
 
 /// A transaction being put together.
@@ -90,7 +92,8 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        Self { node, failed_on: Arc::default(), reservations: Arc::default(), calls: Arc::default() }
+        let (failed_on, reservations, calls, is_ahead) = Default::default();
+        Self { node, failed_on, reservations, calls, is_ahead }
     }
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
@@ -157,8 +160,10 @@ impl Client {
         }
         let host = &self.node.shared.host;
         let _counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
-            Some(merchant) => Some(Box::pin(self.count_under_way(merchant, cancel)).await?),
-            None => None,
+            Some(merchant) if !self.is_ahead.load(Relaxed) => {
+                Some(Box::pin(self.count_under_way(merchant, cancel)).await?)
+            }
+            _ => None,
         };
         self.node.current().admit(Stage::Clients, &task).await?;
         let (began, mut pause) = (host.now(), Duration::from_millis(2));

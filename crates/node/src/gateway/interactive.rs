@@ -462,8 +462,9 @@ impl Interactive {
         let mut shards = Vec::from_iter(databases.iter().cloned().map(ShardId));
         'attempts: for _ in 0..ATTEMPTS_TO_GO_FIRST {
             let (client, mut taken) = (&self.client, Vec::new());
-            let ahead =
-                self.ahead.get_or_insert_with(|| Ahead::new(&client.node, self.token, client.calls.clone()));
+            let ahead = self.ahead.get_or_insert_with(|| {
+                Ahead::new(&client.node, self.token, client.calls.clone(), client.is_ahead.clone())
+            });
             for (index, shard) in shards.iter().enumerate() {
                 let Some(task) = ahead.ask_for(shard) else { continue };
                 ahead.note_call(client.calls.load(Relaxed), shard);

@@ -285,6 +285,7 @@ pub const STORIES: &[Story] = &stories![
     counters::a_sequence_is_read_while_others_draw in trio,
     reruns::a_whole_transaction_never_conflicts in watched_trio,
     reruns::a_rerun_meets_a_paused_owner in trio_of_owners,
+    reruns::a_rerun_passes_the_writers_that_wait_for_it in watched_trio,
     reruns::no_rerun_pays_twice in |_| {},
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,

@@ -6,9 +6,9 @@ use std::{
 };
 
 use futures::{future::try_join_all, join};
-use lab::client::{Failure, Statement, Style};
+use lab::client::{Connection, Failure, Login, Statement, Style};
 
-use super::{Step, payments::Payment};
+use super::{Step, locks::set_long_work, payments::Payment, tenants::SLOW_ONE};
 use crate::{Cluster, Halt, millis, secs, storm::storm};
 
 /// What goes between the halves of a payment. Each makes the first half run before the end is in sight.
@@ -65,6 +65,31 @@ pub async fn a_rerun_meets_a_paused_owner(cluster: &Cluster) -> Step {
         (waited < millis(1500)).then_some(()).ok_or(Halt::Wrong(format!("a bystander waited {waited:?}")))
     };
     join!(whole.query(&request), write).1
+}
+
+/// Those writers are of its own role, and more than a merchant may have under way.
+pub async fn a_rerun_passes_the_writers_that_wait_for_it(cluster: &Cluster) -> Step {
+    let create =
+        "CREATE USER clerk; GRANT ALL ON DATABASE d0 TO clerk; CREATE SEQUENCE s; CREATE TABLE t (n int)";
+    async { cluster.log_in_to(0, "d0").await?.query(create).await }.await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(4)).await;
+    let login = Login { user: "clerk".into(), database: "d0".into(), ..Login::default() };
+    let log_in = async || {
+        let stream = cluster.connect(0).map_err(|_| Halt::Astray)?;
+        Connection::open(stream, &login).await.map_err(|_| Halt::Astray)
+    };
+    let (mut whole, mut crowd) = (log_in().await?, try_join_all((0..300).map(|_| log_in())).await?);
+    cluster.machines().for_each(|node| set_long_work(cluster, node, secs(1)));
+    let request = format!(
+        "SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s'); INSERT INTO t VALUES (0)"
+    );
+    let write = async {
+        cluster.sleep(millis(800)).await;
+        try_join_all(crowd.iter_mut().map(|plain| plain.query("INSERT INTO t VALUES (1)"))).await
+    };
+    let (ended, written) = join!(whole.query(&request), write);
+    cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
+    ended.and(written).map(drop).map_err(|failure| Halt::Wrong(format!("a writer got {failure}")))
 }
 
 async fn pay_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Output = Step>) -> Step {
