@@ -165,10 +165,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 
 How the fixes were checked, and what they cost:
 
+- [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md)
 - [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
+- [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md)
+- [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md)
 - [A second reading of the fixes to names](second-reading-names.md)
 - [A second reading of the fixes for sessions](second-reading-sessions.md)
+- [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md)
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
@@ -176,6 +180,7 @@ How the fixes were checked, and what they cost:
 
 One entry for each bug: how it showed, its cause, the fix and its test.
 
+- [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md)
 - [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md)
 - [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md)
 - [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
@@ -185,25 +190,42 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
 - [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
+- [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)
+- [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md)
 - [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md)
+- [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md)
 - [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md)
 - [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md)
 - [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md)
 - [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md)
+- [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md)
+- [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md)
 - [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md)
+- [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md)
+- [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md)
 - [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md)
 - [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md)
 - [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md)
+- [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md)
+- [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md)
 - [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
 - [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)
 - [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md)
+- [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md)
 - [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md)
+- [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md)
+- [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md)
+- [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md)
 - [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
 - [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md)
 - [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
+- [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md)
 - [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
 - [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)
 - [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md)
+- [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md)
+- [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md)
+- [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md)
 - [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
 - [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
 - [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
@@ -216,7 +238,10 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md)
 - [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md)
 - [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
+- [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md)
 - [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)
+- [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md)
+- [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md)
 - [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md)
 - [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md)
 - [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md)
@@ -233,6 +258,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md)
 - [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md)
 - [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md)
+- [After minutes without a listing, healthy nodes gave each other up](bug-heartbeats-wrapped-while-nobody-listed.md)
 - [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md)
 - [The larger side of a healed split refused every client](bug-larger-side-stays-cordoned.md)
 - [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md)
@@ -248,10 +274,13 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md)
 - [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md)
 - [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md)
+- [After every node has restarted, a moment from now() can hold a later write](bug-now-holds-a-write-after-a-restart.md)
 - [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md)
 - [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md)
+- [One batch of a log kept its databases out for much of a squeeze](bug-one-batch-outlasted-a-squeeze.md)
 - [One large write in the log kept small ones out](bug-one-large-write-kept-small-ones-out.md)
 - [One node behind a firewall, or with a racing clock, fenced all the others](bug-one-node-fences-all-the-others.md)
+- [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md)
 - [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md)
 - [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md)
 - [Any session could read and change another's temporary tables](bug-others-temporary-tables.md)
@@ -261,6 +290,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md)
 - [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md)
 - [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md)
+- [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md)
 - [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md)
 - [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md)
 - [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
@@ -274,9 +304,19 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md)
 - [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md)
 - [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md)
+- [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md)
+- [The comparisons with PostgreSQL passed requests that differed](bug-the-comparisons-passed-differences.md)
 - [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md)
+- [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md)
 - [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md)
+- [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md)
+- [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md)
 - [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md)
 - [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
+- [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md)
 - [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md)
+- [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md)
 - [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)
+- [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md)
+- [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md)
+- [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md)

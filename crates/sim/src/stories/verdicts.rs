@@ -240,7 +240,7 @@ pub async fn the_bucket_is_slow_for_most_nodes(cluster: &Cluster) -> Step {
             cluster.bucket.impairments.add(requests, Effect::Delay(secs(2)))
         };
         let _slow = Vec::from_iter(cluster.machines().skip(3).map(slow));
-        cluster.sleep(secs(25)).await;
+        cluster.sleep(secs(35)).await;
         Ok(())
     };
     cluster.keep_leases(fault).await
