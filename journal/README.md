@@ -171,6 +171,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md)
 - [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md)
 - [A second reading of the fixes to names](second-reading-names.md)
+- [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md)
 - [A second reading of the fixes for sessions](second-reading-sessions.md)
 - [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md)
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
@@ -189,6 +190,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md)
 - [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
 - [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
+- [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md)
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
 - [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)
 - [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md)
@@ -219,6 +221,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
 - [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md)
 - [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
+- [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md)
+- [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md)
 - [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md)
 - [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
 - [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)
