@@ -122,6 +122,24 @@ async fn no_roles_keep_the_platform_or_another_merchant_from_its_seats() {
     assert_eq!(answers.iter().filter(|answer| *answer == "1").count(), 35);
 }
 
+#[tokio::test]
+#[should_panic(expected = "a refused login ended a session")]
+async fn known_bug_a_refused_login_costs_another_merchant_a_seat() {
+    let server = Server::new(Config { max_connections: Some(40), ..config("secret", 0) });
+    let administrator = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let roles = ["a", "b", "c"].map(|role| format!("CREATE USER {role} PASSWORD 'x';")).concat();
+    assert_eq!(ask(&administrator, &format!("{roles} ALTER ROLE c CONNECTION LIMIT 0")).await, "");
+    let mut seated = Vec::new();
+    for role in ["a", "b"] {
+        while let Ok(session) = log_in(&server, role, "x", "postgres").await {
+            seated.push(session);
+        }
+    }
+    assert_eq!(log_in(&server, "c", "x", "postgres").await.err().unwrap(), "53300");
+    let answers = futures::future::join_all(seated.iter().map(|session| ask(session, "SELECT 1"))).await;
+    assert!(answers.iter().all(|answer| answer == "1"), "a refused login ended a session");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_login_has_a_deadline_however_it_trickles() {
     let mut stream = Server::new(config("secret", 0)).accept().0;

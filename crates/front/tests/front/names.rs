@@ -323,6 +323,15 @@ async fn known_bug_an_oid_of_a_type_is_misread_after_a_result_with_another_merch
 }
 
 #[tokio::test]
+#[should_panic(expected = "the list of tables was refused")]
+async fn known_bug_a_schemas_name_cannot_be_joined_to_a_tables_in_a_condition() {
+    let (_server, pool) = platform().await;
+    let query = "SET search_path = mine; \
+                 SELECT count(*) FROM pg_tables WHERE to_regclass(schemaname || '.' || tablename) IS NOT NULL";
+    assert_ne!(ask(&pool, query).await, REFUSED, "the list of tables was refused");
+}
+
+#[tokio::test]
 async fn an_oid_that_two_databases_share_stands_for_neither() {
     let (_server, pool) = platform().await;
     let mut hashes = std::collections::BTreeMap::new();

@@ -38,3 +38,13 @@ fn an_index_puts_no_cast_before_the_condition_of_a_view() {
 fn known_bug_lag_works_out_a_row_that_it_never_reaches() {
     assert_answered("SELECT lag(value::int) OVER (ORDER BY id) FROM fields");
 }
+
+/// The other way round: PostgreSQL works out every constant before it looks at a row.
+#[test]
+#[should_panic(expected = "the write went ahead")]
+fn known_bug_a_failing_constant_in_a_subquery_does_not_stop_a_write() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE bills (id int); CREATE TABLE holds (id int); INSERT INTO bills VALUES (1)");
+    let answer = database.run("DELETE FROM bills WHERE id NOT IN (SELECT id + 1 / 0 FROM holds)");
+    assert!(answer.contains("22012"), "the write went ahead: {answer}");
+}
