@@ -158,6 +158,11 @@ impl Locking {
             if progress.iter().any(|part| part.must_rehearse) {
                 let wait = self.wait(Waiter::First, began, progress);
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
+                // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
+                // lock for a round trip each.
+                if self.router.heat(&self.busiest(plan).shard) > Heat(0) {
+                    self.hand_on_to_busiest(plan, progress)?;
+                }
                 // The sequencer may have failed meanwhile, which takes longer to get over once we have prepared.
                 let _ = locks.renew_until(Box::pin(self.sequencing.await_term()), || false).await;
             }
@@ -171,11 +176,7 @@ impl Locking {
                 Err((_, Refusal::Unready)) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err((_, Refusal::Retry(Cause::LockBusy))) if !self.is_out_of_time(began, progress) => {
-                    let busiest = &self.busiest(plan).shard;
-                    // Slow work is not handed on, since the next coordinator would begin it again.
-                    if self.router.route(busiest).node != self.me && !has_done_slow_work(progress) {
-                        return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
-                    }
+                    self.hand_on_to_busiest(plan, progress)?;
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
                 }
                 Err((_, refusal)) => return Err(refusal),
@@ -187,6 +188,15 @@ impl Locking {
             }
         }
         Err(Cause::LockBusy.into())
+    }
+
+    /// Fails if another node should coordinate. Slow work is not handed on, since that node would begin it again.
+    fn hand_on_to_busiest(&self, plan: &Plan, progress: &[Progress]) -> Result<(), Refusal> {
+        let busiest = &self.busiest(plan).shard;
+        if self.router.route(busiest).node != self.me && !has_done_slow_work(progress) {
+            return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
+        }
+        Ok(())
     }
 
     /// Opens the shards, fetches their pages and does all other slow work, for all the parts at once.
