@@ -11,6 +11,7 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use host::Instant;
 use values::{Result, SqlError};
 
 use super::{
@@ -25,6 +26,8 @@ use crate::{
 
 /// One is enough, unless the transaction goes on to more databases each time, or has to wait for advisory locks.
 const MOST_RERUNS: u32 = 16;
+/// No run begins later than this after the first conflict. Under a fault each is slow, and loses its precedence.
+const RERUN_FOR: Duration = Duration::from_secs(10);
 /// Beyond this, even the replies of a transaction that has written are sent before it ends.
 const MOST_HELD_BYTES: usize = 64 << 20;
 
@@ -48,6 +51,7 @@ pub struct Checkpoint<T> {
 #[derive(Default)]
 struct Runs {
     conflicts: u32,
+    first_conflict_at: Option<Instant>,
     /// Those that it has used a step at a time, and in which its role may keep writers waiting.
     databases: BTreeSet<Arc<str>>,
     has_written: bool,
@@ -181,8 +185,13 @@ impl<B: Backend> Session<'_, B> {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| is_conflict(error) && is_wanted) else {
             return false;
         };
-        let runs = &mut checkpoint.runs;
-        if runs.is_spent || runs.conflicts == MOST_RERUNS || !self.locks.go_back_to(&checkpoint.locks) {
+        let (runs, now) = (&mut checkpoint.runs, self.front.host.now());
+        let is_late = now - *runs.first_conflict_at.get_or_insert(now) > RERUN_FOR;
+        if runs.is_spent
+            || is_late
+            || runs.conflicts == MOST_RERUNS
+            || !self.locks.go_back_to(&checkpoint.locks)
+        {
             return false;
         }
         runs.conflicts += 1;

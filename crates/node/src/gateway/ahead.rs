@@ -86,11 +86,11 @@ impl Ahead {
         state.own_call = state.shards.iter().all(|own| own == shard).then_some(call);
     }
 
-    /// What to ask this shard's owner, unless it has been asked.
-    pub fn ask_for(&self, shard: &ShardId) -> Option<Task> {
+    /// What to ask this shard's owner, unless it has been asked. `patience` is for the first shard.
+    pub fn ask_for(&self, shard: &ShardId, patience: Duration) -> Option<Task> {
         let shards = &mut self.state.lock().shards;
         let wait = match shards.is_empty() {
-            true => Wait { grace: INTERMISSION, ..Wait::new(Waiter::First).to_finish() },
+            true => Wait { waiter: Waiter::First, patience, grace: INTERMISSION },
             false => Wait { patience: self.node.shared.host.jitter(PATIENCE), ..Wait::new(Waiter::Alone) },
         };
         let claim = Claim { node: self.node.current().me, token: self.token };

@@ -13,6 +13,7 @@ mod listing;
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
@@ -35,6 +36,8 @@ use crate::rpc::{
 };
 
 const ATTEMPTS_TO_GO_FIRST: usize = 8;
+/// How long a transaction waits for precedence, in all. It then goes on with what it has, and may conflict.
+const SECONDS_TO_GO_FIRST: u64 = 10;
 
 /// What the transaction has done on one shard.
 struct Touched {
@@ -115,6 +118,7 @@ pub struct Interactive {
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
     ahead: Option<Ahead>,
+    waited_to_go_first: Duration,
     reservations: Reservations,
 }
 
@@ -133,6 +137,7 @@ impl Interactive {
             is_outdated: false,
             guard: None,
             ahead: None,
+            waited_to_go_first: Duration::ZERO,
             reservations,
         }
     }
@@ -466,9 +471,16 @@ impl Interactive {
                 Ahead::new(&client.node, self.token, client.calls.clone(), client.is_ahead.clone())
             });
             for (index, shard) in shards.iter().enumerate() {
-                let Some(task) = ahead.ask_for(shard) else { continue };
+                let left = SECONDS_TO_GO_FIRST.saturating_sub(self.waited_to_go_first.as_secs());
+                if left == 0 {
+                    break;
+                }
+                let Some(task) = ahead.ask_for(shard, Duration::from_secs(left)) else { continue };
                 ahead.note_call(client.calls.load(Relaxed), shard);
-                match client.ask(shard, task, false, cancel).await {
+                let began = client.node.shared.host.now();
+                let reply = client.ask(shard, task, false, cancel).await;
+                self.waited_to_go_first += client.node.shared.host.now() - began;
+                match reply {
                     // It is busy, so we wait for it first, while we keep nobody waiting.
                     Ok(Reply::Withheld) => {
                         self.ahead = None;

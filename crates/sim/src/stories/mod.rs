@@ -286,6 +286,8 @@ pub const STORIES: &[Story] = &stories![
     reruns::a_whole_transaction_never_conflicts in watched_trio,
     reruns::a_rerun_meets_a_paused_owner in trio_of_owners,
     reruns::a_rerun_passes_the_writers_that_wait_for_it in watched_trio,
+    reruns::slow_reruns_end_in_time in watched_trio,
+    reruns::a_wait_for_precedence_ends_in_time in watched_trio,
     reruns::no_rerun_pays_twice in |_| {},
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,

@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    time::Duration,
 };
 
 use futures::{future::try_join_all, join};
@@ -26,6 +27,8 @@ const FORMS: [&str; 12] = [
     "SELECT count(*) FROM pg_roles",
     "COMMENT ON TABLE sums IS 'x'; PREPARE p AS TABLE sums; DEALLOCATE p",
 ];
+
+type Client = Connection<Box<dyn host::Stream>>;
 
 struct Ledger<'a> {
     cluster: &'a Cluster,
@@ -90,6 +93,60 @@ pub async fn a_rerun_passes_the_writers_that_wait_for_it(cluster: &Cluster) -> S
     let (ended, written) = join!(whole.query(&request), write);
     cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
     ended.and(written).map(drop).map_err(|failure| Halt::Wrong(format!("a writer got {failure}")))
+}
+
+/// It spans two databases, so its slow step costs it its precedence, and every run conflicts.
+pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
+    let create = "CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE d1.public.t AS SELECT 0 AS n";
+    let (mut whole, mut plain) = two_clients(cluster, create, secs(3)).await?;
+    let request = format!(
+        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT a; UPDATE d1.public.t SET n = {SLOW_ONE}; \
+         ROLLBACK TO a; UPDATE d1.public.t SET n = 1; COMMIT"
+    );
+    let keep_writing = async {
+        loop {
+            plain.query("UPDATE t SET n = n + 1").await.ok();
+            cluster.sleep(millis(200)).await;
+        }
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = expect_refusal_in_time(cluster, &mut whole, &request) => ended,
+        never = keep_writing => never,
+    };
+    cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
+    ended
+}
+
+/// Another keeps its precedence all the while, since it is at work on its only database.
+pub async fn a_wait_for_precedence_ends_in_time(cluster: &Cluster) -> Step {
+    let create = "CREATE SEQUENCE s; CREATE SEQUENCE u";
+    let (mut slow, mut quick) = two_clients(cluster, create, secs(40)).await?;
+    let request = format!("SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s')");
+    let wait = async {
+        cluster.sleep(secs(2)).await;
+        cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
+        expect_refusal_in_time(cluster, &mut quick, "SELECT setval('u', 5); SELECT currval('u')").await
+    };
+    join!(slow.query(&request), wait).1
+}
+
+async fn two_clients(cluster: &Cluster, create: &str, long_work: Duration) -> Result<(Client, Client), Halt> {
+    let log_in = async || cluster.log_in_to(0, "d0").await.map_err(|_| Halt::Astray);
+    let (mut first, second) = (log_in().await?, log_in().await?);
+    first.query(create).await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(4)).await;
+    cluster.machines().for_each(|node| set_long_work(cluster, node, long_work));
+    Ok((first, second))
+}
+
+async fn expect_refusal_in_time(cluster: &Cluster, client: &mut Client, request: &str) -> Step {
+    match cluster.world.timeout(secs(30), client.query(request)).await {
+        Some(Err(failure)) if failure.code() == Some("40001") => Ok(()),
+        Some(Err(failure)) => Err(Halt::Wrong(format!("{request} gave {failure}"))),
+        Some(Ok(_)) => Err(Halt::Astray),
+        None => Err(Halt::Wrong(format!("{request} had no answer after 30 s"))),
+    }
 }
 
 async fn pay_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Output = Step>) -> Step {
