@@ -15,3 +15,4 @@ And a run waits 10 s in all for precedence. It then goes on with what it has, wh
 The last run is not cut short, and each of its steps can still wait for a failed owner, as any statement can.
 
 **The tests.** The stories `slow_reruns_end_in_time` and `a_wait_for_precedence_ends_in_time` demand a 40001 within 30 s. Without its half of the fix, each had no answer in 8 seeds of 8.
+The recorder's seed 82114 then held, but at a load of 32, where it had failed at 40 to 90. We did not repeat seed 82109.
