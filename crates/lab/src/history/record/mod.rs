@@ -118,6 +118,12 @@ impl Workload {
         }
     }
 
+    /// A node may run a whole transaction with a ROLLBACK TO again, while other writers wait. While this is set, clients
+    /// plan to send those a statement at a time, and retry them themselves.
+    pub fn avoid_reruns(&self, avoids: bool) {
+        self.0.planner.lock().avoids_reruns = avoids;
+    }
+
     /// Connects to a node that is about to be paused. After `delay`, a read and a write for each
     /// database go into those sockets. Other clients' requests wait there from the start of the
     /// pause, when an old answer was still a right one; these come after a successor's commits.

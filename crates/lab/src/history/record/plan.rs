@@ -42,6 +42,8 @@ pub(super) struct Planner {
     payments: VecDeque<Vec<Action>>,
     last_key: u64,
     last_transaction: u64,
+    /// Whether a transaction with a ROLLBACK TO is always sent a statement at a time.
+    pub avoids_reruns: bool,
 }
 
 impl Planner {
@@ -54,6 +56,7 @@ impl Planner {
             payments: VecDeque::new(),
             last_key: 0,
             last_transaction: 0,
+            avoids_reruns: false,
         }
     }
 
@@ -73,7 +76,12 @@ impl Planner {
         };
         let style = *STYLES.choose(&mut self.random).expect("there are styles");
         let commits = !self.random.random_bool(if style == Style::Stepwise { 0.2 } else { 0.04 });
-        Plan { style, actions, commits }
+        let could_rerun = actions.contains(&Action::Undo);
+        Plan {
+            style: if could_rerun && self.avoids_reruns { Style::Stepwise } else { style },
+            actions,
+            commits,
+        }
     }
 
     /// A write that conflicts with nothing, so that only an outage refuses it.
