@@ -148,11 +148,16 @@ impl Repeats {
         {
             false
         } else {
-            // We cannot see a transfer move, and on a narrow link each copy slows the rest. So these probes back off.
+            // We cannot see a transfer move, and on a narrow link each copy slows the rest. So these probes back off,
+            // unless a sounding has shown that a copy would soon be across.
             let is_passed_over =
                 alike.newest_sent > flight.last_sent || now - alike.answered_at >= lost_after;
             let direction = request.kind().direction as usize;
-            let gap = LONGEST_WAIT * (1 << self.probes[direction].saturating_sub(1).min(2));
+            let is_wide = timing
+                .sounding(request.verb, now)
+                .is_some_and(|it| it.pace.is_some() && it.explains(request.bytes) < LONGEST_WAIT / 2);
+            let doublings = if is_wide { 0 } else { self.probes[direction].saturating_sub(1).min(2) };
+            let gap = LONGEST_WAIT * (1 << doublings);
             let may = is_lost && is_passed_over && self.may_probe(request, gap, now);
             // A probe that is sent into an outage says nothing of the link, so it does not count.
             self.probes[direction] += u32::from(may && is_overtaken);
