@@ -177,6 +177,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
+- [The check after the harder fixes](the-check-after-the-harder-fixes.md)
 - [The fixes at the edges cost the month-end run 14% more processor time](what-the-edge-fixes-cost.md)
 
 One entry for each bug: how it showed, its cause, the fix and its test.
@@ -212,6 +213,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md)
 - [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
 - [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)
+- [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md)
 - [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md)
 - [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md)
 - [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md)
@@ -232,10 +234,12 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md)
 - [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
 - [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
+- [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md)
 - [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
 - [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md)
 - [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md)
 - [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md)
+- [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md)
 - [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md)
 - [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md)
 - [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md)
@@ -298,7 +302,9 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md)
 - [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md)
 - [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
+- [Reading a dead node's long log crowds everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md)
 - [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
+- [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md)
 - [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md)
 - [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md)
 - [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md)

@@ -21,3 +21,14 @@ These are likely causes of the processor time. None has been measured by itself.
 - **Panics unwind** in release builds, where they used to abort.
 - **The new checks** that came with the fixes.
 - **The profile in `.cargo` predates the fixes.** A function that has changed is compiled as if there were no profile, until `./optimize` records one again.
+
+## After the harder fixes
+
+The same comparison with `6d2203e`, which has format 10, reruns, purges and the new rules for sick nodes. The profile is still the old one.
+
+| Build | Processor time per transaction (us) | Worst p99 (ms) | PUTs per thousand | Waited for the host's processors (s) |
+|---|---|---|---|---|
+| `a89d946` | 178, 178, 175 | 174, 169, 167 | 8.1, 8.1, 8.1 | 8, 2, 6 |
+| `6d2203e` | 207, 204, 208 | **284**, 237, **262** | 7.9, 8.0, 7.9 | 9, 3, 11 |
+
+**All the fixes together cost 16% more processor time, and two runs of three again missed 250 ms.** No transaction was given up, no database waited for over half a second, and every answer was right.
