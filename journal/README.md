@@ -175,6 +175,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for sessions](second-reading-sessions.md)
 - [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md)
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
+- [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)

@@ -12,3 +12,5 @@ still not open when their writers had to have committed. We did not keep it, sin
 What is left to try is that, together with a bound on the log that follows the link's pace.
 
 **The test.** `known_bug_reading_a_long_log_crowds_a_narrow_link`. The seed stays in the long storm's range, where only that very failure is let through.
+
+**Other seeds.** Of 20000..23000, three fail, and we have not traced them: in 20178 and 20747 the bulk writers starve, and in 22563 a database takes over 2 s.

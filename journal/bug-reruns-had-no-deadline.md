@@ -16,3 +16,6 @@ The last run is not cut short, and each of its steps can still wait for a failed
 
 **The tests.** The stories `slow_reruns_end_in_time` and `a_wait_for_precedence_ends_in_time` demand a 40001 within 30 s. Without its half of the fix, each had no answer in 8 seeds of 8.
 The recorder's seed 82114 then held, but at a load of 32, where it had failed at 40 to 90. We did not repeat seed 82109.
+
+In a second run of seed 82114, the longest such transaction took 23 s, and 40 of 706 got a conflict, where none had. That run also reported a broken P29, since the recorder took a warning's timestamp
+for the moment of a `query`. With the moment that was printed, the record holds.
