@@ -196,6 +196,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
 - [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)
 - [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md)
+- [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md)
 - [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md)
 - [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md)
 - [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md)

@@ -89,6 +89,12 @@ impl Schemas {
             uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
         }
         schemas.loses_name |= uses.values().sum::<usize>() > renamed.len() || (is_shown && compares_rows);
+        // A driver looks types up by a list of oids, and those say which database it means.
+        let lists_oids = |at| {
+            let mut cursor = Cursor::new(text, &tokens[at..]);
+            cursor.eat("oid = any (") && cursor.take(|_, _| Some(())).is_some() && cursor.eat(":: oid [ ] )")
+        };
+        schemas.loses_name = schemas.loses_name && !(0..tokens.len()).any(lists_oids);
         // What names only the system's schemas says nothing of the database.
         schemas.filters.retain(|it| !it.is_idle());
         let says_nothing = schemas.filters.is_empty() && !schemas.compares_unknown && !schemas.loses_name;
