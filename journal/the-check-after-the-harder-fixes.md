@@ -59,3 +59,5 @@ All 86 outside scripts hold on df9cf95. One is the recorder, which can fail with
 On df9cf95, `chaos --hostile 4` holds, and so do single probes of rights, limits, strangers, `/ready` and round trips.
 
 Not run: a release build, `bench`, `scale`, and the drivers and frameworks.
+
+After the fixes that followed this check, their author ran all 86 scripts once more, on a dev build of a5d7ea5f. All hold, with 5,717 commits under 14 faults in the recorder.
