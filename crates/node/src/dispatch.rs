@@ -34,6 +34,16 @@ impl Handler for Incarnation {
             Request::Unlisted(txns) => {
                 Box::pin(async move { plain(Ok(Reply::Unlisted(self.sequencing.sequencer.unlisted(txns)))) })
             }
+            Request::Dismiss(term, voter) => {
+                // Its seals may be void, and their maker may die before it has put that right.
+                self.members.declare_gone(voter, "a peer says so");
+                Box::pin(async move {
+                    plain(Ok(Reply::Dismissed(self.sequencing.sequencer.dismiss(term, voter))))
+                })
+            }
+            Request::Heard(term) => {
+                Box::pin(async move { plain(Ok(Reply::Heard(self.decisions.stored_below(term)))) })
+            }
             Request::Echo => Box::pin(std::future::ready(plain(Ok(Reply::Done)))),
             Request::Time => {
                 self.shared.clock.now();

@@ -124,10 +124,17 @@ impl Incarnation {
         let watchdog = Watchdog::new(cx, &peers);
         let absence = Absence::new(cx, &peers);
         let router = Router::new(cx, &peers);
+        let announcer = peers.clone();
+        let announce = Box::new(move |txn: TxnId, decision, stored_below| {
+            announcer.tell(txn.coordinator, Notice::Decided(txn, decision, stored_below))
+        });
+        let sequencing =
+            Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
         let recovery = Recovery::new(
             cx,
             &health,
             &peers,
+            &sequencing,
             LogRecovery::new(host, bucket, &shared.clock, cx.me, &resolver),
         );
         let timekeeper = Timekeeper::new(cx, &health, &peers, &recovery);
@@ -144,12 +151,6 @@ impl Incarnation {
         let purger = Purger::new(cx, &prover, &snapshotter, &writer);
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
         let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
-        let announcer = peers.clone();
-        let announce = Box::new(move |txn: TxnId, decision, stored_below| {
-            announcer.tell(txn.coordinator, Notice::Decided(txn, decision, stored_below))
-        });
-        let sequencing =
-            Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
         let participant =
             Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);

@@ -1,7 +1,7 @@
 //! Just enough of SQLite's file format to guess which pages will be wanted.
 //!
 //! Any page may be passed in, and a free or overflow page can look like anything, so every answer
-//! is a hint: a wrong one costs a fetch. Only [`clear_gap`] must be right.
+//! is a hint: a wrong one costs a fetch. Only [`clear_gap`] and [`long_values`] must be right.
 
 use crate::{
     page::{HEADER_SIZE, Header, PAGE_SIZE, Page, PageNumber, number_at},
@@ -12,6 +12,8 @@ const INDEX_INTERIOR: u8 = 2;
 const TABLE_INTERIOR: u8 = 5;
 const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
+/// What an overflow page holds after the number of the next.
+pub const OVERFLOW_BYTES: usize = PAGE_SIZE - 4;
 
 fn start(number: PageNumber) -> usize {
     if number == 1 { HEADER_SIZE } else { 0 }
@@ -21,15 +23,18 @@ pub fn is_interior(number: PageNumber, page: &Page) -> bool {
     matches!(page[start(number)], INDEX_INTERIOR | TABLE_INTERIOR)
 }
 
+/// Any other page in use begins with a page number, whose first byte cannot be a b-tree's in a file under 128 GiB. SQLite
+/// may have allocated pages that it has yet to write, hence the margin.
+pub fn shows_kinds(page_count: u32) -> bool {
+    page_count < 3 << 23
+}
+
 /// Zeroes what lies between the cell pointers and the cells of a b-tree page, in a file of `page_count` pages. SQLite's
 /// `secure_delete` leaves copies of the rows there that it has moved, and those would outlive the rows.
-///
-/// Any other page in use begins with a page number, whose first byte cannot be a b-tree's in a file under 128 GiB.
 pub fn clear_gap(number: PageNumber, page: &mut [u8; PAGE_SIZE], page_count: u32) {
     let header = &page[start(number)..];
     let header_bytes = match header[0] {
-        // SQLite may have allocated pages that it has yet to write, hence the margin.
-        _ if page_count >= 3 << 23 => return,
+        _ if !shows_kinds(page_count) => return,
         INDEX_INTERIOR | TABLE_INTERIOR => 12,
         INDEX_LEAF | TABLE_LEAF => 8,
         _ => return,
@@ -46,6 +51,29 @@ fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
     let count = u16::from_be_bytes([header[3], header[4]]);
     let pointers = header[if is_interior(number, page) { 12 } else { 8 }..].as_chunks().0;
     pointers.iter().take(count.into()).filter_map(|&pointer| page.get(u16::from_be_bytes(pointer).into()..))
+}
+
+/// The first overflow page of each cell that has any, and how many of its bytes lie in such pages. The page must be in use,
+/// in a file that [shows kinds](shows_kinds).
+pub fn long_values(number: PageNumber, page: &Page) -> Vec<(PageNumber, usize)> {
+    let kind = page[start(number)];
+    // These bounds on what stays in the cell are those of SQLite's file format.
+    let (least, most) = match kind {
+        TABLE_LEAF => ((PAGE_SIZE - 12) * 32 / 255 - 23, PAGE_SIZE - 35),
+        INDEX_LEAF | INDEX_INTERIOR => ((PAGE_SIZE - 12) * 32 / 255 - 23, (PAGE_SIZE - 12) * 64 / 255 - 23),
+        _ => return Vec::new(),
+    };
+    let overflow = |cell: &[u8]| {
+        let mut cell = cell.get(if kind == INDEX_INTERIOR { 4 } else { 0 }..)?;
+        let length = varint(&mut cell).filter(|&length| length > most)?;
+        if kind == TABLE_LEAF {
+            let rowid_bytes = 1 + cell.iter().take(8).take_while(|byte| *byte & 0x80 != 0).count();
+            cell = cell.get(rowid_bytes..)?;
+        }
+        let local = Some(least + (length - least) % OVERFLOW_BYTES).filter(|&it| it <= most).unwrap_or(least);
+        Some((number_at(cell, local)?, length - local))
+    };
+    cells(number, page).filter_map(overflow).collect()
 }
 
 /// In key order. None for a leaf.
@@ -77,7 +105,7 @@ fn root_of_row(mut cell: &[u8]) -> Option<PageNumber> {
     Some(record.get(offset..offset + width)?.iter().fold(0, |root, &byte| root << 8 | PageNumber::from(byte)))
 }
 
-/// Gives up on numbers of over five bytes, which no schema row has.
+/// Gives up on numbers of over five bytes, which no schema row has, and no length.
 fn varint(bytes: &mut &[u8]) -> Option<usize> {
     let length = bytes.iter().take(5).position(|byte| byte & 0x80 == 0)? + 1;
     Some(bytes.split_off(..length)?.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))

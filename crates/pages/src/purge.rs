@@ -2,7 +2,7 @@
 //!
 //! A row outlives its deletion in four places, and expiry alone reaches none of them.
 //!
-//! - The unused parts of pages that are in use. Those are zeroed as the pages are written.
+//! - The unused parts of pages that are in use. Those are zeroed as the pages are written, or as they are committed.
 //! - Free pages. To zero them in the transaction would make a DROP as large as its table, so the owner does it later.
 //! - Dead pages, in objects that the present still needs, or that a fork keeps from its lender. A *purge* rewrites those.
 //! - The changes with which the newest manifest ends. A purge begins after a snapshot, and makes at least one more.
@@ -11,7 +11,10 @@
 //! from then on each manifest says that it may hold deleted rows, until a purge ends with the mark that it began with.
 //! A purge deletes nothing: what it replaces is history like any other.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bucket::Listed;
 
@@ -77,9 +80,12 @@ pub(crate) fn read_trunk(trunk: &Page) -> (PageNumber, impl Iterator<Item = Page
 
 /// A trunk without what the page held before it was freed. `None` if it has none of that.
 fn cleared_trunk(trunk: &Page) -> Option<Page> {
-    let used = 4 * (2 + read_trunk(trunk).1.count());
-    (trunk[used..] != ZEROS[used..]).then(|| {
-        let mut cleared = trunk.clone();
+    cleared_after(trunk, 4 * (2 + read_trunk(trunk).1.count()))
+}
+
+fn cleared_after(page: &Page, used: usize) -> Option<Page> {
+    (page[used..] != ZEROS[used..]).then(|| {
+        let mut cleared = page.clone();
         Page::make_mut(&mut cleared)[used..].fill(0);
         cleared
     })
@@ -110,6 +116,45 @@ impl Version {
                 has_changed = true;
             }
             number = read_trunk(&trunk).0;
+        }
+        has_changed
+    }
+
+    /// Zeroes what follows a long value in its last page, and returns whether there was any. SQLite leaves there what the
+    /// page held, if one transaction has freed it and used it again.
+    ///
+    /// Only the value's cell says where it ends, and a stale cell in a free page could have us zero live bytes. But
+    /// `written` has every page that the transaction wrote. One of those that is free has been listed, or taken and put
+    /// back, by that transaction, and SQLite does either only at the head of the free list. So its trunk is `written`
+    /// too, as is each before that.
+    pub fn clear_long_values(&mut self, mut written: BTreeMap<PageNumber, Page>) -> bool {
+        if !btree::shows_kinds(self.page_count) {
+            return false;
+        }
+        written.retain(|&number, _| number <= self.page_count);
+        let (mut number, mut free) = (btree::first_free_trunk(&self.header), BTreeSet::new());
+        while let Some(trunk) = written.remove(&number) {
+            let (next, leaves) = read_trunk(&trunk);
+            free.extend(leaves);
+            number = next;
+        }
+        written.retain(|number, _| !free.contains(number));
+
+        // An older value's pages have not been written, and so are passed over.
+        let next = |number| number_at(&written.get(&number)?[..], 0);
+        let end = |(first, bytes): (PageNumber, usize)| {
+            let pages = Some(bytes.div_ceil(btree::OVERFLOW_BYTES)).filter(|&it| it <= written.len())?;
+            let last =
+                (1..pages).try_fold(first, |number, _| next(number)).filter(|&it| next(it) == Some(0))?;
+            Some((last, 4 + bytes - (pages - 1) * btree::OVERFLOW_BYTES))
+        };
+        let values = written.iter().flat_map(|(&number, page)| btree::long_values(number, page));
+        let mut has_changed = false;
+        for (last, used) in values.filter_map(end) {
+            if let Some(cleared) = cleared_after(&written[&last], used) {
+                self.write(last, cleared);
+                has_changed = true;
+            }
         }
         has_changed
     }

@@ -221,8 +221,7 @@ fn a_long_value_keeps_nothing_of_one_that_was_deleted_before() {
 
 /// SQLite does not zero a page that it frees and uses again in one transaction.
 #[test]
-#[should_panic(expected = "a long value ends with the rest of the deleted one")]
-fn known_bug_a_long_value_keeps_part_of_one_that_its_transaction_deleted() {
+fn a_long_value_keeps_nothing_of_one_that_its_transaction_deleted() {
     replace_a_long_value(|delete, insert| vec![format!("{delete}; {insert}")]);
 }
 

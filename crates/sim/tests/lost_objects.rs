@@ -132,9 +132,8 @@ fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
     });
 }
 
-/// Starts a second node, stops all compaction, and pays from a database on the first node to one on the second.
-/// Returns their names, and the logs of their owners.
-async fn pay_across_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
+/// Starts a second node, and stops all compaction. Returns the name of a database on each node, and that node's log.
+async fn spread_over_two_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
     cluster.join(1).await;
     cluster.sleep(5 * SECOND).await;
     let names = Vec::from_iter((0..10).map(|number| format!("other{number}")));
@@ -144,13 +143,37 @@ async fn pay_across_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap)
     cluster.sleep(10 * SECOND).await;
     let compaction = cluster.traps.stall(Point::before(Verb::Put, "/segment/"));
     let on = |node| names.iter().find(|name| cluster.owner_of(name) == Some(node)).unwrap().clone();
-    let (payer, payee) = (on(0), on(1));
-    assert_eq!(ask(cluster, &PAYMENT.replace("shop", &payer).replace("mill", &payee)).await, "");
-    (
-        [payer, payee],
-        [0, 1].map(|node| format!("/log/{}/", cluster.status(node).unwrap().incarnation)),
-        compaction,
-    )
+    let log = |node| format!("/log/{}/", cluster.status(node).unwrap().incarnation);
+    ([0, 1].map(on), [0, 1].map(log), compaction)
+}
+
+async fn pay(cluster: &Cluster, [payer, payee]: &[String; 2]) -> String {
+    ask(cluster, &PAYMENT.replace("shop", payer).replace("mill", payee)).await
+}
+
+/// The same, and the first of those databases then pays the second.
+async fn pay_across_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], Trap) {
+    let (names, logs, compaction) = spread_over_two_nodes(cluster).await;
+    assert_eq!(pay(cluster, &names).await, "");
+    (names, logs, compaction)
+}
+
+/// Returns whether either database named the `lost` object. If neither does, they must have all their money.
+async fn is_named_or_whole(cluster: &Cluster, names: &[String; 2], lost: &str) -> bool {
+    let heard = [balance(cluster, &names[0]).await, balance(cluster, &names[1]).await];
+    let is_named = heard.iter().any(|it| it.contains("XX001") && it.contains(lost));
+    let total: Result<i32, _> = heard.iter().map(|it| it.parse::<i32>()).sum();
+    assert!(is_named || total == Ok(200), "half of the payment is left: {heard:?}");
+    is_named
+}
+
+/// Kills every node, and lets nothing arrive that these traps have held up.
+async fn crash(cluster: &Cluster, traps: Vec<Trap>) {
+    let content = cluster.bucket.content();
+    cluster.machines().for_each(|node| cluster.kill(node));
+    drop(traps);
+    cluster.sleep(SECOND).await;
+    cluster.bucket.restore(&content);
 }
 
 async fn balance(cluster: &Cluster, name: &str) -> String {
@@ -247,29 +270,144 @@ fn known_bug_a_lost_last_decision_undoes_its_payments() {
     });
 }
 
-/// Its log is recovered while the decision that would show the loss is still on its way.
+/// Its log is recovered while the decision that would show the loss is still on its way. The sequencer answers, or is paused.
 #[test]
-#[should_panic(expected = "half of the payment is left")]
-fn known_bug_a_lost_last_prepare_halves_a_payment_whose_decision_is_late() {
+fn a_lost_last_prepare_halves_no_payment_whose_decision_is_late() {
+    let mut named = 0;
     // A seal may reach the decision's position first, so there are several tries.
-    for delay in 0..12 {
+    for (delay, pauses) in (0..12).flat_map(|delay| [(delay, false), (delay, true)]) {
         on_the_first_of(2, 3600 * SECOND, async |cluster| {
             cluster.sleep(delay * SECOND).await;
             let (names, logs, compaction) = pay_across_nodes(cluster).await;
             let late = cluster.traps.stall(Point::before(Verb::Create, "/decision/"));
-            let payment = PAYMENT.replace("shop", &names[0]).replace("mill", &names[1]);
-            select(pin!(ask(cluster, &payment)), pin!(late.sprung())).await;
-            let voter = 1 - late.sprung().await;
+            select(pin!(pay(cluster, &names)), pin!(late.sprung())).await;
+            let sequencer = late.sprung().await;
+            let (voter, whole) = (1 - sequencer, cluster.bucket.content());
             cluster.kill(voter);
-            cluster.bucket.lose(&cluster.bucket.keys(&logs[voter]).pop().unwrap());
+            let prepare = cluster.bucket.keys(&logs[voter]).pop().unwrap();
+            cluster.bucket.lose(&prepare);
             drop(compaction);
+            if pauses {
+                cluster.pause(sequencer);
+            }
             cluster.join(voter).await;
-            balance(cluster, &names[voter]).await;
+            select(pin!(balance(cluster, &names[voter])), pin!(cluster.sleep(3 * SECOND))).await;
             drop(late);
-            let heard = [balance(cluster, &names[0]).await, balance(cluster, &names[1]).await];
-            assert!(heard != ["40", "130"] && heard != ["70", "160"], "half of the payment is left");
+            cluster.wake(sequencer);
+            cluster.sleep(5 * SECOND).await;
+            named += u32::from(is_named_or_whole(cluster, &names, &prepare).await);
+
+            put_back(cluster, &prepare, &whole);
+            cluster.sleep(15 * SECOND).await;
+            assert!(!is_named_or_whole(cluster, &names, &prepare).await);
         });
     }
+    assert!(named > 0);
+}
+
+/// The proposal comes after its sequencer has told recovery all that it had listed.
+#[test]
+fn a_lost_last_prepare_halves_no_payment_that_is_proposed_late() {
+    for slow in 0..2 {
+        on_the_first_of(2, 3600 * SECOND, async |cluster| {
+            let (names, logs, _compaction) = pay_across_nodes(cluster).await;
+            let before = cluster.bucket.keys(&logs[1 - slow]);
+            let late = cluster.traps.stall(Point::before(Verb::Create, &logs[slow]));
+            let mut payment = pin!(pay(cluster, &names));
+            select(&mut payment, pin!(cluster.sleep(SECOND / 10))).await;
+            cluster.kill(1 - slow);
+            let prepare = cluster.bucket.keys(&logs[1 - slow]).pop().unwrap();
+            assert!(!before.contains(&prepare) && cluster.bucket.lose(&prepare));
+            cluster.sleep(SECOND / 5).await;
+            drop((late, _compaction));
+            cluster.join(1 - slow).await;
+            cluster.sleep(5 * SECOND).await;
+            is_named_or_whole(cluster, &names, &prepare).await;
+        });
+    }
+}
+
+/// The batch that follows it at once never arrives.
+#[test]
+fn a_lost_prepare_halves_no_payment_though_it_alone_named_its_term() {
+    on_the_first_of(2, 3600 * SECOND, async |cluster| {
+        let (names, logs, compaction) = spread_over_two_nodes(cluster).await;
+        assert_eq!(balance(cluster, &names[1]).await, "100");
+        let last = cluster.bucket.keys(&logs[1]).pop().unwrap();
+        let position: u64 = last[folder(&last).len()..].parse().unwrap();
+        let key = |ahead| format!("{}{:012}", folder(&last), position + ahead);
+        let never = (2..18).map(|ahead| cluster.traps.stall(Point::before(Verb::Create, key(ahead))));
+        let never = never.chain([compaction]).collect();
+        select(pin!(pay(cluster, &names)), pin!(cluster.sleep(SECOND / 2))).await;
+        crash(cluster, never).await;
+        restart_without(cluster, &key(1)).await;
+        is_named_or_whole(cluster, &names, &key(1)).await;
+    });
+}
+
+/// Nothing else that its node writes after the payment arrives.
+#[test]
+fn a_lost_last_decision_halves_no_payment_of_which_one_side_is_due_for_a_snapshot() {
+    on_one_node(SECOND, async |cluster| {
+        cluster.sleep(10 * SECOND).await;
+        assert_eq!(ask(cluster, PAYMENT).await, "");
+        let never = ["/log/", "/truncation/", "/mill/image/"].into_iter().flat_map(|part| {
+            [Verb::Create, Verb::Put].map(|verb| cluster.traps.stall(Point::before(verb, part)))
+        });
+        let never = never.collect();
+        cluster.sleep(3 * SECOND).await;
+        crash(cluster, never).await;
+        let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+        restart_without(cluster, &decision).await;
+        is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &decision).await;
+    });
+}
+
+/// The sequencer, which is a voter too, dies. The other voter has heard of the commit and written nothing since, and in
+/// some of the tries a third node recovers the log.
+fn lose_a_decision_that_a_living_voter_has_heard_of(is_out_of_reach: bool) {
+    for delay in 0..8 {
+        on_the_first_of(3, 3600 * SECOND, async |cluster| {
+            cluster.sleep(delay * SECOND).await;
+            let (names, _, compaction) = pay_across_nodes(cluster).await;
+            cluster.join(2).await;
+            cluster.sleep(2 * SECOND).await;
+            assert_eq!(pay(cluster, &names).await, "");
+            cluster.sleep(SECOND / 10).await;
+            let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+            let sequencer =
+                usize::from(decision.contains(&cluster.status(1).unwrap().incarnation.to_string()));
+            let silence = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(1 - sequencer));
+            let sealing = cluster.traps.stall(Point::before(Verb::Create, "/decision/").by(2));
+            let points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/").by(1 - sequencer));
+            cluster.kill(sequencer);
+            cluster.bucket.lose(&decision);
+            drop(compaction);
+            cluster.sleep(SECOND / 2).await;
+            if is_out_of_reach {
+                cluster.pause(1 - sequencer);
+            }
+            drop(sealing);
+            cluster.sleep(2 * SECOND).await;
+            cluster.wake(1 - sequencer);
+            drop((silence, points));
+            cluster.join(sequencer).await;
+            cluster.sleep(5 * SECOND).await;
+            is_named_or_whole(cluster, &names, &decision).await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_last_decision_is_named_if_a_living_voter_has_heard_of_it() {
+    lose_a_decision_that_a_living_voter_has_heard_of(false);
+}
+
+/// To the node that recovers the log, all is as if the sequencer had died before it decided.
+#[test]
+#[should_panic(expected = "half of the payment is left")]
+fn known_bug_a_lost_last_decision_halves_a_payment_whose_only_witness_is_paused() {
+    lose_a_decision_that_a_living_voter_has_heard_of(true);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use bucket::{Bucket, Store};
 use host::{Host, TICK};
 use pages::{Archive, CacheConfig, Image, PageError, PageStore};
 use protocol::{
-    Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, RecoveryPeers, Resolver, Rights,
-    ShardId, Takeover, Timestamp, TxnId, Version, keys,
+    Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, Position, RecoveryPeers, Resolver,
+    Rights, ShardId, Stored, Takeover, Term, Timestamp, TxnId, Version, keys,
 };
 use stores::Rehearsal;
 use tracing::Instrument;
@@ -39,6 +39,15 @@ impl RecoveryPeers for Alone {
         None
     }
     async fn consult(&self, _: &[TxnId]) {}
+    fn is_live(&self, _: IncarnationId) -> bool {
+        false
+    }
+    async fn dismiss(&self, _: Term, _: IncarnationId) -> Option<Stored> {
+        None
+    }
+    async fn heard_by(&self, _: IncarnationId, _: Term) -> Option<Position> {
+        None
+    }
 }
 
 impl Rights for Alone {

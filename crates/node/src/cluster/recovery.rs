@@ -6,10 +6,12 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use host::{Host, Map, TICK};
 use parking_lot::Mutex;
-use protocol::{Decisions, IncarnationId, LogRecovery, Members, RecoveryPeers, Rights, TxnId};
+use protocol::{
+    Decisions, IncarnationId, LogRecovery, Members, Position, RecoveryPeers, Rights, Stored, Term, TxnId,
+};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -21,6 +23,7 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shared::Context,
+    txn::sequencing::Sequencing,
 };
 
 /// Gets a dead node's log recovered, by us or by the node that it hashes to.
@@ -31,13 +34,20 @@ pub struct Recovery {
     decisions: Arc<Decisions>,
     health: Arc<Health>,
     peers: Arc<Peers>,
+    sequencing: Arc<Sequencing>,
     pub logs: LogRecovery,
     /// The dead nodes whose logs peers are waiting for us to recover, and how many are waiting.
     requested: Mutex<Map<IncarnationId, usize>>,
 }
 
 impl Recovery {
-    pub fn new(cx: &Context, health: &Arc<Health>, peers: &Arc<Peers>, logs: LogRecovery) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        peers: &Arc<Peers>,
+        sequencing: &Arc<Sequencing>,
+        logs: LogRecovery,
+    ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
             me: cx.me,
@@ -45,6 +55,7 @@ impl Recovery {
             decisions: cx.decisions.clone(),
             health: health.clone(),
             peers: peers.clone(),
+            sequencing: sequencing.clone(),
             logs,
             requested: Mutex::default(),
         })
@@ -105,6 +116,23 @@ impl RecoveryPeers for Recovery {
     async fn consult(&self, txns: &[TxnId]) {
         let outcomes: Vec<_> = txns.iter().map(|&txn| self.decisions.inherit(txn)).collect();
         let _ = self.health.within_deadline(join_all(outcomes.iter().map(|outcome| outcome.wait()))).await;
+    }
+
+    fn is_live(&self, node: IncarnationId) -> bool {
+        self.members.roster().live.contains_key(&node)
+    }
+
+    async fn dismiss(&self, term: Term, voter: IncarnationId) -> Option<Stored> {
+        (self.is_live(term.sequencer) && !self.decisions.is_sealed(term)).then_some(())?;
+        self.health.within_deadline(self.sequencing.dismiss(term, voter).boxed()).await.ok()?
+    }
+
+    async fn heard_by(&self, node: IncarnationId, term: Term) -> Option<Position> {
+        (!self.peers.is_unresponsive(node)).then_some(())?;
+        let response =
+            self.host.timeout(self.peers.patience(node), self.peers.call(node, Request::Heard(term))).await;
+        let Reply::Heard(end) = response?.ok()?.result.ok()? else { return None };
+        Some(end)
     }
 }
 

@@ -206,6 +206,10 @@ pub enum Request {
     Inquire(DecisionQuery),
     /// Which of these transactions has your sequencer not listed?
     Unlisted(Vec<TxnId>),
+    /// This node's log has been sealed, so list none of its votes in this term of yours.
+    Dismiss(Term, IncarnationId),
+    /// How far have you heard that this term is stored?
+    Heard(Term),
     /// Recover this dead node's log on behalf of all of us.
     RecoverLog(IncarnationId),
     Status {
@@ -353,6 +357,10 @@ pub enum Reply {
     Cut(bool),
     /// `None` if the sequencer cannot say.
     Unlisted(Option<Vec<TxnId>>),
+    /// What the voter's listed votes have said of its log. `None` if the sequencer cannot say.
+    Dismissed(Option<Stored>),
+    /// The position after the last.
+    Heard(Position),
     Vote(Vote),
     /// A hint, which no client is told.
     Revision(u128),

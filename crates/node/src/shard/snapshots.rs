@@ -17,7 +17,7 @@ use bucket::envelope;
 use host::{Host, Instant, TICK};
 use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Compactor, Holding, Log, ShardId, SnapshotId, Timestamp, Version};
+use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Timestamp, Version};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
@@ -319,7 +319,12 @@ impl Snapshotter {
             return Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")));
         };
         // The snapshot may hold a payment of which only our log can tell its other side, if the decision is lost.
-        self.log.send_notes();
+        let last_commit = shard.state.lock().history.last_commit();
+        if let Some(commit) = last_commit
+            && self.log.speak_of(&commit).wait().await != Durability::Durable
+        {
+            return Err(Cause::Fenced.into());
+        }
         let follows_drop = settled.state.is_empty() || shard.state.lock().awaits_snapshot_of_drop();
         loop {
             let published =

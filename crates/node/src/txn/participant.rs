@@ -248,6 +248,10 @@ impl Participant {
         let grace =
             longer_deadline.unwrap_or_default().saturating_sub(self.decisions.vote_deadline()) * 2 / 3;
         self.await_durable(&ticket.gate, grace).await?;
+        // Or the bucket could lose the only batch that leads recovery to the decision.
+        if let Some(named) = self.log.names_twice(txn.term) {
+            self.await_durable(&named, grace).await?;
+        }
         let stored = self.log.stored_so_far();
         if let Some(shard) = unwitnessed {
             Box::pin(self.health.within_deadline(shard.witnessed.wait())).await?;
@@ -279,7 +283,7 @@ impl Participant {
 
     async fn await_decision(self: Arc<Self>, shard: Arc<Shard>, outcome: Outcome, pin: Option<Token>) {
         let decision = outcome.wait().await;
-        self.log.note(outcome.txn(), decision);
+        self.log.note(&outcome, decision);
         if decision == Decision::Commit {
             return shard.advance();
         }

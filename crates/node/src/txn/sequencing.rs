@@ -18,7 +18,7 @@ use host::{Host, Instant, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
     DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
-    Sequencers, ShardId, Term,
+    Sequencers, ShardId, Stored, Term,
 };
 use tokio::sync::Notify;
 
@@ -280,6 +280,17 @@ impl Sequencing {
         let witnesses = others().filter(|&node| !self.peers.is_silent(node)).take(WITNESSES);
         let echoes = FuturesUnordered::from_iter(witnesses.map(|node| self.peers.call(node, Request::Echo)));
         others().next().is_none() || echoes.any(|echo| std::future::ready(echo.is_ok())).await
+    }
+
+    /// Has the term's sequencer dismiss a voter. `None` if it is to blame for not doing so.
+    pub async fn dismiss(&self, term: Term, voter: IncarnationId) -> Option<Stored> {
+        loop {
+            match self.ask_sequencer(term.sequencer, || Request::Dismiss(term, voter)).await {
+                Ok(Reply::Dismissed(voted)) => return voted,
+                Err(NoAnswer::OurFault) => {}
+                _ => return None,
+            }
+        }
     }
 
     /// Tells participants the decision of one of our transactions, however long after its client gave up.

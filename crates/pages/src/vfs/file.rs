@@ -4,7 +4,7 @@
 //! repeat across shards and after a rewind, so neither is stored. The file makes them up instead:
 //! the change counter from image generations, and the schema cookie from schema fingerprints.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::spill::Spill;
 use crate::{
@@ -59,6 +59,15 @@ struct Draft {
     has_spilled: bool,
 }
 
+/// What the draft does not show of a transaction's writes.
+#[derive(Default)]
+struct Writes {
+    /// The pages that were written just as they were.
+    rewritten: BTreeMap<PageNumber, Page>,
+    /// Whether any may be the last page of a long value.
+    ends_a_value: bool,
+}
+
 /// What lasts from attach to detach.
 struct Attachment {
     image: Image,
@@ -66,6 +75,7 @@ struct Attachment {
     is_scouting: bool,
     has_deleted: bool,
     draft: Option<Draft>,
+    writes: Writes,
     /// How many pages have been written, in this SQLite transaction and any before it.
     written: usize,
     /// With so many, it is time to spill.
@@ -115,6 +125,7 @@ impl File {
             is_scouting: false,
             has_deleted: false,
             draft: None,
+            writes: Writes::default(),
             written: 0,
             spill_at: Spill::with(|spill| spill.is_for(image).then_some(spill.batch_pages)).flatten(),
             failure: None,
@@ -173,9 +184,9 @@ impl File {
     /// SQLite has left its write transaction, so whatever it did not commit is void.
     pub fn unlock(&mut self, still_reading: bool) {
         self.locked = still_reading;
-        if let Some(attachment) = &mut self.attachment
-            && let Some(draft) = attachment.draft.take()
-        {
+        let Some(attachment) = &mut self.attachment else { return };
+        attachment.writes = Writes::default();
+        if let Some(draft) = attachment.draft.take() {
             if draft.has_spilled {
                 attachment.image = draft.version.into();
             }
@@ -251,7 +262,9 @@ impl File {
         }
         let page_count = attachment.page_count();
         let old = if number <= page_count { attachment.at_hand(number).ok().flatten() } else { None };
-        if old.is_some_and(|old| old[skip..] == bytes[skip..]) {
+        attachment.writes.ends_a_value |= bytes[..4] == [0; 4];
+        if let Some(old) = old.filter(|old| old[skip..] == bytes[skip..]) {
+            attachment.writes.rewritten.insert(number, old);
             return Ok(0);
         }
         let (before, written) = (attachment.image.0.clone(), attachment.written);
@@ -288,11 +301,17 @@ impl File {
 
     pub fn commit(&mut self) {
         let Some(attachment) = &mut self.attachment else { return };
+        let Writes { rewritten: mut written, ends_a_value } = std::mem::take(&mut attachment.writes);
         let Some(mut draft) = attachment.draft.take() else { return };
         if std::mem::take(&mut attachment.has_deleted) {
             draft.version.mark_deletion();
         }
-        let is_cache_stale = draft.version.clear_new_trunks(&attachment.image.0);
+        let mut is_cache_stale = draft.version.clear_new_trunks(&attachment.image.0);
+        if ends_a_value && !draft.has_spilled {
+            let changed = draft.version.dirty.since(attachment.image.0.generation);
+            written.extend(changed.iter().filter_map(|&(it, _)| Some((it, draft.version.own(it)?.clone()))));
+            is_cache_stale |= draft.version.clear_long_values(written);
+        }
         let schema = fingerprint(&draft.version.header);
         // A schema that changed under an unchanged fingerprint can be trusted on no other image.
         let vouched = draft.cookie == self.cookie || schema != fingerprint(&attachment.image.0.header);

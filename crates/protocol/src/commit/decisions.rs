@@ -40,7 +40,7 @@ fn usual_deadline(bucket: &Bucket) -> Duration {
 
 /// A handle on a transaction's decision, which may not be known yet.
 #[derive(Clone)]
-pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant, OnceLock<Voters>)>);
+pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant, OnceLock<Voters>, OnceLock<Position>)>);
 
 /// The nodes whose logs have a transaction's prepares.
 type Voters = Arc<[IncarnationId]>;
@@ -66,6 +66,11 @@ impl Outcome {
 
     pub(crate) fn voters(&self) -> &[IncarnationId] {
         self.0.3.get().map_or(&[], |voters| voters)
+    }
+
+    /// The position of our log that first notes the decision.
+    pub(crate) fn noted_at(&self) -> &OnceLock<Position> {
+        &self.0.4
     }
 
     pub async fn wait(&self) -> Decision {
@@ -128,7 +133,7 @@ struct State {
 impl State {
     fn get(&self, txn: TxnId) -> Option<Decision> {
         let told = self.known.iter().find_map(|known| known.decisions.get(&txn).copied());
-        told.or_else(|| Some(self.sealed(txn.term)?.committed.decide(txn)))
+        told.or_else(|| Some(self.sealed(txn.term)?.committed.txns.decide(txn)))
     }
 
     fn sealed(&self, term: Term) -> Option<&Arc<Sealed>> {
@@ -213,7 +218,13 @@ impl Decisions {
             return watched.outcome.clone();
         }
         let known = state.get(txn);
-        let outcome = Outcome(Arc::new((txn, SetOnce::new_with(known), self.host.now(), OnceLock::new())));
+        let outcome = Outcome(Arc::new((
+            txn,
+            SetOnce::new_with(known),
+            self.host.now(),
+            OnceLock::new(),
+            OnceLock::new(),
+        )));
         if known.is_none() {
             state.in_doubt.insert(txn, InDoubt { outcome: outcome.clone(), is_inherited: false });
             if state.in_doubt.len() == 1 {
@@ -268,7 +279,7 @@ impl Decisions {
         state.known[0].sealed.insert(term, sealed.clone());
         let awaited: Vec<_> = state.in_doubt.keys().copied().filter(|txn| txn.term == term).collect();
         drop(state);
-        awaited.iter().for_each(|&txn| self.learn(txn, sealed.committed.decide(txn)));
+        awaited.iter().for_each(|&txn| self.learn(txn, sealed.committed.txns.decide(txn)));
         awaited.len()
     }
 

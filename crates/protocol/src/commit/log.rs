@@ -33,8 +33,6 @@ pub(super) const WINDOW: u64 = 8;
 /// A live sequencer moves on while we list, so each attempt to seal covers one more window, up to this
 /// many.
 const FURTHEST_REACH: u64 = 4;
-/// A live term's last object may be trimmed before we read it, so we try this often.
-const PEEKS: usize = 3;
 
 /// What one object of a term holds.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -48,13 +46,17 @@ impl List {
     pub fn contains(&self, txn: TxnId) -> bool {
         self.txns.contains(txn)
     }
+
+    pub fn says_of(&self, log: IncarnationId) -> Stored {
+        self.logs.get(&log).copied().unwrap_or_default()
+    }
 }
 
 /// A term that has been sealed.
 #[derive(Debug)]
 pub(crate) struct Sealed {
     term: Term,
-    pub committed: TxnSet,
+    pub committed: List,
     /// The position after its last object.
     pub end: Position,
 }
@@ -115,23 +117,12 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
     terms
 }
 
-/// The last object so far of a term that may be in use, if it can be read.
-pub(crate) async fn peek(bucket: &Bucket, term: Term) -> Option<List> {
-    for _ in 0..PEEKS {
-        let last = survey(bucket, &keys::term(term)).await.remove(&term)?.last_object?;
-        if let Some(body) = bucket.get(&keys::decision(term, last)).await {
-            return decode(term, last, &body).ok()?;
-        }
-    }
-    None
-}
-
 /// Seals a term, unless it is sealed already, and returns all the transactions that it committed.
 ///
 /// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
 /// trimmed, in which case there is a newer object beyond them.
 pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt> {
-    let (mut tries, mut read) = (0, None::<(Position, TxnSet)>);
+    let (mut tries, mut read) = (0, None::<(Position, List)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
         let Survey { occupied, last_object, seals: found } =
@@ -163,13 +154,13 @@ pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt>
         let (_, checked, body) = tokio::join!(biased; join_all(seals), checking, reading);
         checked?;
         if let Some((position, body)) = body {
-            read = decode(term, position, &body)?.map(|list| (position, list.txns));
+            read = decode(term, position, &body)?.map(|list| (position, list));
         }
         let sealed = |committed| Ok(Sealed { term, committed, end: Position(first) });
         if has_ended {
             match read.take_if(|(position, _)| Some(*position) == last_object) {
                 Some((_, listed)) => return sealed(listed),
-                None if last_object.is_none() => return sealed(TxnSet::default()),
+                None if last_object.is_none() => return sealed(List::default()),
                 None => {}
             }
         }

@@ -16,7 +16,10 @@ use super::{
     log::{self, Sealed},
     message::{DecisionQuery, DecisionReport},
 };
-use crate::names::{Decision, IncarnationId, Term, TxnId};
+use crate::{
+    names::{Decision, IncarnationId, Term, TxnId},
+    stored::Stored,
+};
 
 /// How the resolver reaches sequencers on other nodes. An answer only saves us from sealing a term.
 pub trait Sequencers: Clone + Send + Sync + 'static {
@@ -84,9 +87,20 @@ impl Resolver {
         let sealings: Vec<_> = unknown.keys().map(|&term| self.seal(term, cause)).collect();
         for (txns, sealing) in unknown.values().zip(sealings) {
             let sealed = sealing.wait().await;
-            found.extend(txns.iter().map(|&txn| (txn, sealed.clone().map(|it| it.committed.decide(txn)))));
+            found.extend(
+                txns.iter().map(|&txn| (txn, sealed.clone().map(|it| it.committed.txns.decide(txn)))),
+            );
         }
         found
+    }
+
+    /// Seals a term, and returns what its votes have said of `log`. One that cannot be read says nothing.
+    pub(crate) async fn seal_and_read_votes(self: &Arc<Self>, term: Term, log: IncarnationId) -> Stored {
+        let sealed = match self.decisions.sealed(term) {
+            Some(sealed) => Ok(sealed),
+            None => self.seal(term, "a dead node has voted in it").wait().await.clone(),
+        };
+        sealed.map(|sealed| sealed.committed.says_of(log)).unwrap_or_default()
     }
 
     /// Returns once the term of one of `txns` has turned out to be unreadable, so that waiting will not decide it.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created};
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -20,6 +20,7 @@ use crate::{
     keys,
     names::{Decision, IncarnationId, Position, Term, TxnId},
     pacer::Pacer,
+    stored::Stored,
     tuning::Tuning,
 };
 
@@ -109,6 +110,15 @@ impl Sequencer {
         Some(txns)
     }
 
+    /// Lists nothing more for which `voter` has voted, and returns what its listed votes have said of its log.
+    /// `None` if the term is not one that we have kept.
+    pub fn dismiss(&self, term: Term, voter: IncarnationId) -> Option<Stored> {
+        let writer = self.writer(term)?;
+        let mut state = writer.state.lock();
+        state.dismissed.insert(voter);
+        Some(state.listed.says_of(voter))
+    }
+
     /// Whether more proposals are likely, so that leaving now would abort some transactions.
     pub fn is_in_use(&self) -> bool {
         let since = |at| self.context.host.now() - at < vote_deadline(&self.context.bucket) / 2;
@@ -132,6 +142,8 @@ struct State {
     listed: List,
     committed: TxnSet,
     expired: TxnSet,
+    /// The voters whose logs have been sealed. Recovery has checked those only against the votes that were listed by then.
+    dismissed: Set<IncarnationId>,
     /// Oldest first.
     unstored: VecDeque<Unstored>,
     /// Proposals that wait for a dependency to be listed, keyed by that dependency. There are two
@@ -153,6 +165,10 @@ impl State {
         let mut proposals = vec![proposal];
         while let Some(proposal @ Proposal { txn, .. }) = proposals.pop() {
             if self.listed.contains(txn) || self.expired.contains(txn) {
+                continue;
+            }
+            if proposal.logs.iter().any(|(voter, _)| self.dismissed.contains(voter)) {
+                self.expired.insert(txn);
                 continue;
             }
             let missing = proposal.depends_on.iter().find(|&&earlier| !self.listed.contains(earlier));

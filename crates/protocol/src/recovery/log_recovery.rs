@@ -31,7 +31,7 @@ use crate::{
     clock::Clock,
     commit::{self, Resolver},
     keys,
-    names::{Decision, IncarnationId, Position, ShardId, SnapshotId, TxnId},
+    names::{Decision, IncarnationId, Position, ShardId, SnapshotId, Term, TxnId},
     stored::{Stored, Terms},
     wal::{
         Entry, WINDOW,
@@ -45,14 +45,20 @@ use crate::{
 /// A sealed log's index is dropped from memory when it has not been used for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
-/// The help that other nodes can give in recovering a log. It only saves time, so an implementation may do
-/// nothing.
+/// The help that other nodes can give in recovering a log. A sound bucket needs none of it, so an implementation
+/// may do nothing.
 pub trait RecoveryPeers: Send + Sync {
     /// Asks the recovery owner of `writer` to recover the log, unless that is us, and waits while it works.
     /// Returns the [number](SealedLog::point_number) of the final truncation point, if that node found it.
     fn delegate(&self, writer: IncarnationId) -> impl Future<Output = Option<u64>> + Send;
     /// Gives live sequencers time to decide these transactions, so that we need not seal their terms.
     fn consult(&self, txns: &[TxnId]) -> impl Future<Output = ()> + Send;
+    /// Whether `node` may be running.
+    fn is_live(&self, node: IncarnationId) -> bool;
+    /// Has the term's sequencer [dismiss](commit::Sequencer::dismiss) a voter, so that we need not seal the term.
+    fn dismiss(&self, term: Term, voter: IncarnationId) -> impl Future<Output = Option<Stored>> + Send;
+    /// How far `node` has heard that a term is stored, if it answers promptly.
+    fn heard_by(&self, node: IncarnationId, term: Term) -> impl Future<Output = Option<Position>> + Send;
 }
 
 /// Callers that want the same log share one recovery, and its result. Only later callers try again after a failure.
@@ -208,7 +214,9 @@ impl LogRecovery {
         let indexes =
             try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let indexes = indexes.err_into();
-        let voted = losses::voted(&self.bucket, writer, point.terms.keys().copied().collect()).map(Ok);
+        // Only a live sequencer must wait for the seals, or it could dismiss a voter that goes on.
+        let ended = Vec::from_iter(point.terms.keys().copied().filter(|term| !peers.is_live(term.sequencer)));
+        let voted = self.close_votes(writer, &ended, peers).map(Ok);
         let ((batches, seal), read, voted) =
             tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes, voted)?;
         assert!(seal >= point.position, "a log cannot end before its truncation point");
@@ -225,8 +233,8 @@ impl LogRecovery {
         let has_read_lease = point.has_read_lease || batches.iter().any(|batch| batch.has_read_lease);
         let lease_ends = OptionFuture::from(has_read_lease.then(|| read_lease::wait_out(&self.host)));
         let mut terms = losses::furthest(batches.iter().map(|batch| &batch.terms).chain([&point.terms]));
-        let new_terms = terms.keys().copied().filter(|term| !point.terms.contains_key(term)).collect();
-        let voted_since = losses::voted(&self.bucket, writer, new_terms);
+        let other_terms = Vec::from_iter(terms.keys().copied().filter(|term| !ended.contains(term)));
+        let voted_since = self.close_votes(writer, &other_terms, peers);
         let (decisions, _, voted_since) =
             tokio::join!(biased; self.decide(&batches, &mut terms, peers), lease_ends, voted_since);
         expect_stored(writer, point.position, (&batches, seal), point.stored.max(voted).max(voted_since))?;
@@ -267,6 +275,16 @@ impl LogRecovery {
         Ok(())
     }
 
+    /// Returns all that the votes in these terms will ever say of `writer`'s log. To read the last decision so far
+    /// would not do: one that is on its way could commit a prepare that the bucket has lost.
+    async fn close_votes(&self, writer: IncarnationId, terms: &[Term], peers: &impl RecoveryPeers) -> Stored {
+        let close = async |term| match peers.dismiss(term, writer).await {
+            Some(voted) => voted,
+            None => self.resolver.seal_and_read_votes(term, writer).await,
+        };
+        join_all(terms.iter().copied().map(close)).await.into_iter().max().unwrap_or_default()
+    }
+
     /// Finds the decision for every prepare in `batches`. It tries the cheapest source first: the log's own
     /// records, then live sequencers, and last the sealing of their terms. A prepare has none if its term is damaged.
     /// `terms` gets all that we have then heard of theirs.
@@ -305,13 +323,22 @@ impl LogRecovery {
         };
         // An abort that only a sealed term shows may be a commit whose decision is lost. The other voters would have
         // heard of that, so we ask their logs, and begin before we know whether we must.
-        let hearing = join_all(partners.into_iter().map(|partner| losses::heard_by(&self.bucket, partner)));
+        let hearing = join_all(partners.iter().map(|&partner| losses::heard_by(&self.bucket, partner)));
         let hearing = hearing.shared();
         let resolved = tokio::select! {
             biased;
             resolved = resolving => resolved,
             never = hearing.clone().then(|_| pending()) => never,
         };
+        // Those that are alive may have written nothing since they heard.
+        let doubted = resolved.iter().filter(|(_, decision)| **decision != Ok(Decision::Commit));
+        let doubted = doubted.map(|(txn, _)| txn.term).filter(|&term| decisions.is_sealed(term));
+        let questions =
+            BTreeSet::from_iter(doubted.flat_map(|term| partners.iter().map(move |&it| (it, term))));
+        let ask = async |(partner, term)| {
+            peers.heard_by(partner, term).await.inspect(|&end| decisions.hear(term, end))
+        };
+        join_all(questions.into_iter().map(ask)).await;
         for (txn, decision) in resolved {
             let (mut decision, sealed) = (decision.ok(), decisions.sealed(txn.term));
             let mut end = decisions.stored_below(txn.term);

@@ -1,29 +1,22 @@
-//! Looking in other logs for [what they say](crate::stored) of the last objects of a log or a term.
+//! Looking in other logs for [what they say](crate::stored) of the last object of a term.
 //!
-//! Recovery takes a missing last batch for one that never arrived, and a missing last decision likewise. If the bucket
-//! has lost either, one side of a payment could keep it and the other not. What cannot be read here is passed over,
+//! Recovery takes a missing last decision for one that never arrived. If the bucket
+//! has lost it, one side of a payment could keep it and the other not. What cannot be read here is passed over,
 //! since it is then that object which is damaged, and not the one in question.
 
 use std::sync::Arc;
 
 use bucket::{Bucket, envelope};
-use futures::future::join_all;
 
 use crate::{
-    commit, keys,
-    names::{IncarnationId, Term},
-    stored::{Stored, Terms},
+    keys,
+    names::IncarnationId,
+    stored::Terms,
     wal::{
         entry::{Batch, LogObject, seal_body},
         truncation,
     },
 };
-
-/// What the votes in these terms have said of `writer`'s log.
-pub(super) async fn voted(bucket: &Bucket, writer: IncarnationId, terms: Vec<Term>) -> Stored {
-    let lists = join_all(terms.into_iter().map(|term| commit::log::peek(bucket, term))).await;
-    lists.iter().flatten().filter_map(|list| list.logs.get(&writer).copied()).max().unwrap_or_default()
-}
 
 /// How far `writer`, which may be alive, has said that terms are stored.
 pub(super) async fn heard_by(bucket: &Bucket, writer: IncarnationId) -> Terms {

@@ -18,6 +18,7 @@
 //! > **A log has ended when its newest truncation point is a final one.**
 //!
 //! A free position that some batch or decision knows to have been stored is a loss, and the log is then not recovered.
+//! So that no later decision can know more, each term in which the log has voted dismisses it as a voter, or is sealed.
 //!
 //! The result is a [`SealedLog`], from which each successor reads only its own shards' entries.
 //!

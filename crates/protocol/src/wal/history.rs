@@ -177,6 +177,7 @@ pub struct History<S> {
     newest: Version,
     /// The stamps and deltas of the entries that have settled, until the owner takes them.
     settled_entries: Vec<(Timestamp, Bytes)>,
+    last_commit: Option<Outcome>,
 }
 
 impl<S: Clone> History<S> {
@@ -191,6 +192,7 @@ impl<S: Clone> History<S> {
             deferred: VecDeque::new(),
             newest: Version { epoch, counter: 0 },
             settled_entries: Vec::new(),
+            last_commit: None,
         }
     }
 
@@ -243,6 +245,11 @@ impl<S: Clone> History<S> {
 
     pub fn settled(&self) -> &Tip<S> {
         &self.settled
+    }
+
+    /// The last prepare in the settled version, if it is of this epoch.
+    pub fn last_commit(&self) -> Option<Outcome> {
+        self.last_commit.clone()
     }
 
     /// The stamp and the logged delta of each entry that has settled since the last call, in order.
@@ -351,6 +358,9 @@ impl<S: Clone> History<S> {
     }
 
     fn settle(&mut self, count: usize) -> Vec<S> {
+        if let Some(commit) = self.unsettled.range(..count).rev().find_map(Unsettled::prepare) {
+            self.last_commit = Some(commit.clone());
+        }
         for Unsettled { tip, logged, .. } in self.unsettled.range_mut(..count) {
             assert_eq!(tip.version.epoch, self.newest.epoch, "a version was made under another lease");
             assert!(!tip.gate.is_deferred(), "{:?} would settle before it is logged", tip.version);

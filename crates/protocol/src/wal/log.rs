@@ -83,9 +83,9 @@ struct Open {
     /// How many appends and confirmations are waiting for this batch.
     demand: usize,
     waiting: Waiting,
-    /// Whether it is the first to name some term. The next then follows at once, so that the bucket can lose either and
-    /// the other still leads recovery to that term's decisions.
-    names_a_term: bool,
+    /// The terms that it is the first to name. The next then follows at once, so that the bucket can lose either and
+    /// the other still leads recovery to their decisions.
+    new_terms: Vec<Term>,
     follows_at_once: bool,
 }
 
@@ -94,6 +94,15 @@ struct Flight {
     written: Written,
     waiting: Waiting,
     sent_at: Instant,
+}
+
+/// A term that our batches name.
+struct Named {
+    term: Term,
+    /// How far it is known to be stored.
+    end: Position,
+    /// That of the first batch to name it, and once that has been sent, of the second too.
+    gate: Gate,
 }
 
 #[derive(Default)]
@@ -106,8 +115,8 @@ struct State {
     unstored: Positions,
     /// The batches of the stored prefix that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
-    /// The terms of our latest prepares, oldest first, and how far each is known to be stored.
-    terms: VecDeque<(Term, Position)>,
+    /// The terms of our latest prepares, oldest first.
+    terms: VecDeque<Named>,
     pacer: Pacer,
     ended: bool,
 }
@@ -123,18 +132,27 @@ impl State {
     }
 
     fn prepare_in(&mut self, term: Term) {
-        if !self.terms.iter().any(|(named, _)| *named == term) {
+        if !self.terms.iter().any(|named| named.term == term) {
             if self.terms.len() == TERMS_NAMED {
                 self.terms.pop_front();
             }
-            self.terms.push_back((term, Position(0)));
-            self.open.names_a_term = true;
+            let gate = self.gate_after(&Gate::decided(Durability::Durable));
+            self.terms.push_back(Named { term, end: Position(0), gate });
+            self.open.new_terms.push(term);
+        }
+    }
+
+    /// Makes the open batch the second to name a term.
+    fn name_again(&mut self, term: Term) {
+        if let Some(index) = self.terms.iter().position(|named| named.term == term) {
+            self.terms[index].gate = self.gate_after(&self.terms[index].gate.clone());
+            (self.open.demand, self.open.follows_at_once) = (1, true);
         }
     }
 
     fn terms(&mut self, decisions: &Decisions) -> Terms {
-        self.terms.iter_mut().for_each(|(term, end)| *end = decisions.stored_below(*term).max(*end));
-        self.terms.iter().copied().collect()
+        self.terms.iter_mut().for_each(|named| named.end = decisions.stored_below(named.term).max(named.end));
+        self.terms.iter().map(|named| (named.term, named.end)).collect()
     }
 
     /// A gate that opens when the open position is stored, and all that `earlier` is waiting for.
@@ -270,15 +288,24 @@ impl Log {
 
     /// Records a prepare's decision in the next batch. This is only a hint for recovery, so it does not
     /// cause a batch to be sent.
-    pub fn note(&self, txn: TxnId, decision: Decision) {
-        self.state.lock().open.decisions.push((txn, decision));
+    pub fn note(&self, outcome: &Outcome, decision: Decision) {
+        let mut state = self.state.lock();
+        outcome.noted_at().get_or_init(|| state.next);
+        state.open.decisions.push((outcome.txn(), decision));
     }
 
-    /// Sends the decisions that have been noted, if no batch is due anyway.
-    pub fn send_notes(&self) {
-        if !self.state.lock().open.decisions.is_empty() {
-            self.confirm();
+    /// Opens once a stored batch says that the term of this commit is stored far enough to hold it. Any batch that
+    /// is sent from now on does.
+    pub fn speak_of(&self, commit: &Outcome) -> Gate {
+        match commit.noted_at().get().is_some_and(|&position| position < self.durable_below()) {
+            true => Gate::decided(Durability::Durable),
+            false => self.confirm(),
         }
+    }
+
+    /// Opens once two stored batches name the term of a prepare that has been sent.
+    pub fn names_twice(&self, term: Term) -> Option<Gate> {
+        self.state.lock().terms.iter().find(|named| named.term == term).map(|named| named.gate.clone())
     }
 
     pub fn stored_so_far(&self) -> Stored {
@@ -393,7 +420,7 @@ impl Log {
         if state.ended {
             return;
         }
-        let Open { entries, prepares, decisions, bytes, demand, waiting, names_a_term, .. } =
+        let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, .. } =
             mem::take(&mut state.open);
         let (position, stored, terms) = (state.next, state.stored(), state.terms(&self.decisions));
         assert!(position.0 < state.durable_below().0 + WINDOW, "a successor would not seal {position:?}");
@@ -417,9 +444,7 @@ impl Log {
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now });
-        if names_a_term {
-            (state.open.demand, state.open.follows_at_once) = (1, true);
-        }
+        new_terms.into_iter().for_each(|term| state.name_again(term));
         drop(state);
 
         let log = self.clone();
