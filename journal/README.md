@@ -213,6 +213,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md)
 - [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md)
 - [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md)
+- [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md)
+- [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md)
 - [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
 - [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)
 - [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md)
@@ -247,6 +249,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md)
 - [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md)
 - [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md)
+- [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md)
 - [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
 - [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md)
 - [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)

@@ -10,4 +10,4 @@ The handover also waited for that upload with no time limit, while nobody served
 
 **Fix.** A purge makes none while its database is being handed over. The manifest says that the purge is still owed, so the successor does it. It costs nothing.
 
-**Test.** `a_purge_publishes_nothing_after_the_snapshot_of_a_handover`.
+**Test.** `a_purge_publishes_nothing_after_the_snapshot_of_a_handover`, and the mistake `publish-after-handover` of `models/retention.py`.

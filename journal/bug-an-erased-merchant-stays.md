@@ -32,9 +32,4 @@ would send nearly all 4 TB again each half hour of month-end. So a value that is
 A copy that is purged ceases to share pages. To fit the wait into the two hours that we promise, the horizon lags by 15 minutes at most, where it was an hour: up to three more retention records an hour.
 An expiry that spares something makes a LIST and a GET for each pinned snapshot. The walk through unowned names reads the manifest of each that has only one. A manifest's head has one more field.
 
-**Still open,** each with a `known_bug_` test in `sim/tests/erasure.rs`.
-
-- *The last page of a long value* can end with bytes of a page that the same transaction freed, since SQLite neither zeroes such a page nor writes all of it. Only the value's cell says where it ends.
-  To find that cell among the written pages is to trust pages that may be free and stale, and a mistake there would zero live data. What is left is `secure_delete = ON`, with a second run for transactions that it makes too large.
-- *A repeated PUT of a page object that lands after the object has expired* stays until its database is next written. No wait is long enough for certain, so a cure must list every idle database for ever,
-  and an idle node is already at its bar of one request a second.
+**What this left** is in [a later fix](bug-erased-bytes-came-back.md): the last page of a long value, and a PUT that lands late.

@@ -13,6 +13,7 @@ chain back to the first manifest at or before it, and applying the entries up to
   not below the horizon, and that the confirmed owner still reads the moment from that manifest.
   If the source became a copy itself since that manifest, the pin goes on the next, whose entries say so.
 - A pin belongs to the copy as a page object does, and is deleted by the same rule.
+- In a *handover*, the successor stands on the owner's last snapshot. That owner publishes no more, but can still confirm.
 
 A deposed owner goes on publishing and expiring, but cannot commit or confirm. An abandoned manifest can land whenever
 its key is free. Pages and pins go the instant that they may, and manifests at any time after.
@@ -36,6 +37,7 @@ class Case(NamedTuple):
     snapshots: int
     expiries: int
     takeovers: int = 0
+    handovers: int = 0
     abandons: int = 0
     raises_retention: bool = False
     purges: bool = False  # Whether an owner publishes again though nothing has changed.
@@ -60,6 +62,8 @@ CASES = {
     "copy-abandoned": Case(("load y", "copy y x"), snapshots=1, expiries=1, takeovers=1, abandons=1),
     "copy-over-dropped": Case(("drop x", "copy y x", "drop y"), snapshots=2, expiries=2),
     "purge": Case(("load y",), snapshots=3, expiries=1, takeovers=1, purges=True),
+    "purge-handover": Case(("load y",), snapshots=3, expiries=2, handovers=1, purges=True),
+    "copy-handover": Case(("write y", "copy y x"), snapshots=2, expiries=1, handovers=1),
     "copy-purge": Case(("copy y x",), snapshots=3, expiries=2, purges=True),
     "restore-in-place": Case(("drop y", "copy y y"), snapshots=3, expiries=3),
 }
@@ -71,6 +75,7 @@ MISTAKES = {
     "no-nonce": ("abandoned", "a manifest names the one before it by its key alone"),
     "base-from-listing": ("takeover", "the base is chosen from a listing, and not from the chain"),
     "no-confirmation": ("takeover", "a deposed owner deletes"),
+    "publish-after-handover": ("purge-handover", "a purge publishes after the snapshot that the next lease names"),
     "expire-unpublished": ("abandoned-takeover", "an owner expires before it has a snapshot of its own"),
     "sweep-as-today": ("takeover", "an earlier epoch's upload is an orphan, unless a manifest has it as pages"),
     "no-sweep": ("abandoned-takeover", "only what older manifests own is deleted, and so no orphan"),
@@ -130,6 +135,7 @@ class Owner(NamedTuple):
     nonces: int = 0
     base: Manifest | None = None  # These two are set while it expires.
     pinned: frozenset | None = None
+    has_handed_over: bool = False
 
 
 class Copy(NamedTuple):
@@ -280,6 +286,11 @@ class Model:
             yield from self.expire(state, owner)
         for shard in self.shards if state.left.takeovers else ():
             yield f"{shard} is taken over", with_owner(spend(state, "takeovers"), successor(state, shard))
+        for owner in (current(state, shard) for shard in self.shards) if state.left.handovers else ():
+            if has_published(owner) and not owner.entries:
+                after = with_owner(spend(state, "handovers"), owner._replace(has_handed_over=True))
+                heir = Owner(owner.shard, owner.epoch + 1, owner.newest)
+                yield f"{owner.shard} is handed over", with_owner(after, heir)
 
     def clients(self, state):
         if not state.left.script:
@@ -342,6 +353,8 @@ class Model:
             yield f"{manifest.key} is deleted", state._replace(manifests=state.manifests - {manifest})
 
     def snapshot(self, state, owner):
+        if owner.has_handed_over and self.mistake != "publish-after-handover":
+            return
         if not owner.entries and (has_published(owner) and not state.left.purges or not owner.newest):
             return
         for rewrites in (False, True) if applied(image_of(owner.newest), owner.entries).rows else (False,):
@@ -378,7 +391,7 @@ class Model:
                         yield f"{name} takes {base.key} as its base", after
         elif owner.pinned is None:
             yield f"{name} lists the pins", with_owner(state, owner._replace(pinned=self.pinned(state, owner)))
-        elif owner == current(state, owner.shard) or self.mistake == "no-confirmation":
+        elif owner == current(state, owner.shard) or owner.has_handed_over or self.mistake == "no-confirmation":
             garbage = self.garbage(state, owner, owner.base, owner.pinned)
             after = state._replace(objects=state.objects - garbage, doomed=state.doomed | garbage)
             after = with_owner(after, owner._replace(base=None, pinned=None))

@@ -10,13 +10,16 @@ use std::{
 use anyhow::{Context, ensure};
 use bucket::Bucket;
 use host::{Host, Tcp, units};
-use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning};
+use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, until_heartbeat};
+use protocol::keys;
 use tokio::net::TcpListener;
 
 use crate::{allocator, audit::Keeper, http, location::Location, process::stop_signal};
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
+/// A node whose heartbeat stands still for this long has lost its lease.
+const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(15);
 /// For logins, monitors, peers and the bucket together.
 const OTHER_FILES: usize = 3072;
 const FEWEST_SEATS: usize = 1024;
@@ -221,12 +224,28 @@ impl Args {
 /// If it holds a backup, that becomes the cluster.
 async fn adopt(host: &Host, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
     bucket.probe().await.map_err(anyhow::Error::msg)?;
+    refuse_a_lost_key(host, bucket).await?;
     let target = Target::new(host, bucket);
     let (format, key, backup) =
         tokio::join!(bucket.adopt_format(), ClusterKey::adopt(bucket), target.prepare_to_serve());
     format.map_err(anyhow::Error::msg)?;
     backup?;
     Ok(key?)
+}
+
+/// With a new key, we and the nodes that are running would refuse each other. If none is, a new one does no harm.
+async fn refuse_a_lost_key(host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
+    // A node stores the key before its first heartbeat, so we look in the other order.
+    let has_marks = bucket.first(keys::NODES, |key| keys::parse_mark(key).is_some()).await.is_some();
+    if has_marks && bucket.get(ClusterKey::OBJECT).await.is_none() {
+        let is_running = host.timeout(HEARTBEAT_PATIENCE, until_heartbeat(host, bucket)).await.is_some();
+        ensure!(
+            !is_running || bucket.get(ClusterKey::OBJECT).await.is_some(),
+            "object {} is missing, and nodes are running with it: restore it, or stop them all first",
+            ClusterKey::OBJECT
+        );
+    }
+    Ok(())
 }
 
 fn read_tls(chain: &Path, key: &Path) -> anyhow::Result<front::Tls> {

@@ -221,7 +221,7 @@ impl Incarnation {
         host.duty(self.watchdog.clone().run(handicap.stall, move || !shards.is_empty()));
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
-        host.duty(UnownedShards::new(&cx, &self.shards).keep_opening());
+        host.duty(UnownedShards::new(&cx, &self.recovery, &self.shards).keep_opening());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick(cx, handicap.is_cut_off));
         host.duty(self.clone().balance_memory());

@@ -21,10 +21,11 @@ use futures::future::join_all;
 use host::Set;
 
 use crate::{
-    PageError, Past,
+    PageError, PageStore, Past,
     cache::Shelf,
     chain::Stretch,
     changes::Stamp,
+    image::Generation,
     manifest::{self, LANES, Manifest, Root, SnapshotName},
     pin::{self, Pinned, What, pin_of_receipt},
     snapshot::Snapshot,
@@ -83,10 +84,10 @@ impl Expiry {
 }
 
 impl Base {
-    /// Whether any manifest is older.
-    pub async fn has_predecessor(&self) -> bool {
-        let Some(base) = &self.snapshot else { return false };
-        !base.older_manifests().await.is_empty()
+    /// Whether anything would be garbage if we had published, or would be spared only for a pin.
+    pub async fn has_leftovers(&self) -> Result<bool, PageError> {
+        let Some(base) = &self.snapshot else { return Ok(false) };
+        Ok(!base.older_manifests().await.is_empty() || base.has_unneeded_uploads(&*base.root().await?).await)
     }
 
     /// There is none unless we have published. It spares what forks have [pinned](crate::pin), and the snapshots that
@@ -169,7 +170,23 @@ impl Past {
     }
 }
 
+impl PageStore {
+    /// Whether a shard whose only manifest is this one needs an owner, to purge it or to delete an upload that came late.
+    /// Caches nothing.
+    pub async fn needs_cleaning(self: &Arc<Self>, prefix: &str, only: &Listed) -> Result<bool, PageError> {
+        let head = self.read_head(&only.key, manifest::guess_head(only.size), Urgency::Bulk).await?;
+        let (manifest, shelf) = (Manifest::decode(&only.key, &head)?, self.shelf(prefix, Default::default()));
+        let snapshot = Snapshot::new(&shelf, &manifest, head.len() as u32, Generation::next());
+        Ok(manifest.root.holds_deleted || snapshot.has_unneeded_uploads(&manifest.root).await)
+    }
+}
+
 impl Snapshot {
+    async fn has_unneeded_uploads(&self, root: &Root) -> bool {
+        let needed: Set<_> = owned_by(root, &self.shelf.prefix).collect();
+        self.uploads_below_floor(root).await.iter().any(|key| !needed.contains(key))
+    }
+
     async fn older_manifests(&self) -> Vec<(SnapshotName, Listed)> {
         let Shelf { store, prefix, .. } = &*self.shelf;
         let listing = store.background().list(&manifest::folder(prefix), Some(&self.key())).await;

@@ -16,15 +16,12 @@ use std::{
     ops::Range,
 };
 
-use bucket::Listed;
-
 use crate::{
-    Image, PageError, PageStore, btree,
+    Image, PageError, btree,
     cache::Shelf,
     image::Version,
-    manifest::{self, Manifest, Object, ObjectNumber, Root},
+    manifest::{Object, ObjectNumber, Root},
     page::{Header, PAGE_SIZE, Page, PageNumber, ZEROS, number_at, set_number},
-    store::Urgency,
 };
 
 /// Where the header holds the mark, which is zero until the first deletion. SQLite reserves these bytes.
@@ -207,13 +204,5 @@ impl Image {
             }
         }
         Ok(version.map(Image::from))
-    }
-}
-
-impl PageStore {
-    /// Whether a listed manifest may hold deleted rows. Caches nothing.
-    pub async fn holds_deleted(&self, Listed { key, size, .. }: &Listed) -> Result<bool, PageError> {
-        let head = self.read_head(key, manifest::guess_head(*size), Urgency::Bulk).await?;
-        Ok(Manifest::decode(key, &head)?.root.holds_deleted)
     }
 }

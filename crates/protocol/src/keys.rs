@@ -34,7 +34,7 @@ const WITNESS: &str = "!witness";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
 /// so a log's segments are spread over this many.
-pub(crate) const SEGMENT_PREFIXES: u64 = 4;
+const SEGMENT_PREFIXES: u64 = 4;
 
 fn folder(kind: &str, owner: IncarnationId, variant: u64) -> String {
     format!("{}/{kind}/{owner}/", spread(format!("{kind}{owner}{variant}")))
@@ -118,8 +118,12 @@ pub(crate) fn milestone(writer: IncarnationId, position: Position) -> String {
     numbered(milestones(writer), position.0)
 }
 
-pub(crate) fn segments(writer: IncarnationId, variant: u64) -> String {
+fn segments(writer: IncarnationId, variant: u64) -> String {
     folder("segment", writer, variant)
+}
+
+pub(crate) fn segment_folders(writer: IncarnationId) -> impl Iterator<Item = String> {
+    (0..SEGMENT_PREFIXES).map(move |variant| segments(writer, variant))
 }
 
 pub(crate) fn segment(writer: IncarnationId, id: u64) -> String {
@@ -158,6 +162,11 @@ pub fn snapshots(id: &ShardId) -> String {
 /// The prefixes under which all shards lie.
 pub fn shard_folders() -> impl Iterator<Item = String> {
     (0..=u8::MAX).map(|hash| format!("{hash:02x}/db/"))
+}
+
+/// The prefixes of the batches and the segments whose hash is that of one of [`shard_folders`].
+pub(crate) fn logs_beside(folder: &str) -> [String; 2] {
+    ["/log/", "/segment/"].map(|kind| folder.replace("/db/", kind))
 }
 
 /// The shard that a key under one of [`shard_folders`] belongs to.

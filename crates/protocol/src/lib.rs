@@ -53,5 +53,5 @@ pub use stored::Stored;
 pub use tuning::Tuning;
 pub use wal::{
     Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,
-    Tip,
+    Tip, expect_snapshots,
 };

@@ -259,20 +259,62 @@ fn a_pin_whose_receipt_was_lost_is_not_taken_for_a_late_one() {
     });
 }
 
-/// Nobody lists a database's objects again until its name is next written to.
+/// It lands once, and again much later, when it may stay for longer too. Its owner lives on, or dies before or after, and nobody asks for the name.
 #[test]
-#[should_panic(expected = "the late upload stays")]
-fn known_bug_a_late_upload_outlives_its_database() {
-    with_a_short_retention(async |cluster| {
-        run(cluster, &[&payments(5000)]).await;
-        let upload = cluster.bucket.keys("/pages/").remove(0);
-        run(cluster, &["DROP DATABASE shop"]).await;
-        let_history_expire(cluster).await;
-        assert!(cluster.bucket.keys("/pages/").is_empty());
-        cluster.bucket.plant(&upload);
-        let_history_expire(cluster).await;
-        assert!(cluster.bucket.keys("/pages/").is_empty(), "the late upload stays");
-    });
+fn a_late_upload_does_not_outlive_its_database() {
+    for (folder, restarts) in
+        ["/pages/", "/shop/image/"].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
+    {
+        with_a_short_retention(async |cluster| {
+            run(cluster, &[&payments(5000)]).await;
+            cluster.sleep(60 * SECOND).await;
+            let upload = cluster.bucket.keys(folder).remove(0);
+            run(cluster, &["DROP DATABASE shop"]).await;
+            let_history_expire(cluster).await;
+            assert!(cluster.bucket.keys(&upload).is_empty());
+            if restarts == 1 {
+                restart(cluster).await;
+                cluster.sleep(100 * SECOND).await;
+            }
+            for patience in [300, 900] {
+                cluster.bucket.plant(&upload);
+                if restarts == 2 {
+                    restart(cluster).await;
+                }
+                cluster.sleep(patience * SECOND).await;
+                assert!(
+                    cluster.bucket.keys(&upload).is_empty(),
+                    "the late upload stays: {upload}, {restarts}"
+                );
+            }
+        });
+    }
+}
+
+/// Its writer lives on, or its log has been collected.
+#[test]
+fn a_late_batch_or_segment_does_not_outlive_its_database() {
+    for (folder, restarts) in ["/log/", "/segment/"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        with_a_short_retention(async |cluster| {
+            run(cluster, &[&payments(0)]).await;
+            assert!(cluster.until(5 * SECOND, async || is_in(cluster, folder)).await);
+            let mut late = cluster.bucket.content();
+            late.retain(|key, _| key.contains(folder));
+            run(cluster, &["DROP DATABASE shop"]).await;
+            if restarts {
+                restart(cluster).await;
+            }
+            let_history_expire(cluster).await;
+            assert!(!is_in(cluster, ""));
+            late.extend(cluster.bucket.content());
+            cluster.bucket.restore(&late);
+            assert!(is_in(cluster, ""));
+            cluster.sleep(3600 * SECOND).await;
+            assert!(!is_in(cluster, ""), "the late object stays: {folder}, {restarts}");
+            restart(cluster).await;
+            assert_eq!(ask(cluster, "SELECT cents FROM mill.balance").await, "100");
+        });
+    }
 }
 
 fn with_a_copy(story: impl AsyncFnOnce(&Cluster)) {

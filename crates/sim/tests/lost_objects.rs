@@ -147,8 +147,12 @@ async fn spread_over_two_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], 
     ([0, 1].map(on), [0, 1].map(log), compaction)
 }
 
-async fn pay(cluster: &Cluster, [payer, payee]: &[String; 2]) -> String {
-    ask(cluster, &PAYMENT.replace("shop", payer).replace("mill", payee)).await
+fn payment([payer, payee]: &[String; 2]) -> String {
+    format!("UPDATE {payer}.balance SET cents = cents - 30; UPDATE {payee}.balance SET cents = cents + 30")
+}
+
+async fn pay(cluster: &Cluster, names: &[String; 2]) -> String {
+    ask(cluster, &payment(names)).await
 }
 
 /// The same, and the first of those databases then pays the second.
@@ -305,22 +309,40 @@ fn a_lost_last_prepare_halves_no_payment_whose_decision_is_late() {
     assert!(named > 0);
 }
 
-/// The proposal comes after its sequencer has told recovery all that it had listed.
+/// Its coordinator is paused while the votes come in, and proposes it after the sequencer has told recovery all that it had listed.
 #[test]
 fn a_lost_last_prepare_halves_no_payment_that_is_proposed_late() {
-    for slow in 0..2 {
-        on_the_first_of(2, 3600 * SECOND, async |cluster| {
-            let (names, logs, _compaction) = pay_across_nodes(cluster).await;
-            let before = cluster.bucket.keys(&logs[1 - slow]);
-            let late = cluster.traps.stall(Point::before(Verb::Create, &logs[slow]));
-            let mut payment = pin!(pay(cluster, &names));
-            select(&mut payment, pin!(cluster.sleep(SECOND / 10))).await;
-            cluster.kill(1 - slow);
-            let prepare = cluster.bucket.keys(&logs[1 - slow]).pop().unwrap();
-            assert!(!before.contains(&prepare) && cluster.bucket.lose(&prepare));
+    for (turn, delay) in (1..3).flat_map(|turn| (0..4).map(move |delay| (turn, delay))) {
+        on_the_first_of(3, 3600 * SECOND, async |cluster| {
+            cluster.sleep(delay * SECOND).await;
+            cluster.join(2).await;
+            let more = Vec::from_iter((0..30).map(|number| format!("more{number}")));
+            for name in &more {
+                assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
+            }
+            let (.., compaction) = pay_across_nodes(cluster).await;
+            let writer = |node| cluster.status(node).unwrap().incarnation.to_string();
+            let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+            let sequencer = cluster.machines().find(|&node| decision.contains(&writer(node))).unwrap();
+            let (coordinator, voter) = ((sequencer + turn) % 3, (sequencer + 2 * turn) % 3);
+            let on = |node| more.iter().find(|name| cluster.owner_of(name) == Some(node)).unwrap().clone();
+            let (names, log) = ([coordinator, voter].map(on), format!("/log/{}/", writer(voter)));
+            assert_eq!(pay(cluster, &names).await, "");
             cluster.sleep(SECOND / 5).await;
-            drop((late, _compaction));
-            cluster.join(1 - slow).await;
+
+            let stored = cluster.traps.freeze(Point::after(Verb::Create, "/log/").by(coordinator));
+            let payment = payment(&names);
+            let mut connection = cluster.log_in(sequencer).await.unwrap();
+            let mut paying = pin!(connection.query(&payment));
+            select(&mut paying, pin!(stored.sprung())).await;
+            cluster.sleep(SECOND / 5).await;
+            cluster.kill(voter);
+            let prepare = cluster.bucket.keys(&log).pop().unwrap();
+            cluster.bucket.lose(&prepare);
+            drop(compaction);
+            cluster.sleep(2 * SECOND).await;
+            cluster.wake(coordinator);
+            cluster.join(voter).await;
             cluster.sleep(5 * SECOND).await;
             is_named_or_whole(cluster, &names, &prepare).await;
         });
@@ -634,6 +656,48 @@ fn whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_b
             assert_eq!(ask(cluster, "SHOW bucketbound.retention").await, "30 days", "without {key}");
             cluster.kill(0);
             cluster.sleep(SECOND).await;
+        }
+    });
+}
+
+/// A node is started on it at once, or after one more backup, which must not build on a moment that the target has left.
+#[test]
+fn whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object() {
+    on_one_node(20 * SECOND, async |cluster| {
+        let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+        let notes = "CREATE TABLE shop.notes AS SELECT md5(n::text) FROM generate_series(1, 5000) n";
+        for change in [notes, PAYMENT, "CREATE DATABASE farm TEMPLATE mill"] {
+            assert_eq!(ask(cluster, change).await, "");
+            assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        }
+        assert_eq!(pay(cluster, &["mill", "farm"].map(String::from)).await, "");
+        let whole = target.content();
+        let cases = [(true, false), (true, true), (false, false), (false, true)];
+        for (key, (is_lost, backs_up)) in whole.keys().flat_map(|key| cases.map(|case| (key, case))) {
+            target.restore(&whole);
+            if is_lost {
+                _ = target.lose(key)
+            } else {
+                target.plant(key)
+            }
+            let has_moved_on = backs_up && matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true));
+            let content = target.content();
+            for (query, right) in [
+                (BALANCE, ["70"; 2]),
+                ("SELECT cents FROM mill.balance", ["130", "100"]),
+                ("SELECT cents FROM farm.balance", ["130", "160"]),
+                ("SELECT count(DISTINCT md5) FROM shop.notes", ["5000"; 2]),
+            ] {
+                target.restore(&content);
+                match restore(cluster, &target, &[query.into()]).await {
+                    Ok(heard) => assert_eq!(heard, [right[usize::from(has_moved_on)]], "without {key}"),
+                    Err(error) => {
+                        let is_named = error.contains("XX001") && error.contains(folder(key));
+                        assert!(is_named && !key.starts_with("cluster/"), "without {key}: {error}")
+                    }
+                }
+                cluster.sleep(SECOND).await;
+            }
         }
     });
 }

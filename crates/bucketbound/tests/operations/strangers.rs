@@ -126,3 +126,27 @@ async fn a_bucket_of_another_format_is_refused_by_nodes_and_tools() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_lost_key_is_replaced_only_when_no_node_runs_with_it_and_a_lost_format_at_once() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 2, &[])).await?;
+    let bucket = bucket_of(&cluster)?;
+    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 7 AS a")
+        .await?;
+    bucket.delete(vec![FORMAT_KEY.into()]).await;
+    assert!(complaint(&cluster, &["verify"]).await?.contains(FORMAT_KEY));
+    cluster.node(0).restart(Cache::Kept).await?;
+    assert!(bucket.get(FORMAT_KEY).await.is_some());
+
+    bucket.delete(vec![ClusterKey::OBJECT.into()]).await;
+    let refusal = cluster.node(0).restart(Cache::Kept).await.unwrap_err().to_string();
+    assert!(refusal.contains(ClusterKey::OBJECT), "{refusal}");
+    cluster.node(1).restart(Cache::Kept).await?;
+    assert_eq!(ask(&mut connect(&cluster, 1).await?, "SELECT a FROM shop.t").await, "7");
+
+    bucket.put(ClusterKey::OBJECT, "damaged".into()).await;
+    let refusal = cluster.node(1).restart(Cache::Kept).await.unwrap_err().to_string();
+    assert!(refusal.contains(ClusterKey::OBJECT), "{refusal}");
+    Ok(())
+}

@@ -30,6 +30,8 @@ pub struct Bid {
     pub hold: Token,
     pub wait: Wait,
     pub coordinator: IncarnationId,
+    /// The term that the prepare will probably be in.
+    pub term: Option<Term>,
 }
 
 /// The prepare is durable.

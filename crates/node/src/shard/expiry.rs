@@ -1,7 +1,8 @@
 //! Deleting the history that has passed the horizon. [`pages::Expiry`] says what that is, and this says when.
 //!
 //! We go round our shards 24 times in a retention, and at least hourly. A shard with nothing to expire costs no
-//! request. The horizon moves only when that frees something, and it is a round or a quarter of an hour behind.
+//! request, but for a rare look for what has [landed late](gap_before_look). The horizon moves only when that frees
+//! something, and it is a round or a quarter of an hour behind.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,6 +32,15 @@ const LOOK_AGAIN: Duration = Duration::from_secs(10);
 /// We are told when the retention changes, but may not have heard. Going by an old one is never unsafe, because we
 /// cannot move the horizon without finding out.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
+
+/// Few PUTs are on their way for longer.
+const SHORTEST_GAP: Duration = Duration::from_secs(60);
+
+/// A repeated PUT can land after its object has been deleted, and no wait is long enough for certain. So we look again
+/// for ever, and double the gap each time: what lands late stays about as long again, and the looks soon cost nothing.
+pub(super) fn gap_before_look(retention: Duration, earlier_looks: u32) -> Duration {
+    retention.clamp(SHORTEST_GAP, 24 * LONGEST_ROUND) * (1 << earlier_looks.min(16))
+}
 
 /// Takes our shards in turn, and deletes what no readable moment needs.
 pub struct Expirer {
@@ -117,9 +127,10 @@ impl Expirer {
                 false
             }
         };
-        if !is_done {
-            shard.state.lock().expires.retry_at = Some(self.host.now() + LOOK_AGAIN);
-        }
+        let (period, mut state) = (self.shared.retention.known().period, shard.state.lock());
+        let gap = if is_done { gap_before_look(period, state.expires.finished) } else { LOOK_AGAIN };
+        state.expires.retry_at = Some(self.host.now() + gap);
+        state.expires.finished += u32::from(is_done);
     }
 
     /// Returns whether nothing is left that is older than the horizon's snapshot.
@@ -128,7 +139,7 @@ impl Expirer {
         let is_inherited = expiry.is_inherited();
         let base = expiry.base(horizon.0).await?;
         base.lasts_until.inspect(|&stamp| shard.state.lock().expires.expect_at(Timestamp(stamp)));
-        if is_inherited && base.has_predecessor().await {
+        if is_inherited && base.has_leftovers().await? {
             self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
             return Ok(false);
         }

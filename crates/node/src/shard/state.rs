@@ -130,8 +130,10 @@ impl State {
 pub struct Expires {
     /// Once the horizon has reached this.
     pub at: Option<Timestamp>,
-    /// Or at this time, since the last expiry could not finish.
+    /// Or at this time, since the last expiry could not finish, or a repeated PUT may have landed after it.
     pub retry_at: Option<Instant>,
+    /// How many expiries in a row have finished since the horizon last made one due.
+    pub finished: u32,
     /// How many pins we have [vouched](crate::txn::lending::Lending::vouch) for.
     pub vouches: u64,
 }
@@ -147,7 +149,8 @@ impl Expires {
 
     /// If it is due, the caller must say when it is next.
     pub fn take_if_due(&mut self, horizon: Timestamp, now: Instant) -> bool {
-        self.at.take_if(|at| *at <= horizon).is_some() | self.retry_at.take_if(|at| *at <= now).is_some()
+        let is_reached = self.at.take_if(|at| *at <= horizon).inspect(|_| self.finished = 0).is_some();
+        is_reached | self.retry_at.take_if(|at| *at <= now).is_some()
     }
 }
 

@@ -3,16 +3,20 @@
 //! Only an owner expires history, and a shard gets one only when it is asked for. So a database that was dropped just
 //! before its node died would stay in the bucket for ever. After each change of membership, every node therefore walks
 //! slowly through the names, and opens those of its own that have more than one snapshot, or owe a purge.
+//!
+//! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for uploads
+//! that nothing needs, and for what has landed in a log since that was collected.
 
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
 use futures::{StreamExt, stream};
-use host::Host;
-use protocol::{Members, ShardId, keys};
+use host::{Host, Instant};
+use protocol::{IncarnationId, Members, ShardId, keys};
 
-use super::open::Shards;
+use super::{expiry::gap_before_look, open::Shards};
 use crate::{
+    cluster::recovery::Recovery,
     rpc::refusal::Refusal,
     shared::{Context, Shared},
 };
@@ -28,29 +32,35 @@ pub struct UnownedShards {
     shared: Arc<Shared>,
     host: Host,
     bucket: Bucket,
+    me: IncarnationId,
     members: Arc<Members>,
+    recovery: Arc<Recovery>,
     shards: Arc<Shards>,
 }
 
 impl UnownedShards {
-    pub fn new(cx: &Context, shards: &Arc<Shards>) -> Self {
+    pub fn new(cx: &Context, recovery: &Arc<Recovery>, shards: &Arc<Shards>) -> Self {
         Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             bucket: cx.bucket.for_class(Class::Background),
+            me: cx.me,
             members: cx.members.clone(),
+            recovery: recovery.clone(),
             shards: shards.clone(),
         }
     }
 
-    /// While no node comes or goes, no shard can lose its owner, and this sends nothing.
+    /// While no node comes or goes, no shard can lose its owner, and this sends ever less.
     pub async fn keep_opening(self) {
-        let mut walked = None;
+        let (mut walked, mut repeats, mut repeat_at) = (None, 0, Instant::default());
         loop {
             self.host.sleep(REST).await;
             let roster = self.members.roster();
             let membership = Some((roster.changed_at, Vec::from_iter(roster.live.keys().copied())));
-            if walked != membership && self.walk().await {
+            if (walked != membership || self.host.now() >= repeat_at) && self.walk().await {
+                repeats = if walked == membership { repeats + 1 } else { 0 };
+                repeat_at = self.host.now() + gap_before_look(self.shared.retention.known().period, repeats);
                 walked = membership;
             }
         }
@@ -66,7 +76,8 @@ impl UnownedShards {
         for folder in folders {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);
-            let (mut ids, ()) = tokio::join!(biased; protocol::shards_in(&self.bucket, folder), pace);
+            let names = protocol::shards_in(&self.bucket, folder.clone());
+            let (mut ids, (), ()) = tokio::join!(biased; names, self.sweep_logs(&folder), pace);
             ids.retain(|id| self.shards.is_home_of_closed(id));
             let visits = stream::iter(ids).map(|id| self.visit(id)).buffer_unordered(SHARDS_AT_ONCE);
             is_complete &= !visits.collect::<Vec<_>>().await.contains(&false);
@@ -74,11 +85,20 @@ impl UnownedShards {
         is_complete
     }
 
+    /// Each folder's logs are for one node.
+    async fn sweep_logs(&self, folder: &str) {
+        let roster = self.members.roster();
+        if roster.home(&ShardId(folder.into()), |_| true) == Some(self.me) {
+            let is_listed = |node| roster.live.contains_key(&node) || roster.gone.contains(&node);
+            self.recovery.logs.collect_again(folder, is_listed).await;
+        }
+    }
+
     /// Returns false if it is worth another try.
     async fn visit(&self, id: ShardId) -> bool {
         let has_history = match &self.bucket.list_page(&keys::snapshots(&id), None, 2).await[..] {
             [] => false,
-            [only] => self.shared.pages.holds_deleted(only).await.unwrap_or(false),
+            [only] => self.shared.pages.needs_cleaning(&keys::shard(&id), only).await.unwrap_or(false),
             _ => true,
         };
         !has_history || !matches!(self.shards.open(&id, false, false, true).await, Err(Refusal::Retry(_)))

@@ -304,7 +304,7 @@ impl Locking {
 
     fn bid(&self, plan: &Plan, index: usize, locks: &Locks, wait: Wait) -> Bid {
         let (part, hold) = (plan.parts[index].clone(), locks.token(index));
-        Bid { part, goal: plan.goal, hold, wait, coordinator: self.me }
+        Bid { part, goal: plan.goal, hold, wait, coordinator: self.me, term: self.sequencing.term() }
     }
 
     /// We give a silent owner up sooner than its link does, since the locks that we hold keep others waiting.

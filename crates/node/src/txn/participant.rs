@@ -85,6 +85,7 @@ impl Participant {
 
     /// Does the part's slow work with no lock, and keeps the result for [`Self::lock`].
     pub async fn rehearse(&self, shard: &Shard, bid: Bid) -> Result<Reply, Refusal> {
+        bid.term.inspect(|&term| self.log.name_ahead(term));
         // Slow work under the lock is about to move the tip, and our coordinator could not wait for it later.
         let began = self.host.now();
         if shard.is_held_slowly() {
@@ -101,6 +102,7 @@ impl Participant {
         let mut job =
             self.holds.take_rehearsal(bid.hold).unwrap_or_else(|| Job::to_prepare(&bid.part, bid.goal));
         job.has_rehearsed |= place.leads;
+        bid.term.filter(|_| place.leads).inspect(|&term| self.log.name_ahead(term));
         // A transaction is let in once, and never while it holds a lock.
         let _admitted = match bid.wait.is_first() && !job.has_rehearsed {
             true => self.admit(&bid).await?,

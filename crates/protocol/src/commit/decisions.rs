@@ -40,41 +40,49 @@ fn usual_deadline(bucket: &Bucket) -> Duration {
 
 /// A handle on a transaction's decision, which may not be known yet.
 #[derive(Clone)]
-pub struct Outcome(Arc<(TxnId, SetOnce<Decision>, Instant, OnceLock<Voters>, OnceLock<Position>)>);
+pub struct Outcome(Arc<Watched>);
+
+struct Watched {
+    txn: TxnId,
+    decision: SetOnce<Decision>,
+    since: Instant,
+    voters: OnceLock<Voters>,
+    noted_at: OnceLock<Position>,
+}
 
 /// The nodes whose logs have a transaction's prepares.
 type Voters = Arc<[IncarnationId]>;
 
 impl Outcome {
     pub fn txn(&self) -> TxnId {
-        self.0.0
+        self.0.txn
     }
 
     pub fn get(&self) -> Option<Decision> {
-        self.0.1.get().copied()
+        self.0.decision.get().copied()
     }
 
     /// When this node began to wait for the decision.
     fn since(&self) -> Instant {
-        self.0.2
+        self.0.since
     }
 
     /// For a voter, so that its log can name the others.
     pub fn set_voters(&self, voters: Voters) {
-        let _ = self.0.3.set(voters);
+        let _ = self.0.voters.set(voters);
     }
 
     pub(crate) fn voters(&self) -> &[IncarnationId] {
-        self.0.3.get().map_or(&[], |voters| voters)
+        self.0.voters.get().map_or(&[], |voters| voters)
     }
 
     /// The position of our log that first notes the decision.
     pub(crate) fn noted_at(&self) -> &OnceLock<Position> {
-        &self.0.4
+        &self.0.noted_at
     }
 
     pub async fn wait(&self) -> Decision {
-        *self.0.1.wait().await
+        *self.0.decision.wait().await
     }
 }
 
@@ -218,13 +226,9 @@ impl Decisions {
             return watched.outcome.clone();
         }
         let known = state.get(txn);
-        let outcome = Outcome(Arc::new((
-            txn,
-            SetOnce::new_with(known),
-            self.host.now(),
-            OnceLock::new(),
-            OnceLock::new(),
-        )));
+        let (decision, since, (voters, noted_at)) =
+            (SetOnce::new_with(known), self.host.now(), Default::default());
+        let outcome = Outcome(Arc::new(Watched { txn, decision, since, voters, noted_at }));
         if known.is_none() {
             state.in_doubt.insert(txn, InDoubt { outcome: outcome.clone(), is_inherited: false });
             if state.in_doubt.len() == 1 {
@@ -250,7 +254,10 @@ impl Decisions {
         let watched = state.in_doubt.remove(&txn);
         drop(state);
         if let Some(watched) = watched {
-            assert!(watched.outcome.0.1.set(decision).is_ok(), "{txn:?} was in doubt after its decision");
+            assert!(
+                watched.outcome.0.decision.set(decision).is_ok(),
+                "{txn:?} was in doubt after its decision"
+            );
         }
     }
 

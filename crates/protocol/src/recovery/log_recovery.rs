@@ -110,7 +110,7 @@ impl LogRecovery {
         let sealed = known.values().filter_map(|(slot, _)| slot.get()?.as_ref().ok());
         let holders = sealed.filter_map(|sealed| Some((sealed.writer, *sealed.holdings.get(shard)?)));
         let last = holders.max_by_key(|(_, holding)| holding.epoch);
-        // A bound says that the shard has had a later holder.
+        // A bound does not say which snapshot to read, and mostly that the shard has had a later holder.
         last.filter(|(_, holding)| !holding.snapshot.is_some_and(SnapshotId::is_bound))
     }
 
@@ -377,22 +377,41 @@ impl LogRecovery {
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
         }
-        // Batches among the seals can go. Their writer has sent them already, so a retry that finds its key free
-        // again confirms nothing new, and acknowledges only what we have recovered.
-        let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
-        let seal_size = seal_body().len() as u64;
-        let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
-        for folder in (0..keys::SEGMENT_PREFIXES)
-            .map(|variant| keys::segments(writer, variant))
-            .chain([keys::log(writer), keys::milestones(writer)])
-        {
-            let ours =
-                bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());
-            let garbage = ours.filter(is_garbage);
-            bucket.delete(garbage.map(|object| object.key).collect()).await;
-        }
+        delete_all_but_seals(bucket, writer, position).await;
         self.forget(writer);
         commit::log::trim(bucket, &keys::terms(writer)).await;
         Ok(())
+    }
+
+    /// Deletes what has landed in logs since they were collected, among those whose hash is that of a folder of shards.
+    /// Writers that are `listed` as members are passed over, to save requests.
+    pub async fn collect_again(&self, folder: &str, is_listed: impl Fn(IncarnationId) -> bool) {
+        let (bucket, mut writers) = (&self.bucket.for_class(Class::Background), BTreeSet::new());
+        for prefix in keys::logs_beside(folder) {
+            let listed = bucket.list(&prefix, None).await;
+            let objects = listed.iter().filter(|object| object.size != seal_body().len() as u64);
+            writers.extend(objects.filter_map(|object| Some(keys::parse(&object.key)?.1)));
+        }
+        for writer in writers.into_iter().filter(|&writer| !is_listed(writer)) {
+            if let Ok(point) = truncation::newest(bucket, writer).await
+                && point.sealed_index.is_some_and(|chunks| chunks.is_empty())
+            {
+                delete_all_but_seals(bucket, writer, point.position).await;
+            }
+        }
+    }
+}
+
+/// For a log whose newest truncation point is a final one at `position`, and names no entries.
+async fn delete_all_but_seals(bucket: &Bucket, writer: IncarnationId, position: Position) {
+    // Batches among the seals can go. Their writer has sent them already, so a retry that finds its key free
+    // again confirms nothing new, and acknowledges only what we have recovered.
+    let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
+    let seal_size = seal_body().len() as u64;
+    let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
+    for folder in keys::segment_folders(writer).chain([keys::log(writer), keys::milestones(writer)]) {
+        let ours = bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());
+        let garbage = ours.filter(is_garbage);
+        bucket.delete(garbage.map(|object| object.key).collect()).await;
     }
 }

@@ -122,10 +122,9 @@ fn lost(writer: IncarnationId, start: Position, batches: &[Arc<Batch>], gap: Pos
 
 /// Whether the log's first position has been deleted. No segment is made before that position is taken.
 async fn was_truncated(bucket: &Bucket, writer: IncarnationId) -> bool {
-    let has_segment = async |variant| {
-        bucket.first(&keys::segments(writer, variant), |key| keys::parse(key).is_some()).await.is_some()
-    };
-    join_all((0..keys::SEGMENT_PREFIXES).map(has_segment)).await.contains(&true)
+    let has_segment =
+        async |folder: String| bucket.first(&folder, |key| keys::parse(key).is_some()).await.is_some();
+    join_all(keys::segment_folders(writer).map(has_segment)).await.contains(&true)
         && bucket.get(&keys::position(writer, Position(0))).await.is_none()
 }
 

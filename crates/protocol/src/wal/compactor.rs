@@ -9,12 +9,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
+use futures::future::join_all;
 use host::{Host, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
     entry::Batch,
+    gate::Durability,
     log::Log,
     segment::{self, Frames, SegmentName},
     truncation::{Holding, Holdings, TruncationPoint, milestone},
@@ -29,6 +31,8 @@ use crate::{
 const MERGE: usize = 4;
 /// Segments at this level are never merged again.
 const TOP_LEVEL: u8 = 2;
+/// A sweep takes five LISTs, and an erasure may take two hours.
+const SWEEP_EVERY: Duration = Duration::from_secs(3600);
 
 struct Segment {
     name: SegmentName,
@@ -75,9 +79,15 @@ impl Compactor {
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
         let writer = self.log.writer();
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
+        let mut sweep_at = self.host.now() + SWEEP_EVERY;
         loop {
             tokio::select! {
                 biased;
+                () = self.host.sleep_until(sweep_at) => {
+                    self.sweep(&point).await;
+                    sweep_at = self.host.now() + SWEEP_EVERY;
+                    continue;
+                }
                 () = self.log.grown() => {}
                 () = self.holdings_changed.notified() => {}
             }
@@ -132,6 +142,23 @@ impl Compactor {
             }
             self.bucket.delete(garbage).await;
             point = next;
+        }
+    }
+
+    /// Deletes the batches and segments that our newest `point` does not need. A repeated PUT can bring one back.
+    async fn sweep(&self, point: &TruncationPoint) {
+        let writer = self.log.writer();
+        let folders = Vec::from_iter(keys::segment_folders(writer).chain([keys::log(writer)]));
+        let listed = join_all(folders.iter().map(|folder| self.bucket.list(folder, None))).await;
+        let is_garbage = |key: &String| match keys::parse(key) {
+            Some(("log", _, position)) => position < point.position.0,
+            Some((_, _, id)) => point.segments.iter().all(|name| name.id != id),
+            None => false,
+        };
+        let garbage = Vec::from_iter(listed.into_iter().flatten().map(|it| it.key).filter(is_garbage));
+        // Whoever recovers our log makes a segment too, but only after the seals that would keep us from confirming.
+        if !garbage.is_empty() && self.log.confirm().wait().await == Durability::Durable {
+            self.bucket.delete(garbage).await;
         }
     }
 }

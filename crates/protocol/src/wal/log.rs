@@ -303,6 +303,16 @@ impl Log {
         }
     }
 
+    /// Begins to name a term in which we are about to prepare, so that the vote need not wait for that.
+    pub fn name_ahead(&self, term: Term) {
+        if self.names_twice(term).is_none() {
+            self.demand(|state| {
+                state.prepare_in(term);
+                Gate::decided(Durability::Durable)
+            });
+        }
+    }
+
     /// Opens once two stored batches name the term of a prepare that has been sent.
     pub fn names_twice(&self, term: Term) -> Option<Gate> {
         self.state.lock().terms.iter().find(|named| named.term == term).map(|named| named.gate.clone())

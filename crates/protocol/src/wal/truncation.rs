@@ -99,6 +99,22 @@ pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<Tru
     }
 }
 
+/// For a `writer` that has published a snapshot in each of these epochs, and has no log. Its successors will now miss one
+/// that is lost, and not take the shard for empty.
+pub async fn expect_snapshots(
+    bucket: &Bucket,
+    writer: IncarnationId,
+    epochs: impl Iterator<Item = (ShardId, Epoch)>,
+) {
+    let holding = |epoch| {
+        let snapshot = Some(SnapshotId::bound(epoch));
+        Holding { epoch, snapshot, snapshot_bytes: 0, covered: Version::default() }
+    };
+    let holdings = epochs.map(|(shard, epoch)| (shard, holding(epoch))).collect();
+    let point = TruncationPoint { number: 1, holdings, ..TruncationPoint::default() };
+    bucket.create(&keys::truncation_point(writer, point.number), envelope::wrap(&point)).await;
+}
+
 pub(crate) async fn read(bucket: &Bucket, key: &str) -> Result<Option<TruncationPoint>, Corrupt> {
     bucket.get(key).await.map(|found| TruncationPoint::decode(key, &found)).transpose()
 }

@@ -45,30 +45,36 @@ impl Programs {
         self.command("sim", mistake)
     }
 
-    /// Returns a seed under which the mistake's story fails with it, and passes without it.
-    pub fn catch(&self, mistake: &Mistake) -> Result<u64> {
-        let seed = self.failing_seed(mistake)?.context("no run noticed it")?;
-        let seeds = format!("{seed}..{}", seed + 1);
-        let control = self.simulator(None).args(["--story", &mistake.story, "--seeds", &seeds]).output()?;
-        ensure!(control.status.success(), "seed {seed} fails with no mistake switched on");
-
+    /// Returns a seed under which the mistake's story, if it has one, fails with it and passes without it.
+    pub fn catch(&self, mistake: &Mistake) -> Result<Option<u64>> {
+        let seed = mistake.story.as_ref().map(|story| self.catch_by(story, mistake)).transpose()?;
         if let Some((target, test)) = &mistake.test {
             let run = |mistake| self.command(target, mistake).args(["--exact", test]).output();
             ensure!(run(None)?.status.success(), "{test} fails with no mistake switched on");
             let output = run(Some(mistake))?;
             let said = String::from_utf8_lossy(&output.stdout);
-            let own_assertion = said.contains(&format!("tests/{target}.rs:")) && said.contains("assertion");
+            // A test that stands in for a story says in its own words what went wrong.
+            let is_assertion = said.contains("assertion") || mistake.story.is_none();
+            let own_assertion = said.contains(&format!("tests/{target}.rs:")) && is_assertion;
             ensure!(!output.status.success() && own_assertion, "{test} did not notice it:\n{said}");
         }
         Ok(seed)
     }
 
+    fn catch_by(&self, story: &str, mistake: &Mistake) -> Result<u64> {
+        let seed = self.failing_seed(story, mistake)?.context("no run noticed it")?;
+        let seeds = format!("{seed}..{}", seed + 1);
+        let control = self.simulator(None).args(["--story", story, "--seeds", &seeds]).output()?;
+        ensure!(control.status.success(), "seed {seed} fails with no mistake switched on");
+        Ok(seed)
+    }
+
     /// A node's own assertion does not count: the mistake must reach a client, or leave the cluster stuck.
-    fn failing_seed(&self, mistake: &Mistake) -> Result<Option<u64>> {
+    fn failing_seed(&self, story: &str, mistake: &Mistake) -> Result<Option<u64>> {
         let threads = cores().min(THREADS_EACH).to_string();
         let mut sweep = self
             .simulator(Some(mistake))
-            .args(["--story", &mistake.story, "--seeds", SEEDS, "--threads", &threads])
+            .args(["--story", story, "--seeds", SEEDS, "--threads", &threads])
             .stdout(Stdio::piped())
             .stderr(Stdio::null())
             .spawn()?;
@@ -79,7 +85,7 @@ impl Programs {
         });
         sweep.kill()?;
         let is_bad_usage = sweep.wait()?.code() == Some(2);
-        ensure!(!is_bad_usage, "there is no story named {}", mistake.story);
+        ensure!(!is_bad_usage, "there is no story named {story}");
         Ok(seed)
     }
 }

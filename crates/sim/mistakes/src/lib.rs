@@ -41,12 +41,19 @@ pub struct Mistake {
     /// What the patched code does wrong.
     #[serde(rename = "mistake")]
     pub description: String,
-    /// The simulator's story that must catch it.
-    pub story: String,
-    /// An integration test that must fail too, as its target and its name.
+    /// The simulator's story that must catch it. Only a mistake with a test may have none.
+    pub story: Option<String>,
+    /// An integration test that must fail, as its target and its name.
     test: Option<(String, String)>,
     /// By crate.
     edits: BTreeMap<String, Vec<String>>,
+}
+
+impl Mistake {
+    /// The name of its story, or else of its test.
+    pub fn catcher(&self) -> &str {
+        self.story.as_ref().or(self.test.as_ref().map(|(_, test)| test)).expect("checked in reading")
+    }
 }
 
 /// Reads every mistake from the `.toml` files beside this crate.
@@ -61,6 +68,7 @@ pub fn all() -> Result<Vec<Mistake>> {
             toml::from_str(&fs::read_to_string(&file)?).with_context(|| file.display().to_string())?;
         for (name, mistake) in mistakes {
             let mistake = Mistake { name: name.clone(), file: file.clone(), ..mistake };
+            ensure!(mistake.story.is_some() || mistake.test.is_some(), "nothing is to catch {name}");
             ensure!(all.insert(name.clone(), mistake).is_none(), "two mistakes are named {name}");
         }
     }

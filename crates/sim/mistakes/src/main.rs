@@ -7,7 +7,7 @@ use mistakes::{Mistake, Patched};
 
 const USAGE: &str = "usage: cargo run -p mistakes -- COMMAND
 
-  list                 Every mistake, and the story that catches it
+  list                 Every mistake, and the story or test that catches it
   check                Check that every edit applies, and that the result compiles
   catch [NAME...]      Check that these mistakes, or all, are caught
   run NAME [ARG...]    Run the simulator with one mistake, and arguments such as --seed 7";
@@ -24,21 +24,26 @@ fn run() -> Result<ExitCode> {
     let args: Vec<_> = args.iter().map(String::as_str).collect();
     let mut all = mistakes::all()?;
     match args[..] {
-        ["list"] => all.iter().for_each(|it| println!("{:24}{} ({})", it.name, it.description, it.story)),
+        ["list"] => all.iter().for_each(|it| println!("{:24}{} ({})", it.name, it.description, it.catcher())),
         ["check"] => Patched::write(&all)?.check()?,
         ["catch", ref names @ ..] => {
             names.iter().try_for_each(|name| named(&all, name).map(drop))?;
             let programs = Patched::write(&all)?.build()?;
             all.retain(|it| names.is_empty() || names.contains(&&*it.name));
             mistakes::for_each(&all, |it| {
-                programs.catch(it).map(|seed| println!("{:24}caught by seed {seed}", it.name))
+                let by = programs.catch(it)?.map_or("its test".into(), |seed| format!("seed {seed}"));
+                println!("{:24}caught by {by}", it.name);
+                Ok(())
             })?;
         }
         ["run", name, ref rest @ ..] => {
             let mistake = named(&all, name)?;
             let mut simulator = Patched::write(&all)?.build()?.simulator(Some(mistake));
             if !rest.contains(&"--story") {
-                simulator.args(["--story", &mistake.story]);
+                simulator.args([
+                    "--story",
+                    mistake.story.as_deref().context("it has no story: name one with --story")?,
+                ]);
             }
             return Ok(ExitCode::from(u8::from(!simulator.args(rest).status()?.success())));
         }

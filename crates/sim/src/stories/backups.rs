@@ -62,14 +62,18 @@ pub async fn restore(
     let node = Node::start(host.clone(), bucket, network, config).await;
     let (ours, theirs) = tokio::io::duplex(64 << 10);
     host.spawn(async move { node.serve(theirs).await });
-    let mut connection = Connection::open(ours, &Login::default()).await.map_err(|it| it.to_string())?;
-    let mut found = Vec::new();
-    for query in queries {
-        let answers = connection.query(query).await.map_err(|failure| format!("{query}: {failure}"))?;
-        found.push(answers[0].rows[0].text(0).unwrap_or_default().to_owned());
-    }
+    let ask = async {
+        let mut connection = Connection::open(ours, &Login::default()).await.map_err(|it| it.to_string())?;
+        let mut found = Vec::new();
+        for query in queries {
+            let answers = connection.query(query).await.map_err(|failure| format!("{query}: {failure}"))?;
+            found.push(answers[0].rows[0].text(0).unwrap_or_default().to_owned());
+        }
+        Ok(found)
+    };
+    let found = ask.await;
     process.kill();
-    Ok(found)
+    found
 }
 
 /// Whichever of them committed last, no payment may be split.

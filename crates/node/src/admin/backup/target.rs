@@ -8,6 +8,7 @@
 //!
 //! ```text
 //! cluster/backup/<number>              a record; newest first
+//! cluster/backup/<number>-copy         stored before anything is installed, so that the bucket can lose either
 //! cluster/backup/<number>-installed
 //! <hash>/backup/<shard's prefix><epoch>-<last change>-<nonce>    a staged manifest
 //! ```
@@ -26,6 +27,7 @@ use protocol::{Epoch, IncarnationId, Lease, Retention, ShardId, Timestamp, keys}
 use serde::{Deserialize, Serialize};
 
 const RECORDS: &str = "cluster/backup/";
+const COPY: &str = "-copy";
 const INSTALLED: &str = "-installed";
 /// Each takes a few small requests, and a node may be waiting to start.
 const INSTALLS_AT_ONCE: usize = 256;
@@ -96,14 +98,16 @@ impl Record {
         format!("{RECORDS}{:020}", u64::MAX - number)
     }
 
-    fn is_key(key: &str) -> bool {
-        let inverted = key.strip_prefix(RECORDS).and_then(|name| name.parse::<u64>().ok());
-        inverted.is_some_and(|inverted| Self::key(u64::MAX - inverted) == key)
+    /// The number of the record that this is the key of, or of whose copy or mark.
+    fn number_in(key: &str) -> Option<u64> {
+        let key = key.strip_suffix(COPY).or(key.strip_suffix(INSTALLED)).unwrap_or(key);
+        let number = u64::MAX - key.strip_prefix(RECORDS)?.parse::<u64>().ok()?;
+        (Self::key(number) == key).then_some(number)
     }
 
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
         let record: Self = envelope::unwrap(key, bytes)?;
-        let fits = Self::key(record.number) == key && record.number < u64::MAX;
+        let fits = Self::number_in(key) == Some(record.number) && record.number < u64::MAX;
         if fits { Ok(record) } else { Err(Corrupt::new(key, "it belongs at another key")) }
     }
 }
@@ -163,6 +167,8 @@ impl Target {
                 return Err(BackupError::Unfinished);
             }
             tracing::info!(number = record.number, "serving a backup, so this bucket will take no more");
+            let epochs = record.databases.iter().map(|(shard, copied)| (shard.clone(), copied.epoch));
+            protocol::expect_snapshots(&self.bucket, IncarnationId::BACKUP, epochs).await;
             let databases = BTreeMap::new();
             self.create(&Record { number: record.number + 1, is_served: true, databases, ..record }).await;
         }
@@ -221,12 +227,20 @@ impl Target {
 
     /// Also says whether it is installed.
     async fn read_newest(&self) -> Result<Option<(Record, bool)>, BackupError> {
-        let Some(first) = self.bucket.first(RECORDS, Record::is_key).await else { return Ok(None) };
-        let mark = first.key.clone() + INSTALLED;
-        let (found, mark) =
-            futures::join!(self.bucket.get_sized(&first.key, first.size), self.bucket.get(&mark));
-        let record =
-            Record::decode(&first.key, &found.ok_or_else(|| PageError::Missing(first.key.clone()))?)?;
+        let first = self.bucket.first(RECORDS, |key| Record::number_in(key).is_some()).await;
+        let Some((number, size)) = first.and_then(|it| Some((Record::number_in(&it.key)?, it.size))) else {
+            return Ok(None);
+        };
+        let read = async |key: String| match self.bucket.get_sized(&key, size).await {
+            Some(found) => Ok(Record::decode(&key, &found)?),
+            None => Err(PageError::Missing(key)),
+        };
+        let (key, mark) = (Record::key(number), Record::key(number) + INSTALLED);
+        let (record, mark) = futures::join!(read(key.clone()), self.bucket.get(&mark));
+        let record = match record {
+            Ok(record) => record,
+            Err(damage) => read(key + COPY).await.or(Err(damage))?,
+        };
         Ok(Some((record, mark.is_some())))
     }
 
@@ -272,6 +286,8 @@ impl Target {
     }
 
     async fn install(&self, record: &Record) -> Result<(), BackupError> {
+        // With neither, the record before would pass for the newest, and the next run would mix two moments.
+        self.bucket.put(&(Record::key(record.number) + COPY), envelope::wrap(record)).await;
         let changed = record.databases.iter().filter(|(_, copied)| copied.record == record.number);
         let installs = Vec::from_iter(changed.map(|(shard, copied)| self.install_one(shard, copied)));
         if !installs.is_empty() {
@@ -303,10 +319,10 @@ impl Target {
 
     /// Checks an object by itself. `Ok(false)` if the key is not one of a backup's own.
     pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
-        match key.starts_with(RECORDS) {
-            true if Record::is_key(key) => Record::decode(key, body).map(|_| true),
-            true => Ok(key.strip_suffix(INSTALLED).is_some_and(Record::is_key)),
-            false => check_staged(key, body),
+        match Record::number_in(key) {
+            Some(_) if key.ends_with(INSTALLED) => Ok(true),
+            Some(_) => Record::decode(key, body).map(|_| true),
+            None => check_staged(key, body),
         }
     }
 }
