@@ -307,7 +307,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md)
 - [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md)
 - [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
-- [Reading a dead node's long log crowds everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md)
+- [Reading a dead node's long log crowded everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md)
+- [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md)
 - [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
 - [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md)
 - [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md)

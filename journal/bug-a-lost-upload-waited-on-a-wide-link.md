@@ -7,4 +7,4 @@ during the squeeze, and every writer was now waiting for this upload, so no prom
 
 **The fix.** There is no backing off while a fresh sounding shows that the copy would cross in about a second. That can cost one copy every 5 s for each class of request.
 
-**The test.** That seed of the long storm, which fails without the fix. No story steers into it yet.
+**The test.** `copies_of_a_lost_upload_do_not_back_off_on_a_link_that_sounds_wide`. Four attempts are lost, and the fifth goes after 16 s, or after 36 s without the fix.

@@ -4,7 +4,10 @@ use std::{future::pending, ops::Range, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Fault, Listed, Store};
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
+use futures::{
+    TryFutureExt,
+    future::{BoxFuture, join_all},
+};
 use host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -28,6 +31,8 @@ struct Link {
     /// Keys that begin with `slow` are on a server that answers this many requests a second.
     slow_server: Option<u32>,
     slow_server_busy_until: Instant,
+    /// So many more attempts at the key `unlucky` are never answered.
+    losses: usize,
     carrying_until: Instant,
     tokens_spent_until: Instant,
     requests: usize,
@@ -58,8 +63,10 @@ struct Finite(Host, Arc<Mutex<Link>>);
 
 impl Finite {
     fn carry<T: Default>(&self, key: &str, bytes: usize) -> Reply<T> {
-        let (host, now, is_sick, mut link) =
-            (self.0.clone(), self.0.now(), key.contains("sick"), self.1.lock());
+        let (host, now, mut link) = (self.0.clone(), self.0.now(), self.1.lock());
+        let is_lost = key == "unlucky" && link.losses > 0;
+        link.losses -= usize::from(is_lost);
+        let is_sick = is_lost || key.contains("sick");
         if link.connections.is_some_and(|most| link.in_flight[0] >= most) {
             link.refused += 1;
             return Box::pin(async { Err(Fault::Disconnected("the connection was reset".into())) });
@@ -95,20 +102,21 @@ impl Finite {
 }
 
 impl Store for Finite {
-    fn get(&self, key: &str, _: Option<Range<u64>>) -> Reply<Option<Bytes>> {
-        self.carry(key, 0)
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
+        let body = range.map(|range| Bytes::from(vec![0; range.count()]));
+        Box::pin(self.carry(key, body.as_ref().map_or(0, Bytes::len)).map_ok(|()| body))
     }
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
         self.carry(key, body.len())
     }
     fn create(&self, _: &str, _: Bytes) -> Reply<bool> {
-        unreachable!("these tests only get and put")
+        unreachable!("these tests only get, put and delete")
     }
-    fn delete(&self, _: Vec<String>) -> Reply<()> {
-        unreachable!("these tests only get and put")
+    fn delete(&self, keys: Vec<String>) -> Reply<()> {
+        self.carry(&keys[0], 0)
     }
     fn list(&self, _: &str, _: Option<&str>, _: usize) -> Reply<Vec<Listed>> {
-        unreachable!("these tests only get and put")
+        unreachable!("these tests only get, put and delete")
     }
 }
 
@@ -368,4 +376,52 @@ async fn work_that_can_wait_leaves_a_throttled_bucket_to_the_log() {
     }
     let Link { requests, refused, .. } = *link.lock();
     assert!(slow <= 10 && refused < requests / 4, "{slow} were slow, and {refused} of {requests} refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_lost_upload_do_not_back_off_on_a_link_that_sounds_wide() {
+    let (host, bucket, _) = finite(Link { losses: 4, ..Link::default() });
+    let _heartbeat = flood(bucket.for_class(Class::Heartbeat), 1, "key", 1);
+    let bucket = bucket.for_class(Class::Bulk);
+    let took = tokio::select! {
+        took = timed(&host, bucket.put("unlucky", vec![0; MEGABYTE / 2].into())) => took,
+        () = bucket.keep_sounding() => unreachable!("it never ends"),
+    };
+    // The first copy goes after a second, and the others five seconds apart. Backing off would make that 36 s.
+    assert!(took < 18 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_read_without_queueing_in_a_narrow_link() {
+    for (class, piece) in [(Class::Takeover, 64 << 10), (Class::Recovery, 32 << 10)] {
+        let (host, bucket, link) = finite(Link { bytes_a_second: Some(1_000_000), ..Link::default() });
+        // The window of requests is wide open.
+        join_all((0..1000).map(|_| bucket.get("key"))).await;
+        let (bucket, pieces) = (bucket.for_class(class), (8 << 20) / piece);
+        let took = timed(&host, join_all((0..pieces).map(|_| bucket.get_range("key", 0..piece)))).await;
+        let most = link.lock().most_in_flight[1];
+        // The link needs 8.4 s, and hedges may add a fifth, after a burst.
+        assert!(took < 11 * SECOND && most < 2 * MEGABYTE, "{class:?}: {took:?}, and {most} bytes at once");
+    }
+}
+
+/// So it is in a mass restart, whose busiest databases have the longest logs.
+#[tokio::test(start_paused = true)]
+async fn a_long_log_gets_its_share_of_a_link_that_small_reads_fill() {
+    let (host, bucket, _) = finite(Link { bytes_a_second: Some(2_000_000), ..Link::default() });
+    let read_pages = |_| async {
+        loop {
+            bucket.get_range("key", 0..4096).await;
+        }
+    };
+    let read_log = async {
+        host.sleep(10 * SECOND).await;
+        let bucket = bucket.for_task(Class::Takeover);
+        timed(&host, join_all((0..64).map(|_| bucket.get_range("key", 0..64 << 10)))).await
+    };
+    let took = tokio::select! {
+        took = read_log => took,
+        _ = join_all((0..500).map(read_pages)) => unreachable!("they never end"),
+    };
+    assert!(took < 6 * SECOND, "{took:?}");
 }

@@ -131,16 +131,17 @@ impl<'a> Writers<'a> {
     /// `None` if it was refused or its outcome is unknown. Any other error is a wrong answer.
     async fn send(&self, sql: &str) -> Result<Option<Vec<Answer>>, Halt> {
         let cluster = self.cluster;
-        let attempt = async {
-            let mut connection = cluster.log_in(cluster.dice.within(cluster.machines())).await?;
-            connection.query(sql).await
-        };
+        let (node, start) = (cluster.dice.within(cluster.machines()), cluster.workload.now());
+        let attempt = async { cluster.log_in(node).await?.query(sql).await };
         match cluster.world.timeout(secs(30), attempt).await {
             Some(Ok(answers)) => Ok(Some(answers)),
             Some(Err(Failure::Refused(refusal))) => match &*refusal.code {
                 // An earlier try has created the database.
                 "42P04" => Ok(Some(Vec::new())),
                 "40001" | "57P01" | "57P03" => Ok(None),
+                _ if cluster.speeds.explain(&refusal.to_string(), node, start, cluster.workload.now()) => {
+                    Ok(None)
+                }
                 _ => Err(Halt::Wrong(format!("{sql:.80} gave {refusal}"))),
             },
             _ => Ok(None),

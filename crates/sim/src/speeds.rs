@@ -10,29 +10,42 @@ use crate::{Cluster, executor::Process, secs};
 /// The default, which the workload leaves alone.
 const STATEMENT_TIMEOUT: Duration = secs(60);
 const TIMED_OUT: &str = "57014 canceling statement due to statement timeout";
+/// The most that one jump of the clock may cost a statement.
+const JUMP_COSTS: Duration = secs(5);
 
-/// Each change, in order: when, on which node, and to how many percent.
 #[derive(Default)]
-pub struct Speeds(Mutex<Vec<(Duration, usize, u32)>>);
+pub struct Speeds {
+    /// In order: when, on which node, and to how many percent.
+    changes: Mutex<Vec<(Duration, usize, u32)>>,
+    /// When, on which node, and how far ahead.
+    jumps: Mutex<Vec<(Duration, usize, Duration)>>,
+}
 
 impl Speeds {
     /// What a node's clock counted between two times.
     fn elapsed(&self, node: usize, start: Duration, end: Duration) -> Duration {
         let (mut counted, mut since, mut percent) = (Duration::ZERO, start, 100);
-        for &(at, _, next) in self.0.lock().iter().filter(|change| change.1 == node) {
+        for &(at, _, next) in self.changes.lock().iter().filter(|change| change.1 == node) {
             let at = at.clamp(start, end);
             counted += (at - since) * percent / 100;
             (since, percent) = (at, next);
         }
-        counted + (end - since) * percent / 100
+        let jumps = self.jumps.lock();
+        let jumps = jumps.iter().filter(|(at, jumper, _)| *jumper == node && (start..end).contains(at));
+        counted + (end - since) * percent / 100 + jumps.map(|jump| jump.2.min(JUMP_COSTS)).sum::<Duration>()
     }
 
-    /// Takes a timeout for a refusal if the whole of it had passed on the clock of the client's node. The checker
-    /// then sees to it that nothing of that transaction was kept. Any other timeout stays an unexpected error.
+    /// Whether `error` is a timeout, the whole of which had passed on the clock of the client's node.
+    pub fn explain(&self, error: &str, node: usize, start: Duration, end: Duration) -> bool {
+        error == TIMED_OUT && self.elapsed(node, start, end) >= STATEMENT_TIMEOUT
+    }
+
+    /// Takes such a timeout for a refusal. The checker then sees to it that nothing of that transaction was kept.
+    /// Any other timeout stays an unexpected error.
     pub fn explain_timeouts(&self, history: &mut History) {
         for transaction in &mut history.transactions {
-            if matches!(&transaction.outcome, Outcome::Unexpected(error) if error == TIMED_OUT)
-                && self.elapsed(transaction.node, transaction.start, transaction.end) >= STATEMENT_TIMEOUT
+            if let Outcome::Unexpected(error) = &transaction.outcome
+                && self.explain(error, transaction.node, transaction.start, transaction.end)
             {
                 transaction.outcome = Outcome::Refused;
             }
@@ -51,7 +64,14 @@ impl Cluster {
     }
 
     pub(crate) fn note_speed(&self, node: usize, percent: u32) {
-        self.speeds.0.lock().push((self.workload.now(), node, percent));
+        self.speeds.changes.lock().push((self.workload.now(), node, percent));
+    }
+
+    pub(crate) fn jump_clocks(&self, node: usize, ahead: Duration, wall_micros: i64) {
+        self.process(node, |process| {
+            self.speeds.jumps.lock().push((self.workload.now(), node, ahead));
+            process.jump_clocks(ahead, wall_micros);
+        });
     }
 }
 
@@ -61,10 +81,13 @@ mod tests {
 
     #[test]
     fn only_the_time_in_which_its_own_clock_raced_counts_for_more() {
-        let speeds = Speeds(Mutex::new(vec![(secs(10), 0, 1500), (secs(14), 0, 100)]));
+        let changes = Mutex::new(vec![(secs(10), 0, 1500), (secs(14), 0, 100)]);
+        let speeds = Speeds { changes, jumps: Mutex::new(vec![(secs(30), 0, secs(1000))]) };
         assert_eq!(speeds.elapsed(0, secs(9), secs(15)), secs(62));
         assert_eq!(speeds.elapsed(0, secs(11), secs(12)), secs(15));
         assert_eq!(speeds.elapsed(0, secs(14), secs(20)), secs(6));
         assert_eq!(speeds.elapsed(1, secs(9), secs(15)), secs(6));
+        assert_eq!(speeds.elapsed(0, secs(29), secs(31)), secs(7));
+        assert_eq!(speeds.elapsed(1, secs(29), secs(31)), secs(2));
     }
 }

@@ -258,7 +258,7 @@ async fn inflict(cluster: &Cluster, fault: Fault, lasts: Duration, climate: Weat
         }
         Fault::Jump => {
             let (ahead, wall_micros) = (dice.any_scale(millis(50), secs(1000)), dice.bits() as i64 >> 32);
-            cluster.process(node, |process| process.jump_clocks(ahead, wall_micros));
+            cluster.jump_clocks(node, ahead, wall_micros);
         }
         Fault::ShutDown => {
             // An operator's patience ends too.

@@ -16,13 +16,6 @@ fn storm() -> Story {
     Story::named("storm").unwrap()
 }
 
-/// The story, seed and failure of an open bug that lies in the long storm's range. Its own test says if it passes.
-const OPEN_BUG: (&str, u64, &str) = (
-    "storm_on_a_finite_bucket",
-    1445,
-    "wrong: database 1 took over 2s to serve through node 0, ten seconds after an overload's trigger had gone",
-);
-
 /// Returns what the runs asked of the bucket, and how many of them went astray.
 fn holds(story: Story, seeds: Range<u64>) -> (Census, u64) {
     let (mut census, mut astray, mut failures) = (Census::new(), 0, Vec::new());
@@ -30,9 +23,6 @@ fn holds(story: Story, seeds: Range<u64>) -> (Census, u64) {
         census.extend(report.census);
         astray += u64::from(report.went_astray);
         let Err(failure) = report.result else { return ControlFlow::Continue(()) };
-        if (story.name, report.seed, &*failure.to_string()) == OPEN_BUG {
-            return ControlFlow::Continue(());
-        }
         failures
             .push(format!("cargo run -p sim -- --story {} --seed {}\n{failure}", story.name, report.seed));
         ControlFlow::Break(())
@@ -105,14 +95,6 @@ fn the_promises_hold_in_a_long_storm() {
         holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
     }
     holds(Story::named("successors_share_a_weak_bucket").unwrap(), 16..60);
-}
-
-/// The dead node's log takes longer to cross the link than the others may be disturbed for.
-#[test]
-#[should_panic(expected = "database 1 took over 2s to serve through node 0")]
-fn known_bug_reading_a_long_log_crowds_a_narrow_link() {
-    let (story, seed, _) = OPEN_BUG;
-    Story::named(story).unwrap().run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]

@@ -13,8 +13,11 @@ use host::{Instant, Map};
 use tokio::sync::oneshot;
 
 use super::{
-    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, connections::Connections, request::Kind,
-    timing::SLOWEST, window::Window,
+    Class, ClassReport, LONGEST_WAIT, Limit, Permit, Request, SMALL_BYTES,
+    connections::Connections,
+    request::{Direction, Kind},
+    timing::SLOWEST,
+    window::Window,
 };
 
 pub struct Waiter {
@@ -167,15 +170,27 @@ impl Admission {
             return Some(Limit::Connections);
         }
         let (windows, direction) = (&self.windows[path? as usize], kind.direction as usize);
+        let bytes = &windows.bytes[direction];
         // A log's bytes do not wait here, because its writers have already waited for the same window.
         let needs_bytes = kind.is_transfer && !class.is_urgent();
         if self.held.get(lane).copied().unwrap_or(0) < if needs_bytes { 1 } else { class.reserve() } {
             None
-        } else if needs_bytes && windows.bytes[direction].is_full() {
+        } else if needs_bytes && bytes.is_full() && bytes.used >= self.share_among_small_reads(lane) {
             Some([Limit::DownloadBytes, Limit::UploadBytes][direction])
         } else {
             windows.requests.is_full().then_some(Limit::RequestsInFlight)
         }
+    }
+
+    /// Small reads wait for no window of bytes, so when they fill the link, they close that window to everything else.
+    /// Connections share a link evenly, so a log may then have one piece in flight for each of them.
+    fn share_among_small_reads(&self, &(class, kind, path): &Lane) -> usize {
+        if !class.reads_logs() || kind.direction != Direction::Read {
+            return 0;
+        }
+        let small = Kind { is_transfer: false, ..kind };
+        Class::ALL.iter().filter_map(|&class| self.held.get(&(class, small, path))).sum::<usize>()
+            * SMALL_BYTES
     }
 
     /// Takes a slot for a request if `change` is 1, and gives it back if it is -1.

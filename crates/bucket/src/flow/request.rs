@@ -51,6 +51,10 @@ impl Class {
         [4, 16, 4, 4, 2, 2, 1][self as usize]
     }
 
+    pub(super) fn reads_logs(self) -> bool {
+        matches!(self, Self::Recovery | Self::Takeover)
+    }
+
     /// Whether a delay to one of its requests holds up the whole node.
     pub(crate) fn is_urgent(self) -> bool {
         self <= Self::Commit
@@ -111,10 +115,15 @@ impl Request {
         }
     }
 
-    /// Uploads of pages come in crowds, so the bar is lower for them. On a narrow link, a crowd of
-    /// middling ones that each took itself for a straggler would multiply until none got through.
+    /// Uploads of pages and reads of a dead node's log come in crowds, so the bar is lower for them. On a narrow link,
+    /// a crowd of middling ones that each took itself for a straggler would multiply until none got through.
     pub fn is_transfer(&self) -> bool {
-        let is_upload = self.class >= Class::Bulk && self.verb.has_body();
-        self.bytes > if is_upload { SMALL_BYTES / 8 } else { SMALL_BYTES }
+        let most_bytes = match self.verb.has_body() {
+            true if self.class >= Class::Bulk => SMALL_BYTES / 8,
+            // A resting window of requests then holds no more than the first window of downloads.
+            false if self.class.reads_logs() => SMALL_BYTES / 4,
+            _ => SMALL_BYTES,
+        };
+        self.bytes > most_bytes
     }
 }

@@ -8,6 +8,10 @@
 //! Writes that bypass the log have a queue of their own, and within a queue tenants take turns by the
 //! bytes that they write. So a load never makes a payment wait for long. A write is refused after a wait in
 //! proportion to its size: a payment's client would rather hear soon, and a loader would rather be slowed.
+//!
+//! What is logged crosses the link twice more, in a segment and in a snapshot, and the log goes before both. A load
+//! that took all it could of a narrow link would leave them ever further behind, and a successor minutes of log to
+//! read. So while uploads are crowded, large writes to the log are spaced out.
 
 use std::{
     cell::Cell,
@@ -42,6 +46,11 @@ const MIDDLING_BYTES: f64 = 8192.0;
 /// One large write can fill a narrow window by itself, for longer than a small one is patient. So small writes go
 /// ahead as if this much of the large ones were not there, which is the most that one write sends through the log.
 const MOST_OVERFILL: usize = 64 << 10;
+/// Segments, their merges and snapshots may have one connection between them, and each carries all that is logged. So
+/// large writes to the log get this share of one connection's rate, which leaves the others a margin to catch up with.
+const LOG_SHARE: f64 = 0.25;
+/// Uploads still count as crowded in the pause between two segments, or a load would fill the link in each.
+const CROWDED_FOR: Duration = Duration::from_secs(3);
 const SERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// The way that a write takes to the bucket.
@@ -74,6 +83,10 @@ pub struct Backpressure {
     /// What the scheduler allows, copied here so that writers need not take its lock.
     window: AtomicUsize,
     batch: AtomicUsize,
+    /// The bytes a second that large writes may add to the log, or zero for any amount.
+    large_rate: AtomicUsize,
+    /// When the next of them may go.
+    large_due: Mutex<Instant>,
     joined: Notify,
 }
 
@@ -91,6 +104,8 @@ impl Backpressure {
             waiting: Default::default(),
             window: Default::default(),
             batch: usize::MAX.into(),
+            large_rate: Default::default(),
+            large_due: Default::default(),
             joined: Notify::default(),
         })
     }
@@ -103,7 +118,9 @@ impl Backpressure {
     pub async fn admit_write(&self, tenant: &Arc<str>, bytes: usize) -> Result<Admitted, Cause> {
         let route = if self.shared.pages.should_stage(bytes) { Route::Staged } else { Route::Log };
         match route {
-            Route::Log if self.is_open(route, bytes) => Ok(Admitted::default()),
+            Route::Log if self.is_open(route, bytes) && self.gap_after(route, bytes).is_none() => {
+                Ok(Admitted::default())
+            }
             _ => Box::pin(self.queue_write(route, tenant, bytes)).await,
         }
     }
@@ -124,6 +141,25 @@ impl Backpressure {
             (_, Route::Log) => room > self.window.load(Relaxed) / 2 + bytes,
             (_, Route::Staged) => false,
         }
+    }
+
+    /// How long a write keeps the next large one waiting, if it is spaced out at all.
+    fn gap_after(&self, route: Route, bytes: usize) -> Option<Duration> {
+        let rate = self.large_rate.load(Relaxed);
+        let is_spaced = matches!(route, Route::Log) && bytes as f64 >= MIDDLING_BYTES && rate > 0;
+        is_spaced.then(|| Duration::from_secs_f64(bytes as f64 / rate as f64))
+    }
+
+    /// Whether a write may go `now` as far as spacing is concerned. If so, it has used its turn.
+    fn take_turn(&self, route: Route, bytes: usize, now: Instant) -> bool {
+        let Some(gap) = self.gap_after(route, bytes) else { return true };
+        let mut due = self.large_due.lock();
+        let is_due = *due <= now;
+        if is_due {
+            // A gap can be shorter than the time between two looks at the queue.
+            *due = Instant(now.0.saturating_sub(SERVE_EVERY)).max(*due) + gap;
+        }
+        is_due
     }
 
     async fn queue_write(&self, route: Route, tenant: &Arc<str>, bytes: usize) -> Result<Admitted, Cause> {
@@ -185,7 +221,8 @@ impl Backpressure {
         promises.retain(|(promise, _, lapses)| promise.strong_count() > 0 && now < *lapses);
         let promised: Cell<usize> = Cell::new(promises.iter().map(|(_, bytes, _)| bytes).sum());
         if promised.get() < room(0) {
-            for waiter in queue.serve(|waiter| promised.get() < room(waiter.cost)) {
+            let fits = |bytes| promised.get() < room(bytes) && self.take_turn(route, bytes, now);
+            for waiter in queue.serve(|waiter| fits(waiter.cost)) {
                 let (promise, term) = (Arc::new(()), PROMISE_TERM.mul_f64(1.0 + waiter.cost as f64 / 1e6));
                 promises.push((Arc::downgrade(&promise), waiter.cost, now + term));
                 promised.set(promised.get() + waiter.cost);
@@ -196,10 +233,17 @@ impl Backpressure {
     }
 
     pub async fn serve_writers(self: Arc<Self>) {
+        let mut crowded_at = Instant::default();
         loop {
             let allowance = self.bucket.allowance(self.log.lag());
             self.window.store(allowance.upload_bytes, Relaxed);
             self.batch.store(allowance.batch_bytes, Relaxed);
+            if let Some(rate) = allowance.crowded_rate {
+                crowded_at = self.host.now();
+                self.large_rate.store((rate as f64 * LOG_SHARE) as usize, Relaxed);
+            } else if self.host.now() - crowded_at > CROWDED_FOR {
+                self.large_rate.store(0, Relaxed);
+            }
             [Route::Log, Route::Staged].into_iter().for_each(|route| self.serve_queue(route));
             match self.waiting() {
                 0 => drop(self.host.timeout(PROMISE_TERM / 2, self.joined.notified()).await),

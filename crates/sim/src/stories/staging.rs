@@ -198,10 +198,14 @@ pub(super) async fn narrow(cluster: &Cluster, bandwidth: u64) -> Step {
     Ok(())
 }
 
-/// Of text that hardly compresses.
 pub(super) fn insert(cluster: &Cluster, database: u32, kilobytes: usize) -> String {
+    format!("INSERT INTO d{database}.blobs VALUES ('{}')", noise(cluster, kilobytes))
+}
+
+/// Text that hardly compresses.
+pub(super) fn noise(cluster: &Cluster, kilobytes: usize) -> String {
     let text = SmallRng::seed_from_u64(cluster.dice.bits()).sample_iter(Alphanumeric).map(char::from);
-    format!("INSERT INTO d{database}.blobs VALUES ('{}')", text.take(kilobytes * 1000).collect::<String>())
+    text.take(kilobytes * 1000).collect()
 }
 
 /// Returns the number of rows in the first answer.
