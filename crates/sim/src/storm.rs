@@ -86,6 +86,15 @@ enum Blow {
 /// Every abort ends a term, if the story's setup says so.
 pub use storm as storm_of_short_terms;
 
+/// Chores keep their usual pace, and pages are deleted all the same, if the setup says so.
+pub use storm as storm_at_the_usual_pace;
+
+/// The defaults keep a day, in which no storm would delete a page.
+pub fn keep_no_history(setup: &mut Setup) {
+    setup.node = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
+    (setup.node.protocol.retention, setup.node.expire_every) = (Duration::ZERO, millis(100));
+}
+
 /// Every write goes round the log, if the setup says so.
 pub use storm as storm_of_large_transactions;
 

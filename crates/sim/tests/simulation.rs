@@ -51,6 +51,14 @@ fn the_promises_hold_in_a_storm() {
     assert!(census.contains_key(&(Verb::Get, "/decision/")), "no sealed term was ever read");
 }
 
+#[test]
+fn pages_are_deleted_in_a_storm_at_the_usual_pace() {
+    let (census, _) = holds(Story::named("storm_at_the_usual_pace").unwrap(), 0..150);
+    for kind in ["/image/", "/db/"] {
+        assert!(census.contains_key(&(Verb::Delete, kind)), "nothing under {kind} was ever deleted");
+    }
+}
+
 /// Refusing every moment would keep the promises too.
 #[test]
 fn storms_read_the_past_while_it_is_being_deleted() {
@@ -86,6 +94,7 @@ fn the_promises_hold_in_a_long_storm() {
         ("storm_of_copies", 100),
         ("storm_of_copies_and_large_transactions", 50),
         ("storm_of_short_terms", 200),
+        ("storm_at_the_usual_pace", 200),
         ("storm_of_errands", 200),
         ("storm_of_large_transactions", 200),
         ("storm_on_a_finite_bucket", 15),

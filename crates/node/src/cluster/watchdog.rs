@@ -53,6 +53,8 @@ const LATELY: Duration = Duration::from_secs(10);
 const SEVERAL: usize = 2;
 /// From its first report. That leaves time for a takeover within the 30 s that several faults are allowed.
 const LONG_STALL: Duration = Duration::from_secs(14);
+/// From about a second's round trip, payments between two nodes can miss their deadlines at every try.
+const TOO_SLOW_FOR_A_PAIR: Duration = Duration::from_millis(800);
 /// When more than one node has stalled, a judge also sends this many trials at once. Over a third must be prompt.
 const BURST: usize = 24;
 
@@ -234,7 +236,7 @@ impl Watchdog {
         let (limit, now) = (delay / MARGIN, self.host.now());
         self.outdone_at.lock().retain(|_, (_, last)| now - *last < STALL);
         let is_lucky = matches!(trial, Trial::Bucket(_)) && self.have_many_stalled(node);
-        if is_lucky || !self.does_better(&trial, limit).await {
+        if is_lucky || !(self.wins_tie(node, &trial, delay) || self.does_better(&trial, limit).await) {
             return;
         }
         // When the bucket recovers for everyone, a slow trial from before would lose to ours from after.
@@ -267,6 +269,16 @@ impl Watchdog {
             self.members.declare_gone(node, "its work has stalled, and ours has not");
             self.members.announce_gone(node).await;
         }
+    }
+
+    /// A pair's one link is as slow for both, but either node would do better alone. As in a split, the higher id stays.
+    fn wins_tie(&self, node: IncarnationId, trial: &Trial, delay: Duration) -> bool {
+        matches!(trial, Trial::Links)
+            && delay.min(self.peers.round_trip(node)) >= TOO_SLOW_FOR_A_PAIR
+            && self.members.roster().live.len() == 2
+            && self.me > node
+            && self.peers.pauses.is_steady()
+            && self.bucket.any_older_than(SLOW).is_none()
     }
 
     /// Whether [`MARGIN`] trials end within `limit` before too many do not. A bucket that fails or loses some of

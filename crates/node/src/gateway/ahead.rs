@@ -66,7 +66,9 @@ impl Ahead {
                 node.shared.host.sleep(TICK).await;
                 let Some(state) = state.upgrade() else { return };
                 let (mut state, call) = (state.lock(), calls.load(Relaxed));
-                let is_idle = std::mem::replace(&mut seen, call) == call && state.own_call != Some(call);
+                // An owner may still hear us when we do not hear it.
+                let is_at_work = state.own_call == Some(call) && hears_owners(&node, &state.shards);
+                let is_idle = std::mem::replace(&mut seen, call) == call && !is_at_work;
                 idle_ticks = if is_idle { idle_ticks + 1 } else { 0 };
                 state.is_given_up = idle_ticks == MOST_IDLE_TICKS;
                 let notice = if state.is_given_up { Notice::Release } else { Notice::Renew };
@@ -103,6 +105,11 @@ impl Drop for Ahead {
         self.is_ahead.store(false, Relaxed);
         tell_owners(&self.node, &self.state.lock().shards, Notice::Release(self.token));
     }
+}
+
+fn hears_owners(node: &Incarnations, shards: &BTreeSet<ShardId>) -> bool {
+    let incarnation = node.current();
+    !shards.iter().any(|shard| incarnation.peers.is_unresponsive(incarnation.router.route(shard).node))
 }
 
 fn tell_owners(node: &Incarnations, shards: &BTreeSet<ShardId>, notice: Notice) {

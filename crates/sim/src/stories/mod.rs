@@ -63,6 +63,7 @@ macro_rules! stories {
 pub const STORIES: &[Story] = &stories![
     storm::storm in |_| {},
     storm::storm_of_short_terms in |setup| setup.node.protocol.gaps_per_term = 0,
+    storm::storm_at_the_usual_pace in storm::keep_no_history,
     storm::storm_of_errands in |_| {},
     storm::storm_of_large_transactions in staging::stage_everything,
     errands::aborts_across_terms in errands::aborts_end_terms,
@@ -143,6 +144,7 @@ pub const STORIES: &[Story] = &stories![
     verdicts::a_split_heals_except_around_the_last_owner in gray::prepare,
     verdicts::one_of_two_nodes_cannot_dial_the_other in verdicts::pair,
     verdicts::one_nodes_calls_are_refused in gray::prepare,
+    verdicts::the_one_link_of_a_pair_is_slow in verdicts::pair,
     verdicts::a_firewall_comes_between_a_pair in verdicts::pair,
     verdicts::one_nodes_clock_races in gray::prepare,
     verdicts::two_nodes_vanish_while_the_buckets_clock_stands in gray::prepare,
@@ -289,6 +291,7 @@ pub const STORIES: &[Story] = &stories![
     counters::a_sequence_is_read_while_others_draw in trio,
     reruns::a_whole_transaction_never_conflicts in watched_trio,
     reruns::a_rerun_meets_a_paused_owner in trio_of_owners,
+    reruns::a_rerun_stops_hearing_from_its_owner in trio_of_owners,
     reruns::a_rerun_passes_the_writers_that_wait_for_it in watched_trio,
     reruns::slow_reruns_end_in_time in watched_trio,
     reruns::a_wait_for_precedence_ends_in_time in watched_trio,

@@ -62,12 +62,36 @@ pub async fn a_rerun_meets_a_paused_owner(cluster: &Cluster) -> Step {
     let request = format!("SELECT setval('s', 5); SELECT currval('s'); TABLE d{far}.public.t");
     let write = async {
         cluster.sleep(millis(300)).await;
-        let began = cluster.world.now();
-        plain.query("INSERT INTO t VALUES (1)").await.map_err(|_| Halt::Astray)?;
-        let waited = cluster.world.now() - began;
-        (waited < millis(1500)).then_some(()).ok_or(Halt::Wrong(format!("a bystander waited {waited:?}")))
+        write_as_a_bystander(cluster, &mut plain).await
     };
     join!(whole.query(&request), write).1
+}
+
+/// It is at work on its only database, whose owner still hears from it.
+pub async fn a_rerun_stops_hearing_from_its_owner(cluster: &Cluster) -> Step {
+    let Payment { near, coordinator: owner, participant: gateway, .. } = Payment::cast(cluster)?;
+    let log_in = async |node| cluster.log_in_to(node, &format!("d{near}")).await.map_err(|_| Halt::Astray);
+    let (mut whole, mut plain) = (log_in(gateway).await?, log_in(owner).await?);
+    whole.query("CREATE SEQUENCE s; CREATE TABLE t (n int)").await.map_err(|_| Halt::Astray)?;
+    cluster.sleep(secs(2)).await;
+    set_long_work(cluster, owner, secs(1));
+    let request = format!("SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s')");
+    let write = async {
+        cluster.sleep(millis(800)).await;
+        cluster.wires.set_cut(owner, gateway, true);
+        let written = write_as_a_bystander(cluster, &mut plain).await;
+        cluster.wires.set_cut(owner, gateway, false);
+        set_long_work(cluster, owner, secs(0));
+        written
+    };
+    join!(whole.query(&request), write).1
+}
+
+async fn write_as_a_bystander(cluster: &Cluster, client: &mut Client) -> Step {
+    let began = cluster.world.now();
+    client.query("INSERT INTO t VALUES (1)").await.map_err(|_| Halt::Astray)?;
+    let waited = cluster.world.now() - began;
+    (waited < millis(1500)).then_some(()).ok_or(Halt::Wrong(format!("a bystander waited {waited:?}")))
 }
 
 /// Those writers are of its own role, and more than a merchant may have under way.

@@ -1,7 +1,10 @@
 //! Who is replaced, and on whose word. In each of these a sick node once kept its databases for as long as its
 //! fault lasted, or healthy nodes lost theirs.
 
-use futures::{future::join_all, join, try_join};
+use futures::{
+    future::{join_all, select_ok},
+    join, try_join,
+};
 
 use super::{
     Step,
@@ -173,6 +176,20 @@ pub async fn one_of_two_nodes_cannot_dial_the_other(cluster: &Cluster) -> Step {
     }
     let problem = || Halt::Wrong(format!("whether the nodes that take clients serve them: {served:?}"));
     (!served.is_empty() && !served.contains(&false)).then_some(()).ok_or_else(problem)
+}
+
+/// There is no majority, so the common check excuses both nodes. Either may give way, but one must serve everything.
+pub async fn the_one_link_of_a_pair_is_slow(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    commit(cluster, 0, "CREATE TABLE IF NOT EXISTS d0.t (n int); CREATE TABLE IF NOT EXISTS d1.t (n int)")
+        .await?;
+    cluster.wires.set_lag(0, cluster.dice.any_scale(millis(20), secs(2)));
+    let (payment, began) = ("INSERT INTO d0.t VALUES (1); INSERT INTO d1.t VALUES (1)", cluster.world.now());
+    while cluster.world.now() - began < FAULT_LASTS {
+        select_ok(cluster.machines().map(|node| Box::pin(commit(cluster, node, payment)))).await?;
+        cluster.sleep(secs(1)).await;
+    }
+    Ok(())
 }
 
 /// A firewall answers for the ports of its peers, or of one of them. It may refuse their calls as well.
