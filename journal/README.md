@@ -177,6 +177,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
+- [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
 - [The fixes at the edges cost the month-end run 14% more processor time](what-the-edge-fixes-cost.md)
@@ -192,6 +193,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md)
 - [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
 - [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
+- [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md)
 - [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md)
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
 - [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)
@@ -222,6 +224,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md)
 - [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md)
 - [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md)
+- [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md)
 - [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md)
 - [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md)
 - [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
@@ -311,6 +314,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md)
 - [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
 - [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md)
+- [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md)
 - [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md)
 - [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md)
 - [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md)

@@ -6,3 +6,5 @@
 but the checker had been told of a dead node.
 
 **Fix.** From the moment when such a machine runs, its harm is that of a split, as under `Isolate`. The faults, their timing and the limits are as they were.
+
+**Test.** None of its own, since the mistake was in a test, and the seed no longer replays.

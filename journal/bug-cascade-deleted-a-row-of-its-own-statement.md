@@ -11,4 +11,4 @@ Now the check waits in the statement's queue whenever the statement can remove a
 that has children, or it is running actions. A row's actions come before its checks, as in PostgreSQL. Children are compared in the parent's
 type. Such an `UPDATE` of a foreign key holds one more copy of each row until it ends.
 
-The last two cases of `answers/cases/dependencies.sql` show it.
+"a row is checked before its own statement's cascade can reach it" and "a child's key is compared in its parent's type" in `answers/cases/dependencies.sql` show it.

@@ -11,4 +11,4 @@ name. That leaves out the transaction that took the hold, whose snapshot may be 
 are checked in the same way. It adds a field to the peer format.
 
 **The test.** `a_holder_that_was_given_up_cannot_get_round_the_check_of_its_commit` and
-`a_session_that_has_lost_its_temporary_table_never_uses_the_lasting_one`.
+`a_session_that_has_lost_its_temporary_table_never_uses_the_lasting_one`, and for a COPY `a_session_that_has_lost_its_hold_sets_nothing_aside`.

@@ -12,3 +12,6 @@ until then. That also lets a `DELETE` run after a check's function has lost its 
 PostgreSQL's regression scripts showed two more, in the text of views. `= ANY ((SELECT array_agg(...))::int[])` lost its cast, which changes no value but tells an
 array from a subquery's rows. And a table that had gained a column with the name of an outer `USING` made that name ambiguous: as in PostgreSQL, the table is now
 given a list of names in which the new column has another. "A view's definition reads back as what it was" in `answers/cases/regression.sql` shows both.
+
+`pg_dump -t`, `-T` and `--exclude-table-data` failed outright. They look for tables with `OPERATOR(pg_catalog.=) ANY (...)`, a form that the parser lacks and that is now
+read for it. `pg_dump_picks_tables_by_pattern` shows it.

@@ -91,3 +91,4 @@ The models missed the first because they have no images in memory. **These are l
 
 **Some tests are weaker than they were.** The 15% of storms that have default tuning now keep a day, and so delete no pages. `scale soak` runs with a short retention, and not the default.
 `damage.rs` no longer bounds a large database's LISTs. And history is in the denominator of `scale restart`'s share of snapshots fetched again.
+All four have [since been made good](tests-as-strict-as-the-promises.md).

@@ -172,6 +172,20 @@ async fn known_bug_a_whole_transaction_conflicts_on_a_busy_row_that_its_role_may
     }
 }
 
+/// Each has the database to itself for some round trips of the bucket, so a busy machine only makes this fail sooner.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no answer in 5 s")]
+async fn known_bug_reruns_queue_for_longer_than_an_answer_may_take() {
+    let dir = tempfile::tempdir().unwrap();
+    let (cluster, _) = shop(options(dir.path(), 1, &[])).await.unwrap();
+    let whole = "BEGIN; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; TABLE t; COMMIT";
+    let send = async |_| {
+        let mut client = log_in(&cluster).await.unwrap();
+        tokio::time::timeout(5 * common::SECOND, client.query(whole)).await.is_ok()
+    };
+    assert!(!futures::future::join_all((0..100).map(send)).await.contains(&false), "no answer in 5 s");
+}
+
 /// Only new pages can go to the bucket before the commit.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a minute"]

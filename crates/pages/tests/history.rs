@@ -78,6 +78,24 @@ async fn a_takeover_reads_no_history_and_one_that_guesses_short_reads_again() {
     }
 }
 
+/// A listing stops at the first upload that history still needs, so its cost does not grow with what is kept.
+#[tokio::test(start_paused = true)]
+async fn a_large_databases_expiry_lists_each_lane_once_however_much_history_it_keeps() {
+    const LANES: u64 = 8;
+    let world = World::new(1, Tuning::tiny());
+    let mut diarist = Diarist::begin(&world, 300).await;
+    while world.keys().len() < 4000 {
+        diarist.write("UPDATE t SET v = substr(v, 2) || 'v'").await;
+        diarist.publish().await;
+    }
+    for horizon in 2..=40 {
+        let (_, cost) = world.cost(diarist.owner.expire(horizon)).await;
+        // One more for the manifests, and one for the pins.
+        assert!(cost.list <= LANES + 2, "at {horizon}: {cost:?}");
+    }
+    assert!((2500..4000).contains(&world.keys().len()), "{} objects are left", world.keys().len());
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_stored_bytes_are_what_expiry_frees() {
     let world = World::new(1, Tuning::default());

@@ -1,12 +1,9 @@
 #!/usr/bin/env python3
 """Prepares PostgreSQL's regression scripts for the `scripts` test, by writing their data files into them.
 
-    apt-get source postgresql-15
-    prepare_scripts.py postgresql-15-*/src/test/regress FOLDER
-    SCRIPTS=FOLDER/sql SETUP=FOLDER/test_setup.sql REPORT=FOLDER/report.txt \\
-        cargo test --workspace --test answers scripts -- --ignored --nocapture
+    prepare_scripts.py POSTGRESQL/src/test/regress FOLDER
 
-FOLDER must be an absolute path, since the test runs in its crate's folder.
+`fetch_scripts` does that with Debian's sources, and `./test scripts` runs the result.
 """
 
 import re

@@ -5,12 +5,13 @@
 //! ```
 //!
 //! Each script has a new database. `SETUP` names a script to run in it first, and `ONLY=a,b` picks scripts.
+//! `KNOWN` names a file that lists the lines which may differ, and any other then fails the test, unless it calls `random()`.
 //! The two databases are kept alike, so that one refusal or mistake is not counted again in all that
 //! follows: what we refuse is not sent to PostgreSQL, and what fails here is only tried there, and undone.
 
 use std::{collections::BTreeMap, env, fmt::Write, fs, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use lab::fuzz::setting;
 
@@ -143,11 +144,20 @@ async fn play(servers: &Servers, number: u64, setup: &str, path: &Path) -> Resul
     Ok(outcomes)
 }
 
+/// Each line of `known` is a script's name and then numbers of lines. A `difference` begins with `script:line`.
+fn is_listed(known: &str, difference: &str) -> bool {
+    let Some((script, rest)) = difference.split_once(':') else { return false };
+    known.lines().map(str::split_whitespace).any(|mut words| {
+        words.next() == Some(script) && words.any(|line| rest.split(' ').next() == Some(line))
+    })
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "takes a folder of scripts"]
 async fn scripts_are_compared() -> Result<()> {
     let folder = env::var("SCRIPTS").context("SCRIPTS names a folder of .sql files")?;
     let setup = env::var("SETUP").map_or(Ok(String::new()), fs::read_to_string)?;
+    let known = env::var("KNOWN").ok().map(fs::read_to_string).transpose()?;
     let only = env::var("ONLY").ok();
     let mut paths = fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| {
@@ -163,9 +173,13 @@ async fn scripts_are_compared() -> Result<()> {
     });
     let played: BTreeMap<_, _> = plays.buffer_unordered(setting("JOBS", 4) as usize).collect().await;
 
-    let (mut counts, mut listing) = (BTreeMap::<_, usize>::new(), String::new());
+    let (mut counts, mut listing, mut news) = (BTreeMap::<_, usize>::new(), String::new(), String::new());
     for (outcome, text) in played.into_values().flatten() {
         *counts.entry(outcome).or_default() += 1;
+        let is_new = |known: &String| !is_listed(known, &text) && !text.contains("random()");
+        if ![Outcome::Same, Outcome::Refused].contains(&outcome) && known.as_ref().is_some_and(is_new) {
+            writeln!(news, "{outcome:?} {text}")?;
+        }
         if outcome != Outcome::Same {
             writeln!(listing, "## {outcome:?} {text}")?;
         }
@@ -174,5 +188,11 @@ async fn scripts_are_compared() -> Result<()> {
         fs::write(path, listing)?;
     }
     println!("{} statements in {} scripts: {counts:#?}", counts.values().sum::<usize>(), paths.len());
+    ensure!(news.is_empty(), "these differences are not known:\n{news}");
+    // Refusing everything would pass too.
+    ensure!(
+        known.is_none() || counts.get(&Outcome::Same) > counts.get(&Outcome::Refused),
+        "most were refused"
+    );
     Ok(())
 }

@@ -67,6 +67,22 @@ async fn tools_find_by_oid_from_postgres() {
 }
 
 #[tokio::test]
+async fn pg_dump_picks_tables_by_pattern() {
+    let platform = Platform::start().await;
+    for (flag, has_balances, has_payments) in
+        [("-t", true, false), ("-T", false, true), ("--exclude-table-data", false, true)]
+    {
+        let dump = run(platform.client(1, "pg_dump").args([flag, "bal*", "payer"])).await;
+        let has_rows_of = |table| dump.contains(&format!("COPY public.{table} "));
+        assert_eq!(
+            (has_rows_of("balances"), has_rows_of("payments")),
+            (has_balances, has_payments),
+            "{flag}:\n{dump}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn psql_drops_databases_with_their_grants() {
     let platform = Platform::start().await;
     let set_up = "CREATE DATABASE one; CREATE DATABASE two; CREATE DATABASE three; CREATE ROLE tenant; \

@@ -1,6 +1,6 @@
 //! `CREATE DATABASE ... TEMPLATE`, of the present and of the past.
 
-use std::{sync::Arc, time::Instant};
+use std::{path::Path, sync::Arc, time::Instant};
 
 use anyhow::Result;
 use bucket::{Bucket, Listed};
@@ -42,10 +42,9 @@ async fn restart_cold(cluster: &Cluster) -> Result<Connection> {
     connect(cluster, 0).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn copies_share_pages_outlive_their_template_and_leave_nothing_behind() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let cluster = Cluster::start(options(dir.path(), 3, &["--collect-eagerly"])).await?;
+/// Drops a template and its copy, restarts every node, and then drops the copy's copy.
+async fn drop_a_chain_of_copies(dir: &Path) -> Result<Cluster> {
+    let cluster = Cluster::start(options(dir, 3, &["--collect-eagerly"])).await?;
     let sql = &mut connect(&cluster, 0).await?;
     create_large(sql, "shop").await?;
     let original = notes(sql, "shop").await;
@@ -69,11 +68,31 @@ async fn copies_share_pages_outlive_their_template_and_leave_nothing_behind() ->
     assert_eq!(notes(sql, "grandchild").await, changed);
 
     insist(sql, "DROP DATABASE grandchild").await?;
+    Ok(cluster)
+}
+
+async fn pages_and_pins(cluster: &Cluster) -> Result<Vec<Listed>> {
+    Ok([objects(cluster, "/pages/").await?, objects(cluster, "/pins/").await?].concat())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_chain_of_copies_goes_within_a_minute_of_having_owners() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = drop_a_chain_of_copies(dir.path()).await?;
+    insist(&mut connect(&cluster, 0).await?, "DROP DATABASE IF EXISTS shop; DROP DATABASE IF EXISTS copy")
+        .await?;
+    eventually("every page and pin goes", async || Ok(pages_and_pins(&cluster).await?.is_empty())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_share_pages_outlive_their_template_and_leave_nothing_behind() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = drop_a_chain_of_copies(dir.path()).await?;
     // Nobody asks for the dropped databases, so they wait for the walk over unowned shards, which ends a minute after
     // the restart. Then each of the chain's two links takes up to two rounds of ten seconds.
     let began = Instant::now();
     loop {
-        let left = [objects(&cluster, "/pages/").await?, objects(&cluster, "/pins/").await?].concat();
+        let left = pages_and_pins(&cluster).await?;
         if left.is_empty() {
             return Ok(());
         }

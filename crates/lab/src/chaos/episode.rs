@@ -11,16 +11,18 @@ use super::{Fault, Rig, fault::seconds};
 use crate::{
     client::Style,
     cluster::Cache,
-    history::{History, Outage, outages},
+    history::{Action, History, Outage, outages},
 };
 
 /// The bar for databases whose owner is healthy, even those in mid-payment with the victim.
-pub const STALL_BAR: Duration = Duration::from_secs(2);
+const STALL_BAR: Duration = Duration::from_secs(2);
 /// A request to a healthy node is not left hanging: it may wait out a killed owner's takeover, but
 /// not a lease.
-pub const ANSWER_BAR: Duration = Duration::from_secs(5);
+const ANSWER_BAR: Duration = Duration::from_secs(5);
 /// Lets restarted nodes take their share before the next fault.
 const CALM: Duration = Duration::from_secs(4);
+/// By then a handover that was under way has ended, and no silent node has been replaced yet.
+const SECOND_LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Episode {
@@ -48,13 +50,15 @@ pub struct Timing {
     pub stall: Duration,
     /// The longest that a transaction sent whole waited for any answer.
     pub answer: Duration,
+    /// The same for those with a ROLLBACK TO, which a node may run again.
+    pub rerun: Duration,
 }
 
 impl Episode {
     pub async fn run(rig: &Rig, faults: &[Fault], random: &mut StdRng) -> anyhow::Result<Self> {
         sleep(CALM).await;
         // Only the timing needs them, and giving up here would waste the whole history.
-        let owners =
+        let mut owners =
             rig.owners().await.inspect_err(|error| eprintln!("this episode is not timed: {error:#}")).ok();
         let from = rig.workload.now();
         let mut victims: Vec<_> = rig.nodes().collect();
@@ -74,7 +78,20 @@ impl Episode {
                 anyhow::Ok(Blow { fault, victim, span: from..rig.workload.now() })
             }
         });
-        let blows = try_join_all(blows).await?;
+        let look_again = async {
+            let [fault] = faults else { return None };
+            fault.recovery_bar()?;
+            sleep(SECOND_LOOK).await;
+            rig.owners().await.ok()
+        };
+        let (blows, later) = tokio::join!(try_join_all(blows), look_again);
+        let blows = blows?;
+        // A database may have been on its way to the victim. If that is silent by now, nobody says that they own it.
+        for (owner, later) in owners.iter_mut().flatten().zip(later.into_iter().flatten()) {
+            if later.is_none() || later == blows[0].victim {
+                *owner = blows[0].victim;
+            }
+        }
         rig.revive_all(Cache::Kept).await?;
         rig.await_service().await;
         Ok(Self { blows, span: from..rig.workload.now(), owners })
@@ -84,23 +101,28 @@ impl Episode {
     pub fn timing(&self, history: &History) -> Option<Timing> {
         let [Blow { fault, victim: Some(victim), .. }] = self.blows[..] else { return None };
         let owners = self.owners.as_ref()?;
-        let window = self.span.start..self.span.end + CALM;
-        let requests = (history.transactions.iter()).filter(|request| {
-            request.node != victim && request.end > window.start && request.start < window.end
-        });
+        let requests = history.transactions.iter().filter(|request| request.node != victim);
+        let overlaps = |from, until| until > self.span.start && from < self.span.end;
+        // From the whole record. Without the commits before the fault, one slow request would pass for an outage.
         let outages = outages(requests.clone(), Duration::ZERO);
         let longest = |of_victim: bool| {
             let owned = |outage: &&Outage| (owners[outage.database as usize] == Some(victim)) == of_victim;
-            let ours = outages.iter().filter(owned).filter(|outage| outage.from < self.span.end);
+            let ours = outages.iter().filter(owned).filter(|outage| overlaps(outage.from, outage.until));
             ours.map(Outage::length).max().unwrap_or_default()
         };
-        let whole =
-            requests.filter(|request| request.style != Style::Stepwise && request.start < self.span.end);
+        let slowest = |could_rerun: bool| {
+            let whole =
+                requests.clone().filter(|it| it.style != Style::Stepwise && overlaps(it.start, it.end));
+            let alike =
+                whole.filter(|it| it.steps.iter().any(|step| step.action == Action::Undo) == could_rerun);
+            alike.map(|request| request.latency()).max().unwrap_or_default()
+        };
         Some(Timing {
             recovery_bar: fault.recovery_bar()?,
             recovery: longest(true),
             stall: longest(false),
-            answer: whole.map(|request| request.latency()).max().unwrap_or_default(),
+            answer: slowest(false),
+            rerun: slowest(true),
         })
     }
 
@@ -116,7 +138,13 @@ impl Blow {
 }
 
 impl Timing {
-    pub fn meets_bars(&self) -> bool {
-        self.recovery <= self.recovery_bar && self.stall <= STALL_BAR && self.answer <= ANSWER_BAR
+    /// Each figure's name, its time and its bar.
+    pub fn figures(&self) -> [(&'static str, Duration, Duration); 4] {
+        [
+            ("recovery", self.recovery, self.recovery_bar),
+            ("stall", self.stall, STALL_BAR),
+            ("answer", self.answer, ANSWER_BAR),
+            ("rerun", self.rerun, ANSWER_BAR),
+        ]
     }
 }

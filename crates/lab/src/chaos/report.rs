@@ -1,10 +1,10 @@
 //! What a run found, for people, for scripts, and as a plot.
 
-use std::{fmt, ops::Range, path::Path, time::Duration};
+use std::{collections::BTreeSet, fmt, ops::Range, path::Path, time::Duration};
 
 use serde::Serialize;
 
-use super::episode::{ANSWER_BAR, Episode, STALL_BAR, Timing};
+use super::episode::{Episode, Timing};
 use crate::{
     history::{Findings, History, Outcome, Spell, Transaction, check, outages, spells},
     plot::{Figure, Mark, Panel, Series},
@@ -27,6 +27,8 @@ pub struct Report {
     /// Whether every promise held, and no node crashed.
     pub promises_kept: bool,
     pub bars_met: bool,
+    /// The figures that were over their bars in some episode.
+    pub bars_missed: BTreeSet<&'static str>,
     pub seconds: f64,
     pub promises: Vec<Promise>,
     pub crashes: Vec<String>,
@@ -46,12 +48,16 @@ impl Report {
     pub fn new(history: &History, episodes: Vec<Episode>, crashes: Vec<String>) -> Self {
         let findings = check(history);
         let timings: Vec<_> = episodes.iter().map(|episode| episode.timing(history)).collect();
+        let figures = timings.iter().flatten().flat_map(Timing::figures);
+        let bars_missed =
+            BTreeSet::from_iter(figures.filter(|(_, time, bar)| time > bar).map(|(name, ..)| name));
         let promise = |(promise, number)| Promise { promise, violations: findings.broken(number) };
         // The last is not said to be kept unless something put it to the test.
         let tested = PROMISES.len() - usize::from(history.past.readings.is_empty());
         Self {
             promises_kept: findings.passed() && crashes.is_empty(),
-            bars_met: timings.iter().flatten().all(Timing::meets_bars),
+            bars_met: bars_missed.is_empty(),
+            bars_missed,
             seconds: history.transactions.iter().map(|it| it.end).max().unwrap_or_default().as_secs_f64(),
             promises: PROMISES.into_iter().take(tested).zip(1..).map(promise).collect(),
             crashes,
@@ -107,16 +113,13 @@ impl fmt::Display for Report {
         if !self.episodes.is_empty() {
             writeln!(
                 f,
-                "{:>7}  {:<44}{:>16}{:>16}{:>16}",
-                "at", "faults", "victim's back", "others stall", "answers in"
+                "{:>7}  {:<44}{:>16}{:>16}{:>16}{:>16}",
+                "at", "faults", "victim's back", "others stall", "answers in", "reruns in"
             )?;
         }
         for (episode, timing) in &self.episodes {
             write!(f, "{:>5} s  {:<44}", episode.span.start.as_secs(), episode.title())?;
-            let bars = |it: &Timing| {
-                [(it.recovery, it.recovery_bar), (it.stall, STALL_BAR), (it.answer, ANSWER_BAR)]
-            };
-            for (time, bar) in timing.iter().flat_map(bars) {
+            for (_, time, bar) in timing.iter().flat_map(Timing::figures) {
                 let verdict = if time > bar { format!(" > {}", bar.as_secs()) } else { String::new() };
                 write!(f, "{:>16}", format!("{:.1}{verdict} s", time.as_secs_f64()))?;
             }

@@ -134,7 +134,12 @@ impl Restart {
             cluster.clear_faults().await
         };
         tokio::try_join!(load, rounds)?;
-        findings.bar("prepares in doubt once the load ends", site::in_doubt(cluster).await? as f64, "", 0.0);
+        findings.bar(
+            "prepares in doubt once the load ends",
+            site::total(cluster, "in_doubt").await? as f64,
+            "",
+            0.0,
+        );
         audit(&bench).await
     }
 
@@ -153,6 +158,7 @@ impl Restart {
         let slow_sixth = capacity.bandwidth.filter(|_| round == Round::Slow).map(|whole| whole / 10);
         let limit = if round == Round::Slow { 30.0 } else { 20.0 };
 
+        let present = if round == Round::Kept { Some(present_bytes(cluster).await?) } else { None };
         findings.note_load(&format!("at the kill, {round:?}").to_lowercase());
         sicken(cluster, self.sick).await?;
         let (first_tick, killed_at) = (timeline.borrow().len(), Instant::now());
@@ -202,15 +208,10 @@ impl Restart {
 
         let (requests, totals) =
             (census_since(cluster, &before).await?, cluster.stats().await?.since(totals));
-        if round == Round::Kept {
+        if let Some(present) = present {
             let fetched: u64 =
                 SNAPSHOTS.iter().filter_map(|kind| Some(requests.get(*kind)?.bytes_sent)).sum();
-            findings.bar(
-                name("share of the snapshots fetched again"),
-                fetched as f64 / snapshot_bytes(&requests),
-                "",
-                0.1,
-            );
+            findings.bar(name("share of the snapshots fetched again"), fetched as f64 / present, "", 0.1);
         }
         findings.note(name("connections refused"), totals.refused_connections as f64, "");
         findings.note(name("requests throttled"), totals.throttled as f64, "");
@@ -243,6 +244,12 @@ const SNAPSHOTS: [&str; 2] = ["image", "pages"];
 
 fn snapshot_bytes(census: &Census) -> f64 {
     SNAPSHOTS.iter().filter_map(|kind| Some(census.get(*kind)?.bytes)).sum::<u64>().max(1) as f64
+}
+
+/// What the newest snapshots take. No restart reads history, so it must not make what is fetched look small.
+async fn present_bytes(cluster: &Cluster) -> Result<f64> {
+    let (stored, history) = tokio::try_join!(census(cluster), site::total(cluster, "history_bytes"))?;
+    Ok((snapshot_bytes(&stored) - history as f64).max(1.0))
 }
 
 async fn restart_all(cluster: &Cluster, cache: Cache) -> Result<()> {

@@ -158,15 +158,20 @@ pub async fn owner_of(cluster: &Cluster, database: &str) -> Result<Arc<cluster::
     Ok(cluster.node(owner.with_context(|| format!("nobody owns {database}"))?))
 }
 
-/// How many decisions the nodes are waiting for, according to `bucketbound status`.
-pub async fn in_doubt(cluster: &Cluster) -> Result<u64> {
+/// One of the figures that `bucketbound status` has for each node, added up.
+pub async fn total(cluster: &Cluster, figure: &str) -> Result<u64> {
     let mut status = tokio::process::Command::new(std::env::current_exe()?);
     status.args(["status", "--json", "--bucket", &cluster.location()]).envs(cluster.variables("observer"));
-    let said: serde_json::Value = serde_json::from_slice(&status.output().await?.stdout)?;
-    let nodes = said["nodes"].as_array().into_iter().flatten();
-    let counts: Vec<_> = nodes.filter_map(|node| node["status"]["in_doubt"].as_u64()).collect();
-    ensure!(counts.len() == cluster.nodes().len(), "only {} nodes gave their status", counts.len());
-    Ok(counts.iter().sum())
+    // Under load, a node may not answer in time.
+    for _ in 0..3 {
+        let said: serde_json::Value = serde_json::from_slice(&status.output().await?.stdout)?;
+        let nodes = said["nodes"].as_array().into_iter().flatten();
+        let counts: Vec<_> = nodes.filter_map(|node| node["status"][figure].as_u64()).collect();
+        if counts.len() == cluster.nodes().len() {
+            return Ok(counts.iter().sum());
+        }
+    }
+    bail!("some nodes did not give their status")
 }
 
 /// Reads the month-end books back. A wrong answer at any time is an error.

@@ -44,6 +44,9 @@ pub struct Soak {
     /// The time between the two takeovers
     #[arg(long, env = "BUCKETBOUND_DURATION", default_value = "30m", value_parser = duration)]
     duration: Duration,
+    /// Keep the default day of history, and not a second of it. The bucket then grows, and nothing else may
+    #[arg(long, env = "BUCKETBOUND_KEEP_HISTORY")]
+    keep_history: bool,
 }
 
 /// What might grow, in the order of [`NAMES`].
@@ -55,6 +58,8 @@ const NAMES: [(&str, &str); 5] = [
     ("bucket bytes", "MiB"),
     ("resident memory of a node", "MiB"),
 ];
+/// Those of [`NAMES`] that count history too.
+const WITH_HISTORY: [usize; 2] = [2, 3];
 
 impl Soak {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
@@ -66,10 +71,12 @@ impl Soak {
         let flags = format!("--memory {0} --cache-size {0}", self.memory);
         let cluster = site.cluster(self.nodes.into(), &flags).await?;
         cold::load(&cluster, &databases, findings).await?;
-        // History grows for as long as it is kept, and would hide whatever else does.
-        let mut administrator =
-            Connection::connect(&cluster.node(0).sql.to_string(), &Login::default()).await?;
-        administrator.query("ALTER SYSTEM SET bucketbound.retention = '1 second'").await?;
+        if !self.keep_history {
+            // History grows for as long as it is kept, and would hide whatever else does in the bucket.
+            let mut administrator =
+                Connection::connect(&cluster.node(0).sql.to_string(), &Login::default()).await?;
+            administrator.query("ALTER SYSTEM SET bucketbound.retention = '1 second'").await?;
+        }
         let pool = site::connect(&cluster, self.rate as usize).await?;
         let traffic = Traffic { pool, databases, rate: self.rate, reads: 0.0, skew: 0.0 };
 
@@ -92,10 +99,16 @@ impl Soak {
             findings.note(format!("{name}, mean of the first third"), mean(thirds[0]), unit);
             findings.note(format!("{name}, of the middle third"), mean(thirds[1]), unit);
             let last = mean(thirds[thirds.len() - 1]);
-            findings.bar(format!("{name}, of the last third"), last, unit, mean(thirds[1]) * LEVEL);
+            let name = format!("{name}, of the last third");
+            match self.keep_history && WITH_HISTORY.contains(&index) {
+                true => findings.note(name, last, unit),
+                false => findings.bar(name, last, unit, mean(thirds[1]) * LEVEL),
+            }
         }
         let most = |index: usize| samples.iter().map(|sample| sample[index]).fold(0.0, f64::max);
-        findings.bar("most bucket bytes, over the rows' bytes", most(3) / live_mib, "", 3.0);
+        if !self.keep_history {
+            findings.bar("most bucket bytes, over the rows' bytes", most(3) / live_mib, "", 3.0);
+        }
         findings.bar("most resident memory", most(4), "MiB", self.memory as f64 * 1.25 / MIB);
         findings.note(
             "written rows found again",
