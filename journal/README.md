@@ -194,6 +194,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
 - [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
 - [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md)
+- [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md)
 - [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md)
 - [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
 - [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)

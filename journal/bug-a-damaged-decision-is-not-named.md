@@ -9,7 +9,6 @@
 **The log's other databases** stayed out all the same, because its final truncation point had to say which prepares count. It now lists those that it could not decide, and keeps their entries.
 Whoever takes over one of their databases reads the term again, and is refused until that is restored. The others never look. A sound log's point grows by one byte.
 
-**Still open.** A damaged batch, segment index or truncation point keeps all of its log's databases out. Any of them may have had a commit there, and only that object said which. The next batch
-could repeat their names, but that would add to every commit, and do nothing for the last one.
+**What this left** is [a damaged batch, segment or truncation point](bug-a-damaged-batch-stopped-every-database.md).
 
-**Tests.** `all_who_wait_for_a_damaged_decision_are_soon_told`, `a_damaged_decision_stops_only_the_databases_of_its_payments`, and `known_bug_a_damaged_batch_stops_every_database_of_a_dead_node`.
+**Tests.** `all_who_wait_for_a_damaged_decision_are_soon_told` and `a_damaged_decision_stops_only_the_databases_of_its_payments`.

@@ -531,7 +531,65 @@ fn a_damaged_decision_stops_only_the_databases_of_its_payments() {
     });
 }
 
-/// Only that batch said whose commits it held.
+/// Harms each object in a folder in turn, and then restores it. The one with a payment must stop only its two databases.
+fn harm_one_of_three(harm: impl AsyncFn(&Cluster, &str), folder: &str) {
+    without_snapshots(async |cluster| {
+        let raise = "UPDATE other.balance SET cents = cents + 1";
+        assert_eq!(ask(cluster, "CREATE DATABASE other TEMPLATE mill").await, "");
+        // The payment's segment must be merged with no other, so the log is a new one.
+        restart(cluster).await;
+        let mut compaction = None;
+        for sql in [raise, PAYMENT, "UPDATE shop.balance SET cents = cents - 5", raise] {
+            cluster.sleep(if compaction.is_none() { 3 * SECOND } else { SECOND / 10 }).await;
+            if folder == "/log/" && compaction.is_none() {
+                compaction = Some(cluster.traps.stall(Point::before(Verb::Put, "/segment/")));
+            }
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        crash(cluster, compaction.into_iter().collect()).await;
+        let whole = cluster.bucket.content();
+        let mut named = 0;
+        for key in cluster.bucket.keys(folder) {
+            cluster.bucket.restore(&whole);
+            harm(cluster, &key).await;
+            let (mut refused, all) = (Vec::new(), [("shop", "65"), ("mill", "130"), ("other", "102")]);
+            for _ in 0..2 {
+                restart(cluster).await;
+                refused.clear();
+                for (name, right) in all {
+                    let heard = balance(cluster, name).await;
+                    assert!(heard == right || heard.contains(&key), "without {key}, {name} gives {heard}");
+                    refused.extend((heard != right).then_some(name));
+                }
+                // Long enough for a sound log to be collected.
+                cluster.sleep(400 * SECOND).await;
+            }
+            named += usize::from(refused == ["shop", "mill"]);
+            if !refused.is_empty() {
+                put_back(cluster, &key, &whole);
+                cluster.sleep(15 * SECOND).await;
+                for (name, right) in all {
+                    assert_eq!(balance(cluster, name).await, right, "with {key} restored");
+                }
+            }
+            crash(cluster, Vec::new()).await;
+        }
+        assert!(named > 0, "the payment's object stops a bystander");
+    });
+}
+
+#[test]
+fn a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it() {
+    harm_one_of_three(async |cluster, key| cluster.bucket.plant(key), "/log/");
+}
+
+#[test]
+fn a_lost_or_damaged_segment_stops_only_the_databases_that_need_it() {
+    harm_one_of_three(async |cluster, key| cluster.bucket.plant(key), "/segment/");
+    harm_one_of_three(async |cluster, key| _ = cluster.bucket.lose(key), "/segment/");
+}
+
+/// It is the log's last, so only that batch said whose commits it held.
 #[test]
 #[should_panic(expected = "a bystander is refused")]
 fn known_bug_a_damaged_batch_stops_every_database_of_a_dead_node() {

@@ -15,8 +15,8 @@ use bucket::{
     envelope::{self, Corrupt},
 };
 use futures::{
-    FutureExt, TryFutureExt,
-    future::{OptionFuture, join_all, try_join_all},
+    FutureExt,
+    future::{OptionFuture, join_all},
 };
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ use tokio::sync::OnceCell;
 
 use super::{
     losses,
-    seal::{expect_stored, fence, seal},
+    seal::{Tail, expect_stored, fence, seal},
     sealed_log::{Damage, SealedLog},
 };
 use crate::{
@@ -38,7 +38,7 @@ use crate::{
         entry::{Batch, seal_body},
         read_lease,
         segment::{self, Chunk},
-        truncation::{self, Holding, TruncationPoint},
+        truncation::{self, Holding, TruncationPoint, Unread},
     },
 };
 
@@ -162,6 +162,7 @@ impl LogRecovery {
                     holdings,
                     terms,
                     undecided,
+                    unread,
                     ..
                 } = point;
                 self.clock.observe(clock);
@@ -175,6 +176,7 @@ impl LogRecovery {
                     holdings,
                     terms,
                     undecided,
+                    unread,
                     read_at,
                 }));
             }
@@ -212,17 +214,26 @@ impl LogRecovery {
         peers: &impl RecoveryPeers,
     ) -> Result<(), Damage> {
         let indexes =
-            try_join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
-        let indexes = indexes.err_into();
+            join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
+        let indexes = indexes.map(Ok);
         // Only a live sequencer must wait for the seals, or it could dismiss a voter that goes on.
         let ended = Vec::from_iter(point.terms.keys().copied().filter(|term| !peers.is_live(term.sequencer)));
         let voted = self.close_votes(writer, &ended, peers).map(Ok);
-        let ((batches, seal), read, voted) =
+        let (tail, read, voted) =
             tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes, voted)?;
+        let (batches, seal) = (&tail.batches, tail.first_seal);
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
-        for (name, index) in segments.iter().zip(read) {
-            let mut index = index.ok_or_else(|| Damage::Missing(keys::segment(writer, name.id)))?;
+        let mut unread = Vec::new();
+        for (number, (&name, index)) in segments.iter().zip(read).enumerate() {
+            let missing = || Damage::Missing(keys::segment(writer, name.id));
+            let mut index = match index.map_err(Damage::from).and_then(|index| index.ok_or_else(missing)) {
+                Ok(index) => index,
+                Err(damage) => {
+                    unread.push((Unread::Segment(name), point.contents_of(number).ok_or(damage)?));
+                    continue;
+                }
+            };
             index.retain(|(shard, chunk)| {
                 point.holdings.get(shard).is_none_or(|held| chunk.last > held.covered)
             });
@@ -236,11 +247,12 @@ impl LogRecovery {
         let other_terms = Vec::from_iter(terms.keys().copied().filter(|term| !ended.contains(term)));
         let voted_since = self.close_votes(writer, &other_terms, peers);
         let (decisions, _, voted_since) =
-            tokio::join!(biased; self.decide(&batches, &mut terms, peers), lease_ends, voted_since);
-        expect_stored(writer, point.position, (&batches, seal), point.stored.max(voted).max(voted_since))?;
+            tokio::join!(biased; self.decide(batches, &mut terms, peers), lease_ends, voted_since);
+        expect_stored(writer, point.position, &tail, point.stored.max(voted).max(voted_since))?;
         let undecided = decisions.iter().filter(|(_, it)| it.is_none()).map(|(&txn, _)| txn).collect();
         let clock = batches.iter().map(|batch| batch.clock).fold(point.clock, Ord::max);
-        let id = self.host.random();
+        let (id, Tail { batches, damaged, .. }) = (self.host.random(), tail);
+        unread.extend(damaged.into_iter().map(|(position, contents)| (Unread::Batch(position), contents)));
         let compact = move || {
             let counts =
                 |entry: &Entry| entry.prepare.is_none_or(|txn| decisions[&txn] != Some(Decision::Abort));
@@ -266,6 +278,8 @@ impl LogRecovery {
             stored: Stored::default(),
             terms,
             undecided,
+            needs: Vec::new(),
+            unread,
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
             == Created::Ours
@@ -360,7 +374,7 @@ impl LogRecovery {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
         assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
         let position = sealed.seal;
-        if !sealed.chunks.is_empty() {
+        if !sealed.chunks.is_empty() || !sealed.unread.is_empty() {
             let number = sealed.point_number + 1;
             let bare = TruncationPoint {
                 number,
@@ -373,6 +387,8 @@ impl LogRecovery {
                 stored: Stored::default(),
                 terms: sealed.terms.clone(),
                 undecided: Vec::new(),
+                needs: Vec::new(),
+                unread: Vec::new(),
             };
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
@@ -394,6 +410,7 @@ impl LogRecovery {
         }
         for writer in writers.into_iter().filter(|&writer| !is_listed(writer)) {
             if let Ok(point) = truncation::newest(bucket, writer).await
+                && point.unread.is_empty()
                 && point.sealed_index.is_some_and(|chunks| chunks.is_empty())
             {
                 delete_all_but_seals(bucket, writer, point.position).await;

@@ -20,6 +20,8 @@
 //! A free position that some batch or decision knows to have been stored is a loss, and the log is then not recovered.
 //! So that no later decision can know more, each term in which the log has voted dismisses it as a voter, or is sealed.
 //!
+//! A damaged batch or segment is left unread, if another object says whose entries it has. Only those shards then need it.
+//!
 //! The result is a [`SealedLog`], from which each successor reads only its own shards' entries.
 //!
 //! One node, the *recovery owner*, normally does this work for everyone. If each of 200 successors read

@@ -8,10 +8,7 @@
 
 use std::sync::Arc;
 
-use bucket::{
-    Bucket, Created,
-    envelope::{self, Corrupt},
-};
+use bucket::{Bucket, Created, envelope::Corrupt};
 use futures::{StreamExt, future::join_all, stream};
 use host::Map;
 
@@ -22,21 +19,25 @@ use crate::{
     stored::Stored,
     wal::{
         WINDOW,
-        entry::{Batch, LogObject, seal_body},
+        entry::{Batch, Contents, seal_body},
         truncation::MILESTONE_EVERY,
     },
 };
 
 const READS_AT_ONCE: usize = 256;
 
-/// Seals the log, and returns its batches from `start` on, and the position of its first seal. The result
+/// A log from some position on, once it has been sealed.
+pub(super) struct Tail {
+    pub batches: Vec<Arc<Batch>>,
+    pub first_seal: Position,
+    /// The batches that cannot be read, with what the next says of each.
+    pub damaged: Vec<(Position, Contents)>,
+}
+
+/// Seals the log, and returns it from `start` on. The result
 /// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
 /// sealed a position that the writer had deleted, or report it missing.
-pub(crate) async fn seal(
-    bucket: &Bucket,
-    writer: IncarnationId,
-    start: Position,
-) -> Result<(Vec<Arc<Batch>>, Position), Damage> {
+pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position) -> Result<Tail, Damage> {
     let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
     let sizes = sizes_in(bucket, &keys::log(writer), after.as_deref()).await;
     let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
@@ -45,7 +46,7 @@ pub(crate) async fn seal(
         return Err(Damage::Missing(keys::truncation_points(writer)));
     }
 
-    let (mut batches, mut first_seal) = (Vec::new(), None);
+    let (mut batches, mut damaged, mut first_seal) = (Vec::new(), Vec::new(), None);
     let mut reach = start.0..first_free + WINDOW;
     loop {
         let mut occupants = stream::iter(reach.clone())
@@ -53,13 +54,16 @@ pub(crate) async fn seal(
             .buffered(READS_AT_ONCE)
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
-            match occupant? {
-                Some(batch) => batches.push(batch),
-                None => first_seal = first_seal.or(Some(position)),
+            match occupant {
+                Ok(Some(batch)) => batches.push(batch),
+                Ok(None) => first_seal = first_seal.or(Some(position)),
+                Err(corrupt) => damaged.push((Position(position), corrupt)),
             }
             if let Some(seal) = first_seal.filter(|seal| position + 1 == seal + WINDOW) {
+                let damaged =
+                    damaged.into_iter().map(|it| account_for(it, &batches)).collect::<Result<_, _>>()?;
                 return match last_batch.filter(|last| *last >= seal + WINDOW) {
-                    None => Ok((batches, Position(seal))),
+                    None => Ok(Tail { batches, first_seal: Position(seal), damaged }),
                     Some(_) if batches.is_empty() => Err(Damage::Missing(keys::truncation_points(writer))),
                     Some(_) => Err(lost(writer, start, &batches, Position(seal))),
                 };
@@ -68,6 +72,17 @@ pub(crate) async fn seal(
         // A writer that is still running fills up to a window in each round trip, so we reach further.
         reach = reach.end..first_seal.map_or(reach.end + 3 * WINDOW, |seal| seal + WINDOW);
     }
+}
+
+/// Fails unless later batches say that a damaged position held a batch, and whose entries were in it. So a damaged seal,
+/// which has only made us seal further, never passes for one.
+fn account_for(
+    (position, corrupt): (Position, Corrupt),
+    batches: &[Arc<Batch>],
+) -> Result<(Position, Contents), Corrupt> {
+    let was_stored = batches.iter().any(|batch| batch.stored.contains(position));
+    let next = batches.iter().find(|batch| batch.position == position.next()).filter(|_| was_stored);
+    Ok((position, next.and_then(|next| next.previous.clone()).ok_or(corrupt)?))
 }
 
 /// Stops the writer of a log that cannot be read, so no object is believed. Its next position is within one step of its
@@ -104,11 +119,14 @@ fn last_batch(sizes: &Map<u64, u64>) -> Option<u64> {
 pub(super) fn expect_stored(
     writer: IncarnationId,
     start: Position,
-    (batches, first_seal): (&[Arc<Batch>], Position),
+    Tail { batches, first_seal, damaged }: &Tail,
     stored: Stored,
 ) -> Result<(), Damage> {
     let stored = batches.iter().map(|batch| batch.stored).fold(stored, Ord::max);
-    let is_sealed = |position: &Position| batches.binary_search_by_key(position, |it| it.position).is_err();
+    let is_sealed = |position: &Position| {
+        batches.binary_search_by_key(position, |it| it.position).is_err()
+            && damaged.iter().all(|(at, _)| at != position)
+    };
     let mut seals = (first_seal.0..first_seal.0 + WINDOW).map(Position).filter(is_sealed);
     seals.find(|&seal| stored.contains(seal)).map_or(Ok(()), |gap| Err(lost(writer, start, batches, gap)))
 }
@@ -144,9 +162,5 @@ async fn occupy(
             Created::Taken(found) => found,
         },
     };
-    match envelope::unwrap(&key, &found)? {
-        LogObject::Seal => Ok(None),
-        LogObject::Batch(batch) if (batch.writer, batch.position) == (writer, position) => Ok(Some(batch)),
-        LogObject::Batch(_) => Err(Corrupt::new(&key, "it belongs at another position")),
-    }
+    Batch::decode(writer, position, &found)
 }

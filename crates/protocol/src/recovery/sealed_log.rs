@@ -11,8 +11,9 @@ use crate::{
     stored::Terms,
     wal::{
         Entry,
+        entry::{Batch, Contents},
         segment::{self, Chunk},
-        truncation::{Holding, Holdings},
+        truncation::{Holding, Holdings, Unread},
     },
 };
 
@@ -38,14 +39,20 @@ pub struct SealedLog {
     pub(super) holdings: Holdings,
     pub(super) terms: Terms,
     pub(super) undecided: Vec<TxnId>,
+    pub(super) unread: Vec<(Unread, Contents)>,
     /// When we read that truncation point, as counted by `LogRecovery::moment`.
     pub(crate) read_at: u64,
 }
 
 impl SealedLog {
-    /// The shards with entries here, and the last epoch in which each wrote some.
+    /// The shards with entries here, and the last epoch in which each wrote some. One may come again for an unread object.
     pub fn shards(&self) -> impl Iterator<Item = (&ShardId, Epoch)> {
-        self.chunks.iter().filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
+        let unread =
+            self.unread.iter().flat_map(|(_, contents)| contents).map(|(shard, last)| (shard, last.epoch));
+        self.chunks
+            .iter()
+            .filter_map(|(shard, chunks)| Some((shard, chunks.last()?.last.epoch)))
+            .chain(unread)
     }
 
     /// The snapshot for whose sake the log has dropped entries of `shard`. A later one will do as well.
@@ -77,23 +84,57 @@ impl SealedLog {
         epoch: Epoch,
         after: Version,
     ) -> Result<Vec<Entry>, Damage> {
-        let chunks = self.chunks.get(shard).into_iter().flatten();
-        let chunks: Vec<_> = chunks.filter(|chunk| chunk.last > after && chunk.last.epoch >= epoch).collect();
+        let is_wanted = |last: Version| last > after && last.epoch >= epoch;
+        let (mut chunks, mut entries) = (self.chunks.get(shard).cloned().unwrap_or_default(), Vec::new());
+        let unread =
+            self.unread.iter().filter(|(_, contents)| contents.get(shard).copied().is_some_and(is_wanted));
+        // Each of these fails until its object has been restored.
+        for &(object, _) in unread {
+            match object {
+                Unread::Segment(name) => {
+                    let index = segment::read_index(bucket, self.writer, name).await?;
+                    let index = index.ok_or_else(|| Damage::Missing(keys::segment(self.writer, name.id)))?;
+                    chunks.extend(index.into_iter().filter(|(its, _)| its == shard).map(|(_, chunk)| chunk));
+                }
+                Unread::Batch(position) => {
+                    let key = keys::position(self.writer, position);
+                    let found =
+                        bucket.get(&key).await.map(|body| Batch::decode(self.writer, position, &body));
+                    let batch = found.transpose()?.flatten().ok_or(Damage::Missing(key))?;
+                    entries.extend(
+                        batch
+                            .entries
+                            .iter()
+                            .filter(|it| it.shard == *shard && it.version.epoch == epoch)
+                            .cloned(),
+                    );
+                }
+            }
+        }
+        let undecided =
+            Vec::from_iter(entries.iter().filter_map(|it| it.prepare).chain(self.undecided.iter().copied()));
+        chunks.retain(|chunk| is_wanted(chunk.last));
         let read =
             try_join_all(chunks.iter().map(|chunk| segment::read_chunk(bucket, self.writer, chunk))).await?;
-        let mut entries = Vec::new();
         for (chunk, read) in chunks.iter().zip(read) {
             let read = read.ok_or_else(|| Damage::Missing(keys::segment(self.writer, chunk.segment)))?;
             entries.extend(read.into_iter().filter(|entry| entry.version.epoch == epoch));
         }
-        self.decide(bucket, &mut entries, after).await?;
+        entries.sort_by_key(|entry| entry.version);
+        self.decide(bucket, &mut entries, &undecided, after).await?;
         Ok(entries)
     }
 
     /// Drops those of the undecided prepares after `after` that aborted. It fails while their term is still damaged.
-    async fn decide(&self, bucket: &Bucket, entries: &mut Vec<Entry>, after: Version) -> Result<(), Corrupt> {
+    async fn decide(
+        &self,
+        bucket: &Bucket,
+        entries: &mut Vec<Entry>,
+        undecided: &[TxnId],
+        after: Version,
+    ) -> Result<(), Corrupt> {
         let undecided =
-            |entry: &Entry| entry.prepare.filter(|txn| entry.version > after && self.undecided.contains(txn));
+            |entry: &Entry| entry.prepare.filter(|txn| entry.version > after && undecided.contains(txn));
         for term in BTreeSet::from_iter(entries.iter().filter_map(undecided).map(|txn| txn.term)) {
             let sealed = commit::log::seal(bucket, term).await?;
             sealed.expect(self.terms.get(&term).copied().unwrap_or_default())?;

@@ -19,7 +19,7 @@ use super::{
     gate::Durability,
     log::Log,
     segment::{self, Frames, SegmentName},
-    truncation::{Holding, Holdings, TruncationPoint, milestone},
+    truncation::{Holding, Holdings, TruncationPoint, bits_of, milestone},
 };
 use crate::{
     keys,
@@ -100,10 +100,13 @@ impl Compactor {
             let (id, all) = (self.host.random(), self.holdings.lock().clone());
             let work = move || {
                 let compacted = compact(segments, batches, &aborted, &all, id, bytes);
-                (compacted, all)
+                let held = Vec::from_iter(all.keys());
+                let needs = |it: &Segment| bits_of(it.needed_for.iter().map(|(shard, _)| shard), &held);
+                let needs = compacted.0.iter().map(needs).collect();
+                (compacted, all, needs)
             };
-            let (upload, holdings): (_, Holdings);
-            ((segments, upload), holdings) = self.host.offload(work).await;
+            let (upload, holdings, needs): (_, Holdings, _);
+            ((segments, upload), holdings, needs) = self.host.offload(work).await;
             let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
             if position == point.position && names == point.segments && holdings == point.holdings {
                 continue;
@@ -123,6 +126,8 @@ impl Compactor {
                 stored: self.log.stored_so_far(),
                 terms: self.log.terms(),
                 undecided: Vec::new(),
+                needs,
+                unread: Vec::new(),
             };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();

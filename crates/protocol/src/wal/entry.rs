@@ -1,12 +1,13 @@
 //! The stored format of a write-ahead log: each position holds a batch of entries, or a seal.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use bucket::envelope;
+use bucket::envelope::{self, Corrupt};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    keys,
     names::{Decision, IncarnationId, Position, ShardId, Timestamp, TxnId, Version},
     stored::{Stored, Terms},
 };
@@ -37,6 +38,9 @@ impl Entry {
     }
 }
 
+/// The shards that have entries in some object, each with a version that none of those entries is after.
+pub(crate) type Contents = BTreeMap<ShardId, Version>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     /// The writer and position make these bytes unique, so a retried create can recognise its own first
@@ -56,6 +60,26 @@ pub(crate) struct Batch {
     pub terms: Terms,
     /// The other logs in which the transactions of these prepares have theirs.
     pub partners: Vec<IncarnationId>,
+    /// What the batch before it has. If that one is damaged, no other shard need wait for it.
+    pub previous: Option<Contents>,
+}
+
+impl Batch {
+    /// `None` if a seal is there.
+    pub fn decode(
+        writer: IncarnationId,
+        position: Position,
+        body: &[u8],
+    ) -> Result<Option<Arc<Self>>, Corrupt> {
+        let key = keys::position(writer, position);
+        match envelope::unwrap(&key, body)? {
+            LogObject::Seal => Ok(None),
+            LogObject::Batch(batch) if (batch.writer, batch.position) == (writer, position) => {
+                Ok(Some(batch))
+            }
+            LogObject::Batch(_) => Err(Corrupt::new(&key, "it belongs at another position")),
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

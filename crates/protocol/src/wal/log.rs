@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    entry::{Batch, Entry, LogObject},
+    entry::{Batch, Contents, Entry, LogObject},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
 };
@@ -109,6 +109,8 @@ struct Named {
 struct State {
     open: Open,
     next: Position,
+    /// What the position before that has.
+    last_sent: Option<Contents>,
     /// Every position from the first that is not known to be stored, up to `next`.
     flights: VecDeque<Flight>,
     /// Which of those are not known to be stored.
@@ -441,6 +443,9 @@ impl Log {
         let (writer, clock) = (self.writer, self.clock.now());
         let voters = prepares.iter().flat_map(Outcome::voters).copied();
         let partners = Vec::from_iter(BTreeSet::from_iter(voters.filter(|&voter| voter != writer)));
+        let mut contents = Contents::new();
+        contents.extend(entries.iter().map(|entry| (entry.shard.clone(), entry.version)));
+        let previous = state.last_sent.replace(contents);
         let batch = Arc::new(Batch {
             writer,
             position,
@@ -451,6 +456,7 @@ impl Log {
             stored,
             terms,
             partners,
+            previous,
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
         state.flights.push_back(Flight { written, waiting, sent_at: now });

@@ -200,6 +200,7 @@ mod tests {
             stored: Default::default(),
             terms: Default::default(),
             partners: Vec::new(),
+            previous: None,
         };
         let (_, _, body) = encode(7, &frames(&[Arc::new(batch)], |_| true));
         assert_eq!(decode("key", 7, &body).unwrap().len(), 2);

@@ -14,7 +14,10 @@ use bucket::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::segment::{Chunk, SegmentName};
+use super::{
+    entry::Contents,
+    segment::{Chunk, SegmentName},
+};
 use crate::{
     keys,
     names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
@@ -67,9 +70,42 @@ pub(crate) struct TruncationPoint {
     /// Only in a final point: the prepares in its segments whose terms were unreadable, or had lost their last object.
     /// They keep only their own shards from being served, until that object is restored.
     pub undecided: Vec<TxnId>,
+    /// For each of the `segments`, one bit for each of the `holdings`, which is set if that shard needs it.
+    pub needs: Vec<Option<Vec<u8>>>,
+    /// Only in a final point: the objects that recovery could not read. They keep only their own shards from being served.
+    pub unread: Vec<(Unread, Contents)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Unread {
+    Batch(Position),
+    Segment(SegmentName),
+}
+
+/// One of a point's `needs`. `held` is the shards of its holdings, in order.
+pub(super) fn bits_of<'a>(shards: impl Iterator<Item = &'a ShardId>, held: &[&ShardId]) -> Option<Vec<u8>> {
+    let mut bits = vec![0; held.len().div_ceil(8)];
+    for shard in shards {
+        let index = held.binary_search(&shard).ok()?;
+        bits[index / 8] |= 1 << (index % 8);
+    }
+    Some(bits)
 }
 
 impl TruncationPoint {
+    /// The shards that need one of its segments, if it says.
+    pub fn contents_of(&self, segment: usize) -> Option<Contents> {
+        let bits =
+            self.needs.get(segment)?.as_ref().filter(|it| it.len() == self.holdings.len().div_ceil(8))?;
+        let needy =
+            self.holdings.iter().enumerate().filter(|(index, _)| bits[index / 8] >> (index % 8) & 1 == 1);
+        Some(
+            needy
+                .map(|(_, (shard, held))| (shard.clone(), Version { epoch: held.epoch, counter: u64::MAX }))
+                .collect(),
+        )
+    }
+
     pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
         let point: Self = envelope::unwrap(key, bytes)?;
         let sound = keys::parse(key).is_some_and(|(.., number)| number == point.number)

@@ -1,0 +1,22 @@
+# A damaged batch or segment of a dead node kept all its databases out
+
+**Cause.** Only that object said whose commits it held, so any database might have had one there.
+
+**Fix, in part.** Another object now says so too. Each batch names the databases of the one before it, and a truncation point has one bit for each database and segment. Recovery goes past an object that it cannot read
+if it knows that much, and its final point lists the object as *unread*. Whoever takes over one of those databases reads the object itself, and is refused with its key until it is restored. The log is not collected meanwhile.
+The other databases never look.
+
+A damaged position counts as a batch only if a later one had seen it stored. So a damaged seal never passes for one, and the log ends where it would have.
+
+**Cost.** No request. About 12 bytes in a batch for each database that the one before had, and an eighth of a byte in a point for each database and segment. The stored format is 11. Formats 9 and 10 are read as before,
+and their logs do not say what was where.
+
+**What is left,** under `known_bug_a_damaged_batch_stops_every_database_of_a_dead_node`.
+
+| Object | Why all its log's databases stay out |
+|---|---|
+| One of the last batches, which no later one had seen stored | No fix is possible. Had the commit been in another database, every other object would be the same, byte for byte. So to serve either could be to serve a wrong row. Saying it elsewhere first is a second PUT for every commit |
+| A batch that is lost, and not damaged | Recovery has put a seal in its place by the time that it knows. To go on would be to step over a seal, and the end of a log rests on never doing that |
+| A truncation point | It alone says which segments count, and which snapshots the log relied on. A copy would be one more PUT every two seconds for each node. That was not tried |
+
+**Tests.** `a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it` and `a_lost_or_damaged_segment_stops_only_the_databases_that_need_it`. Each harms every such object in turn, and restores it later.
