@@ -11,6 +11,6 @@
 
 The other kinds of key are `audit/` and probes, which no node reads, and staged manifests, which `operations/backup.rs` already loses and damages.
 
-**Cost.** One more PUT for each backup, as large as its record. One PUT when a backup is first served. A LIST and a GET when a node starts, and 15 s at the first start after the key has been deleted in order to change it.
+**Cost.** One more PUT for each backup, as large as its record. One PUT when a backup is first served. Two LISTs and a GET when a node starts, and 15 s at the first start after the key has been deleted in order to change it.
 
 **Tests.** `whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object`, and `a_lost_key_is_replaced_only_when_no_node_runs_with_it_and_a_lost_format_at_once` in `operations`.

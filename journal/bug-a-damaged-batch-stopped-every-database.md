@@ -15,7 +15,8 @@ and their logs do not say what was where.
 
 | Object | Why all its log's databases stay out |
 |---|---|
-| One of the last batches, which no later one had seen stored | No fix is possible. Had the commit been in another database, every other object would be the same, byte for byte. So to serve either could be to serve a wrong row. Saying it elsewhere first is a second PUT for every commit |
+| The last batch | No fix is possible. Had the commit been in another database, every other object would be the same, byte for byte. So to serve either could be to serve a wrong row. Saying it elsewhere first is a second PUT for every commit |
+| One of the few before it, which no later one had seen stored | It could be a damaged seal |
 | A batch that is lost, and not damaged | Recovery has put a seal in its place by the time that it knows. To go on would be to step over a seal, and the end of a log rests on never doing that |
 | A truncation point | It alone says which segments count, and which snapshots the log relied on. A copy would be one more PUT every two seconds for each node. That was not tried |
 

@@ -6,7 +6,7 @@
 //! ```text
 //! cluster/format, cluster/key           written by the first node
 //! cluster/retention/<number>            how much of the past is kept; newest first
-//! cluster/backup/..., <hash>/backup/...   only in a bucket that backups have gone to
+//! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! <hash>/db/<shard>/lease/<epoch>       newest first

@@ -8,8 +8,8 @@
 //!
 //! ```text
 //! cluster/backup/<number>              a record; newest first
-//! cluster/backup/<number>-copy         stored before anything is installed, so that the bucket can lose either
 //! cluster/backup/<number>-installed
+//! cluster/backup-copy/<number>         stored before anything is installed, so that the bucket can lose either
 //! <hash>/backup/<shard's prefix><epoch>-<last change>-<nonce>    a staged manifest
 //! ```
 
@@ -27,7 +27,7 @@ use protocol::{Epoch, IncarnationId, Lease, Retention, ShardId, Timestamp, keys}
 use serde::{Deserialize, Serialize};
 
 const RECORDS: &str = "cluster/backup/";
-const COPY: &str = "-copy";
+const COPIES: &str = "cluster/backup-copy/";
 const INSTALLED: &str = "-installed";
 /// Each takes a few small requests, and a node may be waiting to start.
 const INSTALLS_AT_ONCE: usize = 256;
@@ -98,11 +98,15 @@ impl Record {
         format!("{RECORDS}{:020}", u64::MAX - number)
     }
 
+    fn copy_key(number: u64) -> String {
+        Self::key(number).replace(RECORDS, COPIES)
+    }
+
     /// The number of the record that this is the key of, or of whose copy or mark.
     fn number_in(key: &str) -> Option<u64> {
-        let key = key.strip_suffix(COPY).or(key.strip_suffix(INSTALLED)).unwrap_or(key);
-        let number = u64::MAX - key.strip_prefix(RECORDS)?.parse::<u64>().ok()?;
-        (Self::key(number) == key).then_some(number)
+        let number = u64::MAX - key.rsplit_once('/')?.1.trim_end_matches(INSTALLED).parse::<u64>().ok()?;
+        let keys = [Self::key(number), Self::copy_key(number), Self::key(number) + INSTALLED];
+        keys.iter().any(|it| it == key).then_some(number)
     }
 
     fn decode(key: &str, bytes: &[u8]) -> Result<Self, Corrupt> {
@@ -156,7 +160,7 @@ impl Target {
         Self { bucket: bucket.clone(), pages: page_store(host, bucket) }
     }
 
-    /// For a node that is about to start. It costs one listing unless the bucket has held a backup.
+    /// For a node that is about to start. It costs two listings unless the bucket has held a backup.
     pub async fn prepare_to_serve(&self) -> Result<(), BackupError> {
         while let Some(record) = self.newest().await? {
             if record.is_served {
@@ -227,19 +231,21 @@ impl Target {
 
     /// Also says whether it is installed.
     async fn read_newest(&self) -> Result<Option<(Record, bool)>, BackupError> {
-        let first = self.bucket.first(RECORDS, |key| Record::number_in(key).is_some()).await;
-        let Some((number, size)) = first.and_then(|it| Some((Record::number_in(&it.key)?, it.size))) else {
-            return Ok(None);
+        let newest_in = async |folder| {
+            let first = self.bucket.first(folder, |key| Record::number_in(key).is_some()).await?;
+            Some((Record::number_in(&first.key)?, first.size))
         };
+        let (record, copy) = futures::join!(newest_in(RECORDS), newest_in(COPIES));
+        let Some((number, size)) = record.max(copy) else { return Ok(None) };
         let read = async |key: String| match self.bucket.get_sized(&key, size).await {
             Some(found) => Ok(Record::decode(&key, &found)?),
             None => Err(PageError::Missing(key)),
         };
         let (key, mark) = (Record::key(number), Record::key(number) + INSTALLED);
-        let (record, mark) = futures::join!(read(key.clone()), self.bucket.get(&mark));
+        let (record, mark) = futures::join!(read(key), self.bucket.get(&mark));
         let record = match record {
             Ok(record) => record,
-            Err(damage) => read(key + COPY).await.or(Err(damage))?,
+            Err(damage) => read(Record::copy_key(number)).await.or(Err(damage))?,
         };
         Ok(Some((record, mark.is_some())))
     }
@@ -287,7 +293,7 @@ impl Target {
 
     async fn install(&self, record: &Record) -> Result<(), BackupError> {
         // With neither, the record before would pass for the newest, and the next run would mix two moments.
-        self.bucket.put(&(Record::key(record.number) + COPY), envelope::wrap(record)).await;
+        self.bucket.put(&Record::copy_key(record.number), envelope::wrap(record)).await;
         let changed = record.databases.iter().filter(|(_, copied)| copied.record == record.number);
         let installs = Vec::from_iter(changed.map(|(shard, copied)| self.install_one(shard, copied)));
         if !installs.is_empty() {
