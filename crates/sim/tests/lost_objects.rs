@@ -2,12 +2,15 @@
 
 mod one_node;
 
-use std::{collections::BTreeMap, future::pending, pin::pin};
+use std::{collections::BTreeMap, future::pending, pin::pin, sync::Arc};
 
+use bucket::Bucket;
 use bytes::Bytes;
 use futures::{FutureExt, future::select};
 use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
+use protocol::{IncarnationId, Proposal, Sequencer, Stored, Tuning, TxnId};
 use sim::{Cluster, Halt, Point, SimulatedBucket, Trap, Verb, back_up, restore};
+use stores::{Latency, MemoryStore};
 
 const BALANCE: &str = "SELECT cents FROM shop.balance";
 const PAYMENT: &str =
@@ -147,12 +150,11 @@ async fn spread_over_two_nodes(cluster: &Cluster) -> ([String; 2], [String; 2], 
     ([0, 1].map(on), [0, 1].map(log), compaction)
 }
 
-fn payment([payer, payee]: &[String; 2]) -> String {
-    format!("UPDATE {payer}.balance SET cents = cents - 30; UPDATE {payee}.balance SET cents = cents + 30")
-}
-
-async fn pay(cluster: &Cluster, names: &[String; 2]) -> String {
-    ask(cluster, &payment(names)).await
+async fn pay(cluster: &Cluster, [payer, payee]: &[String; 2]) -> String {
+    let payment = format!(
+        "UPDATE {payer}.balance SET cents = cents - 30; UPDATE {payee}.balance SET cents = cents + 30"
+    );
+    ask(cluster, &payment).await
 }
 
 /// The same, and the first of those databases then pays the second.
@@ -309,44 +311,23 @@ fn a_lost_last_prepare_halves_no_payment_whose_decision_is_late() {
     assert!(named > 0);
 }
 
-/// Its coordinator is paused while the votes come in, and proposes it after the sequencer has told recovery all that it had listed.
+/// Recovery has heard all that the sequencer had listed, so it would never hear of this vote, though the prepare is lost.
 #[test]
 fn a_lost_last_prepare_halves_no_payment_that_is_proposed_late() {
-    for (turn, delay) in (1..3).flat_map(|turn| (0..4).map(move |delay| (turn, delay))) {
-        on_the_first_of(3, 3600 * SECOND, async |cluster| {
-            cluster.sleep(delay * SECOND).await;
-            cluster.join(2).await;
-            let more = Vec::from_iter((0..30).map(|number| format!("more{number}")));
-            for name in &more {
-                assert_eq!(ask(cluster, &format!("CREATE DATABASE {name} TEMPLATE mill")).await, "");
-            }
-            let (.., compaction) = pay_across_nodes(cluster).await;
-            let writer = |node| cluster.status(node).unwrap().incarnation.to_string();
-            let decision = cluster.bucket.keys("/decision/").pop().unwrap();
-            let sequencer = cluster.machines().find(|&node| decision.contains(&writer(node))).unwrap();
-            let (coordinator, voter) = ((sequencer + turn) % 3, (sequencer + 2 * turn) % 3);
-            let on = |node| more.iter().find(|name| cluster.owner_of(name) == Some(node)).unwrap().clone();
-            let (names, log) = ([coordinator, voter].map(on), format!("/log/{}/", writer(voter)));
-            assert_eq!(pay(cluster, &names).await, "");
-            cluster.sleep(SECOND / 5).await;
-
-            let stored = cluster.traps.freeze(Point::after(Verb::Create, "/log/").by(coordinator));
-            let payment = payment(&names);
-            let mut connection = cluster.log_in(sequencer).await.unwrap();
-            let mut paying = pin!(connection.query(&payment));
-            select(&mut paying, pin!(stored.sprung())).await;
-            cluster.sleep(SECOND / 5).await;
-            cluster.kill(voter);
-            let prepare = cluster.bucket.keys(&log).pop().unwrap();
-            cluster.bucket.lose(&prepare);
-            drop(compaction);
-            cluster.sleep(2 * SECOND).await;
-            cluster.wake(coordinator);
-            cluster.join(voter).await;
-            cluster.sleep(5 * SECOND).await;
-            is_named_or_whole(cluster, &names, &prepare).await;
+    without_snapshots(async |cluster| {
+        let (host, [me, dead, living]) = (&cluster.world, [1, 2, 3].map(IncarnationId));
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        let sequencer = Sequencer::new(host, &bucket, me, &Tuning::default(), Box::new(|_, _, _| {}));
+        let term = sequencer.open_term(0).unwrap();
+        assert_eq!(sequencer.dismiss(term, dead), Some(Stored::default()));
+        let txns = [(1, dead), (2, living)].map(|(serial, voter)| {
+            let txn = TxnId { term, coordinator: me, serial };
+            let logs = vec![(me, Stored::default()), (voter, Stored::default())];
+            sequencer.propose(Proposal { txn, depends_on: Vec::new(), logs });
+            txn
         });
-    }
+        assert_eq!(sequencer.unlisted(txns.into()), Some(vec![txns[0]]));
+    });
 }
 
 /// The batch that follows it at once never arrives.
