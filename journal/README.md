@@ -291,7 +291,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md)
 - [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md)
 - [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md)
-- [After every node has restarted, a moment from now() can hold a later write](bug-now-holds-a-write-after-a-restart.md)
+- [After every node had restarted, a moment from now() could hold a later write](bug-now-holds-a-write-after-a-restart.md)
 - [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md)
 - [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md)
 - [One batch of a log kept its databases out for much of a squeeze](bug-one-batch-outlasted-a-squeeze.md)

@@ -1,15 +1,19 @@
-# After every node has restarted, a moment from now() can hold a later write
-
-**This is open.**
+# After every node had restarted, a moment from now() could hold a later write
 
 **How it showed.** The checker held `now()` only against transactions through the same node. Once it took all nodes, one seed of `storm_of_the_past` in 600 failed: every node was killed, the next ones had
 slower clocks, and a write was stamped below a moment that had been given before it began.
 
-**The cause.** `now()` tells its moment to every running node, and stores it nowhere. It takes clocks that disagree by more than the restart lasts.
+**The cause.** `now()` told its moment to every running node, and stored it nowhere. It takes clocks that disagree by more than the restart lasts.
 
-**What we considered, and did not build.** If the node that answers stored the moment in its log, every new node would have to recover every dead log before its first write. One log that hangs would then keep all databases
-out, which breaks promise 5 (`one_log_hangs_and_another_node_dies`). If every node stored it, each `now()` would cost a write on each, and a database that none of them had open would still miss it.
-What is left to try is a mark under `nodes/` whose key is the moment, which a node would see when it joins.
+**The fix.** Before it answers, the node stores the moment as the key of a *time mark*, `nodes/time-<moment>`. Every listing of the heartbeats moves its reader's clock up to the latest mark, and a node lists them
+before it serves. The teller then lists them too, and only after that tells its peers. A newcomer stores its heartbeat before it lists, so either it sees the mark or the teller sees it. No clock has to be right for that.
+A mark belongs to no node, and is deleted only once a later one has been seen.
 
-**The test.** `known_bug_now_holds_a_later_write_after_every_node_has_restarted`. The checker demands in full that a moment holds all earlier commits. That it holds no later one is checked on the same node as before,
-and in the simulator on every node, until the next one starts.
+**What we considered.** If the teller stored the moment in its log, every new node would have to recover every dead log before its first write, and one log that hangs would keep all databases out.
+A mark some seconds ahead would spare most calls their wait, but each node that joined would then push the cluster's time ahead by that much.
+
+**What it cost.** `SELECT now()` by itself waited for no request to the bucket, and now waits for a PUT and a LIST, about as long as a payment. `the_past_waits_as_seldom_as_it_can` counts those two.
+Callers share a mark, and a node stores at most ten a second, or fewer if it is throttled, each with a DELETE after it. `now()` in a statement that touches a database costs nothing more. The bucket has one new kind of key, which earlier builds pass over.
+
+**The tests.** `now_outlives_every_node` and `a_node_joins_as_the_time_is_marked`, which catch the mistakes `now-without-a-mark` and `now-without-a-listing`. The checker now holds every `now()` against every later
+transaction, through any node and across restarts, with real processes too. The second listing would hide `now-without-the-newcomer` while the newcomer stays silent, so that has a story in which it is heard in the end.

@@ -66,16 +66,9 @@ impl Story {
         self
     }
 
-    /// On a connection that was open from second `since` on.
-    fn hears_now(mut self, moment: u64, node: usize, second: u64, next_start: u64) -> Self {
-        let [second, next_start, connected_until] = [second, next_start, 100].map(Duration::from_secs);
-        self.0.past.nows.push(Now {
-            moment: Moment(moment),
-            node,
-            asked: second..second,
-            connected_until,
-            next_start,
-        });
+    fn hears_now(mut self, moment: u64, node: usize, second: u64) -> Self {
+        let second = Duration::from_secs(second);
+        self.0.past.nows.push(Now { moment: Moment(moment), node, asked: second..second });
         self
     }
 
@@ -361,18 +354,18 @@ fn the_past_holds_only_what_has_committed() {
 #[test]
 fn now_divides_what_went_through_any_node() {
     let missed = || paid((2, 3)).looks_back(5, &[balance(BOB, &[], 0)]);
-    missed().hears_now(5, 0, 1, 0).passes();
-    missed().hears_now(5, 0, 4, 0).shows(&[WrongNow]);
-    missed().hears_now(5, 1, 4, 0).shows(&[WrongNow]);
-    missed().hears_now(6, 0, 4, 0).hears_now(7, 1, 5, 0).passes();
-    missed().hears_now(6, 0, 4, 0).hears_now(5, 1, 5, 0).hears_now(7, 1, 6, 0).shows(&[WrongNow]);
+    missed().hears_now(5, 0, 1).passes();
+    missed().hears_now(5, 0, 4).shows(&[WrongNow]);
+    missed().hears_now(5, 1, 4).shows(&[WrongNow]);
+    missed().hears_now(6, 0, 4).hears_now(7, 1, 5).passes();
+    missed().hears_now(6, 0, 4).hears_now(5, 1, 5).hears_now(7, 1, 6).shows(&[WrongNow]);
 
     let seen = || paid((2, 3)).looks_back(5, &[balance(BOB, &[102], 600)]);
-    seen().hears_now(5, 0, 4, 0).passes();
-    seen().hears_now(5, 0, 1, 0).shows(&[WrongNow]);
-    seen().hears_now(5, 1, 1, 9).shows(&[WrongNow]);
-    // Through a node that may have started since.
-    seen().hears_now(5, 1, 1, 2).passes();
+    seen().hears_now(5, 0, 4).passes();
+    seen().hears_now(5, 0, 1).shows(&[WrongNow]);
+    seen().hears_now(5, 1, 1).shows(&[WrongNow]);
+    seen().hears_now(5, 1, 0).hears_now(4, 0, 1).shows(&[WrongNow]);
+    seen().hears_now(4, 1, 1).hears_now(5, 0, 4).passes();
 }
 
 #[test]
@@ -405,7 +398,7 @@ fn one_stale_read_among_a_million_transactions_is_shown_as_two() {
 fn a_saved_history_loads_unchanged() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let present = paid((0, 1)).tell((2, 3), Refused, &[balance(BOB, &[102], 600)]);
-    let history = present.looks_back(5, &[balance(BOB, &[], 0)]).hears_now(5, 0, 1, 0).0;
+    let history = present.looks_back(5, &[balance(BOB, &[], 0)]).hears_now(5, 0, 1).0;
     history.save(file.path()).unwrap();
     assert_eq!(History::load(file.path()).unwrap(), history);
 }

@@ -219,6 +219,7 @@ impl Incarnation {
         host.duty(self.clone().follow_roster());
         let shards = self.shards.clone();
         host.duty(self.watchdog.clone().run(handicap.stall, move || !shards.is_empty()));
+        host.duty(self.timekeeper.clone().keep_marking());
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedShards::new(&cx, &self.recovery, &self.shards).keep_opening());

@@ -9,6 +9,7 @@
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
+//! nodes/time-<moment>                   the latest moment that a client has been told
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/witness/<shard>!witness<epoch>   a copy of that lease, once it has been served; the first is under db/
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
@@ -25,9 +26,10 @@ use std::fmt::Write;
 
 use bucket::spread;
 
-use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term};
+use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term, Timestamp};
 
 pub const NODES: &str = "nodes/";
+const TIME_MARK: &str = "nodes/time-";
 pub(crate) const RETENTION: &str = "cluster/retention/";
 /// No escaped name has this in it.
 const WITNESS: &str = "!witness";
@@ -79,6 +81,14 @@ pub fn parse_mark(key: &str) -> Option<(IncarnationId, Option<(NodeId, String)>)
     let (node, address) = kind.strip_prefix("at-")?.split_once('-')?;
     let (node, address) = (NodeId::parse(node)?, unescape(address)?);
     (key == heartbeat(of, node, &address)).then_some((of, Some((node, address))))
+}
+
+pub(crate) fn time_mark(moment: Timestamp) -> String {
+    format!("{TIME_MARK}{:020}", moment.0)
+}
+
+pub(crate) fn parse_time_mark(key: &str) -> Option<Timestamp> {
+    Some(Timestamp(key.strip_prefix(TIME_MARK)?.parse().ok()?)).filter(|&moment| time_mark(moment) == key)
 }
 
 pub(crate) fn retention(number: u64) -> String {

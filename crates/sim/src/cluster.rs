@@ -44,8 +44,6 @@ pub struct Cluster {
     pub executor: Executor,
     pub(crate) harms: Harms,
     pub(crate) speeds: Speeds,
-    /// When each process was started, by the workload's clock.
-    pub(crate) starts: Mutex<Vec<Duration>>,
     machines: Machines,
 }
 
@@ -62,20 +60,7 @@ impl Cluster {
         };
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
         let (executor, harms, speeds) = (executor.clone(), Harms::default(), Speeds::default());
-        Self {
-            setup,
-            dice,
-            world,
-            bucket,
-            wires,
-            traps,
-            workload,
-            executor,
-            harms,
-            speeds,
-            starts: Mutex::default(),
-            machines,
-        }
+        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -153,7 +138,6 @@ impl Cluster {
             return;
         }
         tracing::info!(node, "starting");
-        self.starts.lock().push(self.workload.now());
         let (setup, process) = (&self.setup, self.executor.start_process(node));
         let (host, advertise) = (process.host(), format!("node{node}:{}", self.dice.pick(&[7000, 7001])));
         let bucket = Bucket::new(host.clone(), self.bucket.store(node, &process));

@@ -128,10 +128,6 @@ impl Story {
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
         let mut history = cluster.workload.finish().await;
         history.excused.push(Duration::ZERO..faults_ended);
-        for now in &mut history.past.nows {
-            let next = cluster.starts.lock().iter().copied().find(|&at| at >= now.asked.start);
-            now.next_start = next.unwrap_or(Duration::MAX);
-        }
         cluster.speeds.explain_timeouts(&mut history);
 
         let findings = check(&history);
@@ -217,6 +213,8 @@ pub async fn tidy(cluster: &Cluster) -> Result<(), String> {
         let heartbeats: Vec<_> = living.map(|status| format!("nodes/{}-at-", status.incarnation)).collect();
         let mut marks = cluster.bucket.keys("nodes/");
         marks.retain(|mark| !heartbeats.iter().any(|heartbeat| mark.starts_with(heartbeat)));
+        // The latest time mark stays for ever. One before it stays if its deleter has died.
+        marks.retain(|mark| !mark.starts_with("nodes/time-"));
         marks
     };
     let is_tidy = cluster.until(TIDYING_LIMIT, async || left_over().is_empty()).await;

@@ -26,14 +26,6 @@ fn holds_in_a_sweep(story: Story, seeds: u64) {
     assert_eq!(first, None);
 }
 
-/// Gives two databases a table, and returns a transaction that inserts `rows` into both.
-async fn payment(cluster: &Cluster, databases: [u32; 2], rows: &str) -> Result<String, Halt> {
-    let create = databases.map(|it| format!("CREATE TABLE IF NOT EXISTS d{it}.paid (n BIGINT);")).concat();
-    let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
-    client.query(&create).await.map_err(|_| Halt::Astray)?;
-    Ok(databases.map(|it| format!("INSERT INTO d{it}.paid {rows};")).concat())
-}
-
 /// No peer does better at that log's keys, so its node is not replaced, though a log elsewhere would be prompt.
 /// This is what keeps databases out after a restart of every node, when a sixth of the bucket is slow.
 #[test]
@@ -50,30 +42,6 @@ fn known_bug_a_log_is_not_moved_off_a_slow_server() {
             cluster.sleep(Duration::from_secs(8)).await;
             let is_back = cluster.until(Duration::from_secs(30), serves).await;
             is_back.then_some(()).ok_or(Halt::Wrong("its log stays on the slow server".into()))
-        })
-    });
-}
-
-/// Only the nodes that were running have heard of the moment, and none has stored it.
-#[test]
-#[should_panic(expected = "now() holds a later write")]
-fn known_bug_now_holds_a_later_write_after_every_node_has_restarted() {
-    holds("one_nodes_bucket_is_slow", |cluster| {
-        Box::pin(async move {
-            let ask = async |sql: &str| async { cluster.log_in(0).await?.query(sql).await }.await;
-            let insert = payment(cluster, [0, 1], "VALUES (1)").await?;
-            cluster.sleep(Duration::from_secs(5)).await;
-            cluster.process(0, |process| process.jump_clocks(Duration::ZERO, 8_000_000));
-            let now = ask("SELECT now()").await.map_err(|_| Halt::Astray)?;
-            let read_then = format!("SET bucketbound.as_of = '{}'", now[0].rows[0].text(0).unwrap());
-            cluster.machines().for_each(|node| cluster.kill(node));
-            cluster.join(0).await;
-            cluster.until(Duration::from_secs(30), async || ask(&insert).await.is_ok()).await;
-            cluster.sleep(Duration::from_secs(20)).await;
-            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
-            client.query(&read_then).await.map_err(|_| Halt::Astray)?;
-            let then = client.query("SELECT n FROM d0.paid").await.map_err(|_| Halt::Astray)?;
-            then[0].rows.is_empty().then_some(()).ok_or(Halt::Wrong("now() holds a later write".into()))
         })
     });
 }

@@ -30,10 +30,6 @@ pub struct Now {
     pub moment: Moment,
     pub node: usize,
     pub asked: Range<Duration>,
-    /// The connection was open until then, so no other process can have served the node's port.
-    pub connected_until: Duration,
-    /// No node was started between the question and this time. It is zero unless whoever starts them has said.
-    pub next_start: Duration,
 }
 
 /// A transaction that read the past, or the rows that were found in a copy.

@@ -4,6 +4,7 @@
 //! One that uses a pool may write through one node and ask another for the time. So we can ask every peer for its
 //! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer may have
 //! acknowledged a write that is ahead of all our clocks, so we tell no time until it answers or its log is sealed.
+//! Nodes that have yet to join learn the result from a mark in the bucket.
 //! What a moment holds never depends on any of this.
 
 use std::{
@@ -17,7 +18,9 @@ use std::{
 use bucket::envelope::Corrupt;
 use futures::future::join_all;
 use host::{Host, TICK};
+use parking_lot::Mutex;
 use protocol::{Clock, IncarnationId, Member, Members, Policy, Retention, Timestamp};
+use tokio::sync::{Notify, SetOnce};
 use values::{SqlState, Zone};
 
 use super::recovery::Recovery;
@@ -55,6 +58,9 @@ pub struct Timekeeper {
     waves_begun: AtomicU64,
     /// The last that has ended. The lock is held during the next, so that concurrent askers share one.
     last_wave: tokio::sync::Mutex<Wave>,
+    /// Set once the next time mark is stored. It is there while someone waits for that.
+    next_mark: Mutex<Option<Arc<SetOnce<()>>>>,
+    mark_wanted: Notify,
 }
 
 impl Timekeeper {
@@ -74,6 +80,8 @@ impl Timekeeper {
             recovery: recovery.clone(),
             waves_begun: AtomicU64::new(0),
             last_wave: Default::default(),
+            next_mark: Mutex::default(),
+            mark_wanted: Notify::new(),
         })
     }
 
@@ -81,8 +89,41 @@ impl Timekeeper {
     pub async fn agree(&self) -> Result<Timestamp, Refusal> {
         self.meet_everyone().await?;
         let now = self.clock.now();
+        self.mark_time().await?;
         self.meet_everyone().await?;
         Ok(now)
+    }
+
+    /// Returns once any node that our roster lacks will begin with its clock past ours.
+    async fn mark_time(&self) -> Result<(), Cause> {
+        let marked = self.next_mark.lock().get_or_insert_default().clone();
+        self.mark_wanted.notify_one();
+        self.health.within_deadline(marked.wait()).await.map(drop)
+    }
+
+    /// Stores one mark for all who are waiting. It is a task of its own, so that no client can leave a mark undeleted.
+    pub async fn keep_marking(self: Arc<Self>) {
+        let (marks, has_listed) = (&self.members.time_marks, Notify::new());
+        let store = async {
+            loop {
+                self.mark_wanted.notified().await;
+                let Some(marked) = self.next_mark.lock().take() else { continue };
+                let next_at = self.host.now() + marks.gap();
+                marks.store(self.clock.latest()).await;
+                // A node stores its heartbeat before it lists, so one that has missed the mark is in this listing.
+                self.members.refresh().await;
+                let _ = marked.set(());
+                has_listed.notify_one();
+                self.host.sleep_until(next_at).await;
+            }
+        };
+        let delete = async {
+            loop {
+                has_listed.notified().await;
+                marks.delete_outdated().await;
+            }
+        };
+        tokio::join!(biased; store, delete);
     }
 
     /// Exchanges clocks with every node that can still commit, and learns those of the rest from their logs.

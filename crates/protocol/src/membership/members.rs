@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::{
     heartbeat::Beat,
     roster::{Location, Member, Roster},
+    time_marks::TimeMarks,
 };
 use crate::{
     keys,
@@ -105,6 +106,7 @@ pub struct Members {
     /// share one request.
     listing: tokio::sync::Mutex<u64>,
     changed: Notify,
+    pub time_marks: TimeMarks,
 }
 
 impl Members {
@@ -130,6 +132,7 @@ impl Members {
             roster: RwLock::default(),
             listing: tokio::sync::Mutex::new(0),
             changed: Notify::new(),
+            time_marks: TimeMarks::new(bucket),
         });
         members.advance(|_| cordoned);
         members.store_beat().await;
@@ -318,9 +321,12 @@ impl Members {
         };
         let began = self.host.now();
         let listed = self.bucket.list(keys::NODES, None).await;
-        if let Some(newest) = listed.iter().filter_map(|mark| mark.modified).max() {
+        // A time mark is never rewritten, so a date that was wrong would stay wrong.
+        let of_nodes = listed.iter().filter(|mark| keys::parse_mark(&mark.key).is_some());
+        if let Some(newest) = of_nodes.filter_map(|mark| mark.modified).max() {
             self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
         }
+        self.time_marks.see(&listed, self.log.clock());
         self.observe(number, read_marks(listed));
         self.state.lock().listed_as_of = Some(began);
         *completed = number;

@@ -19,6 +19,7 @@
 mod heartbeat;
 mod members;
 mod roster;
+mod time_marks;
 
 pub use heartbeat::Beat;
 pub use members::Members;

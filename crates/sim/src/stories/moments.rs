@@ -1,7 +1,7 @@
 //! Once a moment has been read, it reads the same for ever. Each story has a node whose clock is seconds ahead of the
 //! others', so that they would write below a moment that it has read, unless some rule stops them.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, future::pending, time::Duration};
 
 use futures::{
     future::{select_ok, try_join_all},
@@ -296,6 +296,21 @@ pub async fn the_time_is_asked_as_the_fastest_node_fails(cluster: &Cluster) -> S
 
 /// The new node commits ahead of the old one's clock, and the old one may not yet have listed its heartbeat.
 pub async fn the_time_is_asked_as_a_fast_node_joins_unheard(cluster: &Cluster) -> Step {
+    ask_the_time_beside_a_newcomer(cluster, pending()).await
+}
+
+/// The same, but the network heals while the question is open, so it gets an answer.
+pub async fn a_fast_node_is_first_heard_while_the_time_is_asked(cluster: &Cluster) -> Step {
+    let heal = async {
+        cluster.sleep(millis(100)).await;
+        cluster.bucket.set_reachable(0, true);
+        cluster.set_isolated(1, false);
+        pending().await
+    };
+    ask_the_time_beside_a_newcomer(cluster, heal).await
+}
+
+async fn ask_the_time_beside_a_newcomer(cluster: &Cluster, meanwhile: impl Future<Output = Step>) -> Step {
     let mut session = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
     cluster.sleep(cluster.dice.pick(&[0, 300, 600, 900, 1200].map(millis))).await;
     cluster.bucket.set_reachable(0, cluster.dice.chance(0.5));
@@ -306,13 +321,60 @@ pub async fn the_time_is_asked_as_a_fast_node_joins_unheard(cluster: &Cluster) -
     // Only a name whose home is the new node can be created.
     let create = async |number| cluster.sql(1, &format!("CREATE DATABASE new{number}")).await;
     select_ok((0..8).map(|number| Box::pin(create(number)))).await.map_err(|_| Halt::Astray)?;
-    if let Ok(answers) = session.query("SELECT now()").await {
+    let told = tokio::select! {
+        biased;
+        told = session.query("SELECT now()") => told,
+        ended = meanwhile => return ended,
+    };
+    if let Ok(answers) = told {
         let told = answers[0].rows[0].text(0).expect("it is not null");
         check(*told > *Zone::UTC.spell_moment(before), || format!("{told} lacks the new database"))?;
     }
     cluster.bucket.set_reachable(0, true);
     cluster.set_isolated(1, false);
     Ok(())
+}
+
+/// Every node that has heard of the moment dies, and their successor's clock is behind it. Under some seeds that one
+/// dies too, once it has collected all that they left.
+pub async fn now_outlives_every_node(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    cluster.sleep(secs(1)).await;
+    cluster.set_ahead(0, LEAD);
+    try_join_all(cluster.machines().map(|node| cluster.now_at(node))).await?;
+    let moment = cluster.now_at(cluster.dice.within(cluster.machines())).await?;
+    for _ in 0..cluster.dice.pick(&[1, 2]) {
+        cluster.sleep(cluster.dice.any_scale(millis(1), secs(2))).await;
+        cluster.machines().for_each(|node| cluster.kill(node));
+        cluster.join(0).await;
+    }
+    cluster.commit_sql(0, &add(0, 1)).await?;
+    cluster.reread(0, &moment, 0, 0).await?;
+    cluster.now_at(0).await?;
+    let marks = || cluster.bucket.keys("nodes/time-");
+    check(cluster.until(secs(1), async || marks().len() == 1).await, || format!("{:?} are left", marks()))
+}
+
+/// The new node's first listing comes before the mark, and the old node dies before the two have spoken.
+pub async fn a_node_joins_as_the_time_is_marked(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    cluster.sleep(cluster.dice.up_to(secs(2))).await;
+    cluster.set_isolated(0, true);
+    cluster.set_ahead(0, LEAD);
+    let mark = cluster.traps.stall(Point::before(Verb::Put, "nodes/time-"));
+    let join = async {
+        cluster.reach(&mark).await?;
+        cluster.start(1);
+        cluster.sleep(millis(200)).await;
+        drop(mark);
+        Ok(())
+    };
+    let (told, joined) = join!(cluster.now_at(0), join);
+    cluster.kill_unheard(0);
+    joined?;
+    cluster.commit_sql(1, &add(0, 1)).await?;
+    let Ok(moment) = told else { return Ok(()) };
+    cluster.reread(1, &moment, 0, 0).await
 }
 
 /// Its clock has stopped, so any time that it told would lack what the others have committed since.
@@ -369,7 +431,8 @@ pub async fn a_moment_expires_under_its_reader(cluster: &Cluster) -> Step {
     check(is_right, || format!("a moment that expired gave {read:?}")).and(expired)
 }
 
-/// Only the first read of a moment that no log has passed waits for the bucket, and nothing is written for the rest.
+/// Telling the time takes a mark and a listing. After that, only the first read of a moment that no log has passed
+/// waits for the bucket, and nothing is written for the rest.
 pub async fn the_past_waits_as_seldom_as_it_can(cluster: &Cluster) -> Step {
     cluster.create_counters().await?;
     let node = cluster.dice.within(cluster.machines());
@@ -385,5 +448,5 @@ pub async fn the_past_waits_as_seldom_as_it_can(cluster: &Cluster) -> Step {
         vec![waits("SELECT now()").await?, waits(&set).await?, waits(&read).await?, waits(&read).await?];
     cluster.commit_sql(node, &add(0, 1)).await?;
     counts.push(waits(&read).await?);
-    check(counts == [0, 1, 1, 0, 0], || format!("they waited {counts:?} times"))
+    check(counts == [2, 1, 1, 0, 0], || format!("they waited {counts:?} times"))
 }

@@ -58,25 +58,20 @@ impl Checker<'_> {
         }
     }
 
-    /// `now()` is after whatever any node had acknowledged, and before whatever began later. The second half is known to
-    /// fail at a node that has started since, so there it is not checked.
+    /// `now()` is after whatever any node had acknowledged, and before whatever began later.
     fn bound_by_nows(&self, nows: &[Now], bounds: &mut Bounds) {
-        let mut writers = Vec::from_iter((0..self.transactions.len()).filter(|&it| self.survived[it] != 0));
-        writers.sort_by_key(|&writer| self.transactions[writer].start);
+        let writers = Vec::from_iter((0..self.transactions.len()).filter(|&it| self.survived[it] != 0));
         let bound =
             |now: &Now, writer| Bound { moment: now.moment, writer, source: Source::Now { node: now.node } };
-        for now in nows {
-            let later =
-                &writers[writers.partition_point(|&it| self.transactions[it].start <= now.asked.end)..];
-            let ends = now.connected_until.max(now.next_start);
-            for &writer in later.iter().take_while(|&&it| self.transactions[it].start < ends) {
-                let transaction = self.transactions[writer];
-                let has_same_process =
-                    transaction.node == now.node && transaction.start < now.connected_until;
-                if has_same_process || transaction.end < now.next_start {
-                    bounds.lacks.push(bound(now, writer));
-                }
-            }
+
+        // Of the moments that were given before a transaction began, only the greatest matters.
+        let mut greatest = Vec::from_iter(nows);
+        greatest.sort_by_key(|now| now.asked.end);
+        greatest.dedup_by(|later, earlier| later.moment <= earlier.moment);
+        for &writer in &writers {
+            let before =
+                &greatest[..greatest.partition_point(|now| now.asked.end < self.transactions[writer].start)];
+            bounds.lacks.extend(before.last().map(|now| bound(now, writer)));
         }
 
         // Of the moments that were given after a commit, only the least matters.

@@ -78,29 +78,18 @@ impl Workload {
     }
 
     async fn visit(&self, mut session: Session, outlook: Outlook) {
-        let (mut connected_until, mut nows) = (self.now(), Vec::new());
+        let mut nows = Vec::new();
         for _ in 0..VISIT {
-            let sent = self.now();
             let now = if self.pick(3) == 0 { self.ask_for_now(&mut session).await } else { None };
             // A node whose clock has been set back may name a time before there were tables.
             let fresh = now.as_ref().map(|(moment, _)| *moment).filter(|moment| *moment >= outlook.first);
             nows.extend(now);
             self.read_as_of(&mut session, fresh.unwrap_or_else(|| self.any_moment(outlook)), outlook).await;
-            if session.is_broken() {
-                break;
-            }
-            connected_until = sent;
-            if !self.rest(self.0.host.jitter(self.0.shape.pause)).await {
+            if session.is_broken() || !self.rest(self.0.host.jitter(self.0.shape.pause)).await {
                 break;
             }
         }
-        let now = |(moment, asked)| Now {
-            moment,
-            node: session.node(),
-            asked,
-            connected_until,
-            next_start: Duration::ZERO,
-        };
+        let now = |(moment, asked)| Now { moment, node: session.node(), asked };
         self.0.past.lock().nows.extend(nows.into_iter().map(now));
     }
 
