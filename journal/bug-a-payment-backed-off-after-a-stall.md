@@ -9,8 +9,18 @@ Sealing and the payment's two writes leave no room for that.
 
 **The test.** That story.
 
-**What is left.** 2 runs of 2,000 still take 507 ms. Sealing a term whose sequencer is still writing takes four round trips, and the payment that is then run again takes two more, at up to 80 ms each.
+## Three more causes
 
-A later sweep of 4,000 seeds had five such runs. Four took 506 to 558 ms, and the last payment in each began its two writes only after the seal's second listing. We found no pause left to remove. With
-every request at 75 to 80 ms none of 1,000 seeds fails, so slow requests alone do not explain it. The fifth took 1.26 s: one payment was aborted 0.9 s after the
-term had been sealed, and we have not found what it waited for. `known_bug_a_chain_can_end_late_after_a_stall_of_the_bucket` sweeps the story until a seed fails.
+After that, 5 seeds of 4,000 still failed. Four took 506 to 558 ms, and one took 1.26 s. A longer sweep found two that took 4.8 s.
+
+- **A log left 250 ms between its batches.** A log takes a share of the requests that its node may send, going by their mean latency. The requests that the stall had held up raised that mean to over a second, so
+  the node that had been sequencer held its votes back just as the bucket had recovered. The gap now goes by the newest request, if that was quicker than the mean.
+- **A proposal was lost with its connection.** Nobody else knew of it, so the payment waited until it expired. That takes 0.6 s, and up to 6 s just after the bucket has failed requests.
+  A coordinator now repeats its proposal on each new connection, until it knows the decision. The sequencer lists a transaction only once.
+- **So was the news of an abort,** on its way to a participant or to the coordinator of a payment that had built on it. The sequencer knows nothing of such an abort, so asking it did not help.
+  That news is now repeated on each new connection for 2.5 s.
+
+**What it cost.** Each abort keeps a small task for 2.5 s. On a bucket whose latency varies, a throttled log may send somewhat more often.
+
+**The tests.** `a_proposal_is_lost_with_its_connection` and `an_abort_is_lost_with_its_connection` fail nine times in ten without the repeats. `a_log_is_prompt_as_soon_as_a_stall_has_ended` is for the gap.
+The story itself then passed 10,000 seeds, and the slowest took 452 ms.

@@ -10,4 +10,12 @@ Seeds 13 and 94 fell from over 1 s to 0.6 s.
 
 **What did not work.** We first blamed the database's heat, which falls during the pause. Keeping it high cured seed 13, and broke two others.
 
-**The test.** That story, in which seed 13 fails without the fix.
+**The test.** `a_stand_in_hands_its_payment_back` steers into that, and fails every time without the fix.
+
+## A payment that was slow to open got 40001
+
+**The cause.** The plan was handed back however long its databases had taken to open, and after 4 s the gateway no longer tries again.
+
+**The fix.** A coordinator keeps a plan whose time is up, and a gateway always sends on one that was handed back.
+
+**The test.** `a_payment_that_is_slow_to_open_is_not_handed_back`.

@@ -13,7 +13,7 @@ A mark belongs to no node, and is deleted only once a later one has been seen.
 A mark some seconds ahead would spare most calls their wait, but each node that joined would then push the cluster's time ahead by that much.
 
 **What it cost.** `SELECT now()` by itself waited for no request to the bucket, and now waits for a PUT and a LIST, about as long as a payment. `the_past_waits_as_seldom_as_it_can` counts those two.
-Callers share a mark, and a node stores at most ten a second, or fewer if it is throttled, each with a DELETE after it. `now()` in a statement that touches a database costs nothing more. The bucket has one new kind of key, which earlier builds pass over.
+Callers share a mark, and a node stores at most ten a second, or fewer if it is throttled, each with a DELETE after it. `now()` in a statement that touches a database costs nothing more. The bucket has one new kind of key, which is part of format 11.
 
 **The tests.** `now_outlives_every_node` and `a_node_joins_as_the_time_is_marked`, which catch the mistakes `now-without-a-mark` and `now-without-a-listing`. The checker now holds every `now()` against every later
 transaction, through any node and across restarts, with real processes too. The second listing would hide `now-without-the-newcomer` while the newcomer stays silent, so that has a story in which it is heard in the end.

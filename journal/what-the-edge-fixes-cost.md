@@ -22,6 +22,15 @@ These are likely causes of the processor time. None has been measured by itself.
 - **The new checks** that came with the fixes.
 - **The profile in `.cargo` predates the fixes.** A function that has changed is compiled as if there were no profile, until `./optimize` records one again.
 
+## The run that gave up
+
+The 10.2 s is not one wait. No transaction of that command can take over 7 s, which is its patience and one timeout. The generator counts an outage from a transaction that it gave up until the database next answers,
+and a quiet merchant may not be asked again for seconds.
+
+What needs explaining is a queue of 2 s. The generator gives up a transaction that has waited that long for a connection, and 30,569 are a quarter of a second of the load. A build from before the fixes had
+[the same p99 of just over 2 s](../docs/performance.md) when it waited long for the host's processors. None of the three later runs, on a quieter host, gave anything up. That points to a shortage of processors, which
+the fixes made more likely, but does not prove it. We have not shown it in the simulator.
+
 ## After the harder fixes
 
 The same comparison with `6d2203e`, which has format 10, reruns, purges and the new rules for sick nodes. The profile is still the old one.

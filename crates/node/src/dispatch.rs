@@ -90,6 +90,7 @@ impl Handler for Incarnation {
             Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
             Notice::AlsoStalled(node) => self.watchdog.note_stalled(node),
             Notice::Paused { node, lost } => self.absence.hear_of_pause(node, lost),
+            Notice::Frozen(lost) => self.peers.pauses.admit(lost),
             Notice::Absent { node, witness } => self.absence.hear(node, witness),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
@@ -117,7 +118,7 @@ impl Incarnation {
     async fn as_owner(
         &self,
         shard: ShardId,
-        task: Task,
+        mut task: Task,
         creates: bool,
         resolve: bool,
         cancel: Cancel,
@@ -126,7 +127,7 @@ impl Incarnation {
         if matches!(task, Task::Revision) && !resolve && self.shards.is_home_of_closed(&shard) {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
-        let cancel = &cancel;
+        let (cancel, arrived) = (&cancel, self.host.now());
         let mut is_open = false;
         let admitted = async {
             let opened = self.shards.open(&shard, creates, resolve, task.awaits_opening()).await;
@@ -148,6 +149,9 @@ impl Incarnation {
             }
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
+        if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
+            *waited = waited.saturating_add(self.host.now() - arrived);
+        }
         if let Task::Coordinate(plan, waited) = &task {
             let result = match plan.only_reads() {
                 true => Box::pin(self.joint_snapshots.run(plan, cancel)).await,

@@ -62,7 +62,7 @@ pub struct Incarnation {
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
     pub watchdog: Arc<Watchdog>,
-    pub absence: Absence,
+    pub absence: Arc<Absence>,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
     pub timekeeper: Arc<Timekeeper>,
@@ -121,8 +121,8 @@ impl Incarnation {
         let health = Health::new(cx);
         let prover = Prover::new(cx, &health);
         let peers = Peers::new(cx, this.clone());
-        let watchdog = Watchdog::new(cx, &peers);
-        let absence = Absence::new(cx, &peers);
+        let absence = Arc::new(Absence::new(cx, &peers));
+        let watchdog = Watchdog::new(cx, &peers, &absence);
         let router = Router::new(cx, &peers);
         let announcer = peers.clone();
         let announce = Box::new(move |txn: TxnId, decision, stored_below| {

@@ -145,3 +145,23 @@ pub async fn stutter(cluster: &Cluster, node: usize, [paused_for, runs_for]: [Du
     cluster.world.timeout(lasts, stutter).await;
     cluster.wake(node);
 }
+
+/// As [`stutter`], but its clock stops with it.
+pub async fn freeze(cluster: &Cluster, node: usize, [frozen_for, runs_for]: [Duration; 2], lasts: Duration) {
+    let _harm = cluster.harm(Harm::Node(node));
+    let thaw = || {
+        cluster.set_clock_speed(node, 100);
+        cluster.wake(node);
+    };
+    let freeze = async {
+        loop {
+            cluster.set_clock_speed(node, 0);
+            cluster.pause(node);
+            cluster.sleep(frozen_for).await;
+            thaw();
+            cluster.sleep(runs_for).await;
+        }
+    };
+    cluster.world.timeout(lasts, freeze).await;
+    thaw();
+}

@@ -232,9 +232,8 @@ impl State {
     /// The gap that keeps a stream of batches within its share of the requests. Votes cannot wait for ever, so it has a cap.
     pub fn fair_gap(&self, now: Instant) -> Duration {
         let requests = &self.admission.windows[Path::Usual as usize].requests;
-        let by_window =
-            self.timing.means[Path::Usual as usize] * BATCH_SHARE * u32::from(requests.has_narrowed)
-                / requests.size() as u32;
+        let by_window = self.timing.present_latency() * BATCH_SHARE * u32::from(requests.has_narrowed)
+            / requests.size() as u32;
         let by_rate = self.rate.limit(now).map_or(Duration::ZERO, |rate| SLOWEST.div_f64(rate) * BATCH_SHARE);
         by_window.max(by_rate).min(SLOWEST / 4)
     }

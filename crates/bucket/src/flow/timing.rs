@@ -53,6 +53,8 @@ pub struct Timing {
     /// The latency when nothing is queueing. It falls at once, and rises by a tenth of the time that passes.
     pub baseline: Duration,
     sampled_at: Instant,
+    /// Of the small requests that have been answered, when the last was sent and what it took.
+    newest: (Instant, Duration),
     /// Seconds a byte for one transfer, by direction. It rises at once, and falls over a few transfers.
     paces: [f64; 2],
     /// Of downloads and of uploads.
@@ -71,6 +73,7 @@ impl Default for Timing {
             means,
             baseline,
             sampled_at,
+            newest: (Instant::default(), Duration::MAX),
             paces,
             soundings,
         }
@@ -85,6 +88,10 @@ impl Timing {
             return;
         }
         (self.baseline, self.sampled_at) = (took.min(self.baseline + (now - self.sampled_at) / 10), now);
+        let sent = Instant(now.0.saturating_sub(took));
+        if sent >= self.newest.0 {
+            self.newest = (sent, took);
+        }
 
         if self.latencies.len() == SAMPLES {
             self.latencies.pop_front();
@@ -107,6 +114,11 @@ impl Timing {
 
     pub fn latency(&self) -> Duration {
         self.means[Path::Usual as usize].min(4 * self.round_trip)
+    }
+
+    /// The mean latency, unless the newest request was quicker. After a stall, the mean is slow to fall.
+    pub fn present_latency(&self) -> Duration {
+        self.means[Path::Usual as usize].min(self.newest.1)
     }
 
     /// A transfer that has not ended can show only that the pace is slower than we thought.

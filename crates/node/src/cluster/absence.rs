@@ -5,7 +5,8 @@
 //! recover its log, which gives it up once most of the cluster agrees.
 //!
 //! Most of the cluster may be in that state, and short pauses hardly show as silence. So a node that wakes from a pause
-//! says so. Then the fault is known to be its own, and any peer that runs steadily may give it up.
+//! says so. Then the fault is known to be its own, and any peer that runs steadily may give it up. One whose clock
+//! stops with it has to [be told](super::freezes).
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,6 +14,7 @@ use host::{Host, Instant, Map, TICK};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, Roster};
 
+use super::freezes::Freezes;
 use crate::{
     rpc::{
         message::Notice,
@@ -39,6 +41,7 @@ pub struct Absence {
     words: Mutex<Map<(IncarnationId, IncarnationId), Instant>>,
     /// When each peer last said that it had been paused.
     paused_at: Mutex<Map<IncarnationId, Instant>>,
+    freezes: Mutex<Freezes>,
 }
 
 impl Absence {
@@ -48,6 +51,7 @@ impl Absence {
             host,
             me: cx.me,
             members,
+            freezes: Mutex::new(Freezes::new(cx, &peers)),
             peers,
             silences: Mutex::default(),
             words: Mutex::default(),
@@ -61,6 +65,11 @@ impl Absence {
         if lost_time >= LONG_PAUSE {
             let notice = || Notice::Paused { node: self.me, lost: self.peers.pauses.lost() };
             roster.live.keys().for_each(|&peer| self.peers.tell(peer, notice()));
+        }
+        let woken = self.freezes.lock().find(now);
+        for (node, lost) in woken {
+            self.peers.tell(node, Notice::Frozen(lost));
+            self.hear_of_pause(node, lost);
         }
         let mut silences = self.silences.lock();
         silences.retain(|node, silence| roster.live.contains_key(node) && !silence.is_zero());
@@ -105,6 +114,11 @@ impl Absence {
     /// Whether a peer has lately said so, which explains its silence.
     pub fn has_paused(&self, node: IncarnationId) -> bool {
         self.paused_at.lock().get(&node).is_some_and(|&at| self.host.now() - at < ABSENT_AFTER)
+    }
+
+    /// Whether a peer's late answers seem to be its own fault, and not the link's.
+    pub fn seems_paused(&self, node: IncarnationId) -> bool {
+        self.has_paused(node) || self.freezes.lock().suspects(node)
     }
 
     fn may_judge_pauses(&self) -> bool {

@@ -5,6 +5,7 @@
 
 pub mod absence;
 pub mod cleanup;
+mod freezes;
 pub mod isolation;
 pub mod recovery;
 pub mod routes;

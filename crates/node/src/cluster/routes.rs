@@ -136,7 +136,7 @@ impl Router {
                 }
                 Err(Refusal::Busier(busiest, heat)) => {
                     self.set_heat(&busiest, heat);
-                    return Err(Cause::LockBusy.into());
+                    return Err(Refusal::Busier(busiest, heat));
                 }
                 result => return result.map(|reply| (node, reply)),
             }

@@ -26,6 +26,7 @@ use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, keys};
 
+use super::absence::Absence;
 use crate::{
     rpc::{
         message::{Notice, Stall, Trial},
@@ -64,6 +65,7 @@ pub struct Watchdog {
     me: IncarnationId,
     members: Arc<Members>,
     peers: Arc<Peers>,
+    absence: Arc<Absence>,
     /// The stall that we last reported or were getting over, and when.
     last_stall: Mutex<Option<(Stall, Instant)>>,
     /// When we first and last did better than each peer that is reporting a stall.
@@ -73,13 +75,14 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
-    pub fn new(cx: &Context, peers: &Arc<Peers>) -> Arc<Self> {
+    pub fn new(cx: &Context, peers: &Arc<Peers>, absence: &Arc<Absence>) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             me: cx.me,
             members: cx.members.clone(),
             peers: peers.clone(),
+            absence: absence.clone(),
             last_stall: Mutex::default(),
             outdone_at: Mutex::default(),
             stalled_at: Mutex::default(),
@@ -153,7 +156,7 @@ impl Watchdog {
         match trial {
             Trial::Bucket(request) => self.bucket.time(request, limit).await,
             // A slow link is pinged all the time anyway.
-            Trial::Links => Some(self.peers.usual_round_trip()).filter(|&took| took <= limit),
+            Trial::Links => Some(self.peers.usual_round_trip(|_| true)).filter(|&took| took <= limit),
             Trial::Running => self.peers.pauses.is_steady().then_some(Duration::ZERO),
         }
     }
@@ -183,6 +186,12 @@ impl Watchdog {
 
     /// The same `draw` picks the same peers, each of which has to hear of the stall twice.
     fn report(&self, stall: Stall, draw: u64) {
+        // If half of our peers keep being paused, another would do better only by luck.
+        if matches!(stall.trial, Trial::Links)
+            && self.peers.usual_round_trip(|it| !self.absence.seems_paused(it)) <= SLOW
+        {
+            return;
+        }
         if self.stall().is_none() {
             tracing::warn!(trial = %stall.trial, delay = ?stall.delay, "our work has stalled");
         }

@@ -32,7 +32,7 @@ use crate::{
     shared::Shared,
 };
 
-/// How long a merchant's transaction waits behind its others. With its other waits, a refusal still comes in 5 s.
+/// How long a merchant's transaction waits behind its others. It is part of its [`LOCK_PATIENCE`].
 const WAIT_BEHIND_OWN: Duration = Duration::from_secs(2);
 /// We retry for this long before we leave it to the client. It outlasts a handover.
 const RETRY_FOR: Duration = Duration::from_millis(1000);
@@ -159,6 +159,8 @@ impl Client {
             };
         }
         let host = &self.node.shared.host;
+        // Every queue on the way, here and at the owner, counts towards one deadline.
+        let asked_at = host.now();
         let _counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
             Some(merchant) if !self.is_ahead.load(Relaxed) => {
                 Some(Box::pin(self.count_under_way(merchant, cancel)).await?)
@@ -171,7 +173,7 @@ impl Client {
         loop {
             let incarnation = self.node.current();
             if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
-                *waited = host.now() - began;
+                *waited = host.now() - asked_at;
             }
             let (shard, creates) = match &task {
                 // The last attempt may have shown another of its shards to be the busiest.
@@ -181,8 +183,10 @@ impl Client {
                 }
                 _ => (shard, creates),
             };
-            let cause = match incarnation.router.ask_owner(shard, task.clone(), creates, cancel).await {
-                Err(Refusal::Retry(cause)) => cause,
+            let asked = incarnation.router.ask_owner(shard, task.clone(), creates, cancel).await;
+            let (cause, is_handed_back) = match asked {
+                Err(Refusal::Retry(cause)) => (cause, false),
+                Err(Refusal::Busier(..)) => (Cause::LockBusy, true),
                 Err(Refusal::Canceled) => break,
                 result => return result.map(|(_, reply)| reply),
             };
@@ -206,7 +210,9 @@ impl Client {
                     Duration::ZERO
                 }
             };
-            if host.now() - began >= limit {
+            // A coordinator hands a plan back only before the deadline, but we may hear of it after.
+            let is_late = host.now() - began >= limit || host.now() - asked_at >= LOCK_PATIENCE;
+            if is_late && !is_handed_back {
                 return Err(cause.into());
             } else if cancel.initialized() {
                 break;

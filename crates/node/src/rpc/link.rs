@@ -8,7 +8,7 @@
 //! Patience starts short, because others wait while we do. It follows how long pings take, so that a slow
 //! network only makes things slow. One late answer, as after a pause, teaches nothing, and it has a fixed bound.
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, mem, sync::Arc, time::Duration};
 
 use front::Cancel;
 use host::{ConnectError, Instant, Map, Stream};
@@ -78,7 +78,10 @@ struct State {
     /// See [`Peers::is_rejoining`].
     rejoining_until: Instant,
     load: Load,
-    has_answered: bool,
+    /// What its monotonic clock read when it last answered a ping or greeted us.
+    clock: Option<Instant>,
+    /// How many connections there have been.
+    connections: u64,
     /// Since when its port has refused, with nothing to show whether it is dead.
     doubted_since: Option<Instant>,
 }
@@ -112,7 +115,8 @@ impl Link {
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
             load: Load::default(),
-            has_answered: false,
+            clock: None,
+            connections: 0,
             doubted_since: None,
         };
         Self { state: Mutex::new(state), connected: Notify::new(), hang_up: Notify::new() }
@@ -147,6 +151,10 @@ impl Link {
         self.state.lock().load
     }
 
+    pub fn clock(&self) -> Option<Instant> {
+        self.state.lock().clock
+    }
+
     pub fn is_connected(&self) -> bool {
         self.state.lock().connection.is_some()
     }
@@ -162,6 +170,22 @@ impl Link {
     pub fn send(&self, frame: &Frame) {
         let outbox = self.state.lock().connection.as_ref().map(|connection| connection.outbox.clone());
         outbox.inspect(|outbox| outbox.send(frame));
+    }
+
+    /// Sends a frame now, if there is a connection. The result sends it again on each later one.
+    pub fn keep_sending(self: Arc<Self>, frame: Frame) -> impl Future<Output = Infallible> {
+        let mut sent_on = self.state.lock().connections;
+        self.send(&frame);
+        async move {
+            loop {
+                let connected = self.connected.notified();
+                let newest = self.state.lock().connections;
+                if mem::replace(&mut sent_on, newest) != newest {
+                    self.send(&frame);
+                }
+                connected.await;
+            }
+        }
     }
 
     pub async fn call(
@@ -299,7 +323,7 @@ impl Link {
             }
             let (has_answered, doubted_since) = {
                 let state = self.state.lock();
-                (state.has_answered, state.doubted_since)
+                (state.connections > 0, state.doubted_since)
             };
             let doubted_since = match peers.explain_refusal(peer, has_answered, doubted_since).await {
                 Finding::Dead => return Err("its port refuses"),
@@ -355,11 +379,11 @@ impl Link {
         let _closing = Closing { link: self, peers, for_good: false };
         let listen = async {
             let greeting = peers.host.timeout(HANG_UP_AFTER, inbox.next(|| {})).await;
-            match greeting.ok_or(io::ErrorKind::TimedOut)?? {
-                Frame::Here(node, ..) if node == peer => {}
+            let clock = match greeting.ok_or(io::ErrorKind::TimedOut)?? {
+                Frame::Here(node, .., clock) if node == peer => clock,
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
-            }
+            };
             if path == Path::Relayed {
                 tracing::warn!(%peer, "reaching a peer through a third node");
             }
@@ -367,7 +391,8 @@ impl Link {
                 let mut state = self.state.lock();
                 state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
                 (state.pinged_at, state.awaited_since) = (None, None);
-                (state.has_answered, state.doubted_since) = (true, None);
+                (state.clock, state.doubted_since) = (Some(Instant(clock)), None);
+                state.connections += 1;
             }
             self.connected.notify_waiters();
             let mut assembly = Assembly::default();
@@ -380,8 +405,8 @@ impl Link {
                             self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
                         }
                     }
-                    Frame::Here(_, load, reaches_us) => {
-                        self.ping_answered(peers.host.now(), load, reaches_us)
+                    Frame::Here(_, load, reaches_us, clock) => {
+                        self.ping_answered(peers.host.now(), load, reaches_us, Instant(clock))
                     }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -401,13 +426,13 @@ impl Link {
     }
 
     /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
-    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool) {
+    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool, clock: Instant) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
         let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
-        (state.awaited_since, state.load) = (None, load);
+        (state.awaited_since, state.load, state.clock) = (None, load, Some(clock));
         // A peer that cannot dial us cannot use our shards, so this link is no better than one that is too slow.
         if !reaches_us {
             state.round_trip = HANG_UP_AFTER;

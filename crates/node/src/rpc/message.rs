@@ -274,6 +274,8 @@ pub enum Notice {
     },
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
+    /// The receiver has lately lost this much time, though its own clock does not show it.
+    Frozen(Duration),
 }
 
 /// A node's report that `trial` has been taking `delay` for a while.

@@ -2,6 +2,8 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
+    future::pending,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -103,8 +105,35 @@ impl Peers {
         self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
     }
 
+    /// Tells a notice that may be heard twice. The result repeats it whenever the connection has been replaced.
+    pub fn keep_telling(
+        &self,
+        node: IncarnationId,
+        notice: Notice,
+    ) -> impl Future<Output = Infallible> + use<> {
+        let link = self.links.read().get(&node).cloned();
+        match link {
+            Some(link) => link.keep_sending(Frame::Notice(notice)).left_future(),
+            None => {
+                self.tell(node, notice);
+                pending().right_future()
+            }
+        }
+    }
+
+    /// The same, in the background, for as long as we would wait for the peer.
+    pub fn tell_persistently(&self, node: IncarnationId, notice: Notice) {
+        let (host, repeating) = (self.host.clone(), self.keep_telling(node, notice));
+        self.host.duty(async move { _ = host.timeout(HANG_UP_AFTER, repeating).await });
+    }
+
     pub fn silent_for(&self, node: IncarnationId, now: Instant) -> Duration {
         self.links.read().get(&node).map_or(Duration::ZERO, |link| link.silent_for(now))
+    }
+
+    /// What a peer's monotonic clock read, when it last said.
+    pub fn clock_of(&self, node: IncarnationId) -> Option<Instant> {
+        self.links.read().get(&node)?.clock()
     }
 
     /// A peer's transactions per second, when it last said.
@@ -156,7 +185,7 @@ impl Peers {
 
     /// Our patience with most of the cluster, which a few slow peers cannot lengthen.
     pub fn usual_patience(&self) -> Duration {
-        self.median(Link::patience).max(LEAST_PATIENCE)
+        self.median(Link::patience, |_| true).max(LEAST_PATIENCE)
     }
 
     /// What a peer's last ping took. It is [`HANG_UP_AFTER`] until one has been answered.
@@ -164,14 +193,15 @@ impl Peers {
         self.links.read().get(&node).map_or(HANG_UP_AFTER, |link| link.round_trip())
     }
 
-    /// The round trip to most of the cluster.
-    pub fn usual_round_trip(&self) -> Duration {
-        self.median(Link::round_trip)
+    /// The round trip to most of the peers that `count`.
+    pub fn usual_round_trip(&self, count: impl Fn(IncarnationId) -> bool) -> Duration {
+        self.median(Link::round_trip, count)
     }
 
     /// We count as one of the nodes, and take no time.
-    fn median(&self, measure: fn(&Link) -> Duration) -> Duration {
-        let mut times = Vec::from_iter(self.links.read().values().map(|link| measure(link)));
+    fn median(&self, measure: fn(&Link) -> Duration, count: impl Fn(IncarnationId) -> bool) -> Duration {
+        let times = Vec::from_iter(self.links.read().iter().map(|(&peer, link)| (peer, measure(link))));
+        let mut times = Vec::from_iter(times.into_iter().filter(|it| count(it.0)).map(|it| it.1));
         times.push(Duration::ZERO);
         let middle = times.len() / 2;
         *times.select_nth_unstable(middle).1

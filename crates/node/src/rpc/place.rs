@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::Heat;
 
-/// How long a transaction waits for locks and threads, in all, before its client hears 40001.
+/// How long a transaction waits for its turn, its shards, locks and threads, in all, before its client hears 40001.
 pub const LOCK_PATIENCE: Duration = Duration::from_secs(4);
 /// How long other locks may be kept waiting for slow work. Giving up at once would cost more than it saves,
 /// since most such work is over by then.

@@ -8,16 +8,16 @@
 //!
 //! That is two waits for the bucket, and no lock is held during either.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
 use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, TxnId};
 
 use super::{
-    locking::{Locked, Locking, Locks, Progress, has_done_slow_work},
+    locking::{Locked, Locking, Locks, Progress, must_finish},
     sequencing::Sequencing,
 };
 use crate::{
@@ -34,9 +34,9 @@ use crate::{
     shared::Context,
 };
 
-/// A gateway tries again only in a transaction's first second. One that has waited its turn and done slow work would be
-/// refused very late, for an abort that is not its fault, so we run it again ourselves.
-const RERUNS_OF_SLOW_WORK: usize = 3;
+/// A gateway tries again only in a transaction's first second. One that has waited its turn or done slow work would be
+/// refused very late, for trouble that is not its fault, so we run it again ourselves.
+const RERUNS: usize = 3;
 /// Three quarters of the shortest deadline. Ours may be longer, but any participant lets a transaction expire by its own.
 const SLOW_VOTE: Duration = Duration::from_millis(450);
 /// How long a voter is given a longer deadline after one slow vote.
@@ -89,26 +89,36 @@ impl Coordinator {
         if !plan.is_sound() {
             return Err(Refusal::unexpected(Reply::Done));
         }
-        let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS_OF_SLOW_WORK);
-        let began = self.host.now();
+        let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS);
+        let began = Instant(self.host.now().0.saturating_sub(waited));
         loop {
             // Finding a sequencer can take a while, so it too happens before the locks.
-            self.health.unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) }).await?;
-            let decided = match self.locking.lock_all(plan, &mut progress, waited, cancel).await {
-                Ok(locks) => self.decide(plan, locks).await,
-                Err(refusal) => Err(refusal),
+            let locked = async {
+                self.health
+                    .unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) })
+                    .await?;
+                self.locking.lock_all(plan, &mut progress, began, cancel).await
             };
-            let pause = match decided {
-                Err(Refusal::Retry(Cause::Rewound)) => Duration::ZERO,
+            let (decided, had_locks) = match locked.await {
+                Ok(locks) => (self.decide(plan, locks).await, true),
+                Err(refusal) => (Err(refusal), false),
+            };
+            let Err(Refusal::Retry(cause)) = decided else { return decided };
+            // A lock that we had has lapsed only if its owner took us for silent.
+            let was_silence = cause == Cause::Unreachable || cause == Cause::LockBusy && had_locks;
+            let pause = match cause {
+                Cause::Rewound => Duration::ZERO,
                 // While a refusal can still be prompt, it is better than another try.
-                Err(Refusal::Retry(Cause::BucketSlow))
-                    if waited + (self.host.now() - began) > LOCK_PATIENCE =>
-                {
+                _ if self.host.now() - began <= LOCK_PATIENCE => return decided,
+                Cause::BucketSlow => self.decisions.vote_deadline(),
+                // A node that is short of processors is often silent for a moment.
+                _ if was_silence => {
+                    progress.iter_mut().for_each(|part| part.is_overdue = true);
                     self.decisions.vote_deadline()
                 }
                 _ => return decided,
             };
-            if !has_done_slow_work(&progress) || cancel.initialized() || reruns.next().is_none() {
+            if !must_finish(&progress) || cancel.initialized() || reruns.next().is_none() {
                 return decided;
             } else if !pause.is_zero() {
                 self.host.sleep(pause).await;
@@ -138,10 +148,19 @@ impl Coordinator {
         let proposed = voted.map(|votes| {
             let depends_on = votes.iter().filter_map(|vote| vote.0).collect();
             let logs = votes.into_iter().map(|vote| vote.1).collect();
-            self.peers.tell(term.sequencer, Notice::Propose(ballot.propose(depends_on, logs)))
+            // A proposal that was lost with its connection would hold its shards up until it expired.
+            self.peers.keep_telling(term.sequencer, Notice::Propose(ballot.propose(depends_on, logs)))
         });
+        let (proposing, missing_vote) = match proposed {
+            Ok(proposing) => (proposing.left_future(), None),
+            Err(cause) => (pending().right_future(), Some(cause)),
+        };
 
-        let decision = self.health.within_deadline(outcome.wait()).await;
+        let decision = tokio::select! {
+            biased;
+            decision = self.health.within_deadline(outcome.wait()) => decision,
+            never = proposing => match never {},
+        };
         let proof = Proof::of_commit(&outcome);
         self.sequencing.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
         decision.map_err(|cause| {
@@ -150,7 +169,7 @@ impl Coordinator {
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
-            (None, _) => Err(proposed.err().unwrap_or(Cause::Rewound).into()),
+            (None, _) => Err(missing_vote.unwrap_or(Cause::Rewound).into()),
             (Some(proof), Goal::Pin) => Ok(Reply::Pinned(
                 proof.covers(results),
                 locks.held.iter().map(|locked| locked.hold).collect(),

@@ -110,6 +110,8 @@ pub struct Progress {
     took: Duration,
     must_rehearse: bool,
     leads: bool,
+    /// Whether the transaction is being run again because its refusal would have been late.
+    pub is_overdue: bool,
 }
 
 impl Progress {
@@ -144,10 +146,10 @@ impl Locking {
         &self,
         plan: &Plan,
         progress: &mut [Progress],
-        waited: Duration,
+        began: Instant,
         cancel: &Cancel,
     ) -> Result<Locks<'_>, Refusal> {
-        let (began, mut has_rehearsed) = (Instant(self.host.now().0.saturating_sub(waited)), false);
+        let mut has_rehearsed = false;
         for attempt in 1..=ATTEMPTS {
             if plan.parts.iter().any(|part| self.is_unreachable(&part.shard)) {
                 return Err(Cause::Unreachable.into());
@@ -160,7 +162,9 @@ impl Locking {
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
                 // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
                 // lock for a round trip each.
-                if self.router.heat(&self.busiest(plan).shard) > Heat(0) {
+                if self.router.heat(&self.busiest(plan).shard) > Heat(0)
+                    && !self.is_out_of_time(began, progress)
+                {
                     self.hand_on_to_busiest(plan, progress)?;
                 }
                 // The sequencer may have failed meanwhile, which takes longer to get over once we have prepared.
@@ -193,7 +197,7 @@ impl Locking {
     /// Fails if another node should coordinate. Slow work is not handed on, since that node would begin it again.
     fn hand_on_to_busiest(&self, plan: &Plan, progress: &[Progress]) -> Result<(), Refusal> {
         let busiest = &self.busiest(plan).shard;
-        if self.router.route(busiest).node != self.me && !has_done_slow_work(progress) {
+        if self.router.route(busiest).node != self.me && !must_finish(progress) {
             return Err(Refusal::Busier(busiest.clone(), self.router.heat(busiest)));
         }
         Ok(())
@@ -295,11 +299,11 @@ impl Locking {
 
     fn wait(&self, waiter: Waiter, began: Instant, progress: &[Progress]) -> Wait {
         let wait = Wait::new(waiter);
-        if has_done_slow_work(progress) { wait.to_finish() } else { wait.after(self.host.now() - began) }
+        if must_finish(progress) { wait.to_finish() } else { wait.after(self.host.now() - began) }
     }
 
     fn is_out_of_time(&self, began: Instant, progress: &[Progress]) -> bool {
-        self.host.now() - began >= LOCK_PATIENCE && !has_done_slow_work(progress)
+        self.host.now() - began >= LOCK_PATIENCE && !must_finish(progress)
     }
 
     fn bid(&self, plan: &Plan, index: usize, locks: &Locks, wait: Wait) -> Bid {
@@ -314,8 +318,9 @@ impl Locking {
     }
 }
 
-pub fn has_done_slow_work(progress: &[Progress]) -> bool {
-    progress.iter().any(|part| !part.took.is_zero())
+/// Whether a refusal would waste slow work, or come too late to be of use.
+pub fn must_finish(progress: &[Progress]) -> bool {
+    progress.iter().any(|part| !part.took.is_zero() || part.is_overdue)
 }
 
 /// Plans the next attempt, now that the part at `loser` was unready even after a rehearsal.

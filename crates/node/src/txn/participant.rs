@@ -294,7 +294,7 @@ impl Participant {
         let doomed = shard.rewind(&outcome);
         for txn in doomed.iter().map(Outcome::txn) {
             self.decisions.learn(txn, Decision::Abort);
-            self.peers.tell(txn.coordinator, Notice::Decided(txn, Decision::Abort, Position(0)));
+            self.peers.tell_persistently(txn.coordinator, Notice::Decided(txn, Decision::Abort, Position(0)));
         }
     }
 }

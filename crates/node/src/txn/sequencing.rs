@@ -17,8 +17,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, Instant, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
-    DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome, Sequencer,
-    Sequencers, ShardId, Stored, Term,
+    Decision, DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome,
+    Sequencer, Sequencers, ShardId, Stored, Term,
 };
 use tokio::sync::Notify;
 
@@ -305,17 +305,12 @@ impl Sequencing {
         let stored_below = self.decisions.stored_below(outcome.txn().term);
         for node in participants.into_iter().filter(|&node| node != self.me) {
             let notice = Notice::Decided(outcome.txn(), decision, stored_below);
-            if self.peers.is_connected(node) {
-                self.peers.tell(node, notice);
-                continue;
+            // A participant soon asks for a commit that it has missed. The sequencer may not know of an abort, so the
+            // prepare would wait until it expired, and a lost connection is what aborts many transactions.
+            match decision {
+                Decision::Commit if self.peers.is_connected(node) => self.peers.tell(node, notice),
+                _ => self.peers.tell_persistently(node, notice),
             }
-            // A lost connection is what aborts many transactions, and the prepare there would wait until it expired.
-            let peers = self.peers.clone();
-            self.host.duty(async move {
-                if peers.ask_promptly(node, Request::Echo).await.is_some() {
-                    peers.tell(node, notice);
-                }
-            });
         }
     }
 }

@@ -30,6 +30,51 @@ pub async fn connections_are_reset_under_a_chain(cluster: &Cluster) -> Step {
     within(millis(500), ends_after?)
 }
 
+/// The proposal is on its way to the sequencer, and nothing else is wrong. It must not have to expire.
+pub async fn a_proposal_is_lost_with_its_connection(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let actions = [far, near].map(list).map(Action::Append);
+    cluster.run(coordinator, &actions).await;
+    let sequencer = cluster.sequencer()?;
+    if [coordinator, participant].contains(&sequencer) {
+        return Err(Halt::Astray);
+    }
+    cluster.sleep(secs(1)).await;
+    let prepare = cluster.traps.stall(Point::after(Verb::Create, "/log/").by(coordinator));
+    let lose = async {
+        let reached = cluster.reach(&prepare).await;
+        cluster.sleep(millis(100)).await;
+        cluster.wires.set_cut(coordinator, sequencer, true);
+        drop(prepare);
+        cluster.sleep(millis(90)).await;
+        cluster.wires.reset(coordinator, sequencer);
+        cluster.wires.set_cut(coordinator, sequencer, false);
+        reached.map(|_| cluster.world.now())
+    };
+    let (_, lost_at) = join!(cluster.run(coordinator, &actions), lose);
+    within(millis(300), cluster.world.now() - lost_at?)
+}
+
+/// A payment is aborted because a vote is lost with its connection, and the voter must not wait for it to expire.
+pub async fn an_abort_is_lost_with_its_connection(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
+    let actions = [far, near].map(list).map(Action::Append);
+    cluster.sleep(secs(1)).await;
+    let prepare = cluster.traps.stall(Point::before(Verb::Create, "/log/").by(participant));
+    let lose = async {
+        cluster.reach(&prepare).await?;
+        cluster.sleep(millis(30)).await;
+        // The link goes twice, and the second time may take the news of the first with it.
+        for _ in 0..2 {
+            cluster.wires.reset(coordinator, participant);
+            cluster.sleep(cluster.dice.up_to(millis(100))).await;
+        }
+        drop(prepare);
+        within(millis(450), time_to_serve(cluster, participant, far).await)
+    };
+    join!(cluster.run(coordinator, &actions), lose).1
+}
+
 /// Two payments are listed and not stored, when their coordinator loses the bucket.
 pub async fn a_coordinator_loses_the_bucket_in_mid_payment(cluster: &Cluster) -> Step {
     lose_the_bucket(cluster, Payment::cast(cluster)?.coordinator).await

@@ -14,6 +14,7 @@ mod copies;
 mod counters;
 mod crowding;
 mod crowds;
+mod deadlines;
 mod draws;
 mod errands;
 mod expiry;
@@ -138,6 +139,9 @@ pub const STORIES: &[Story] = &stories![
     verdicts::an_owner_is_paused_for_two_seconds_at_a_time in gray::prepare,
     verdicts::a_node_stutters_while_it_leaves in gray::prepare,
     verdicts::half_of_the_nodes_stutter in gray::four,
+    verdicts::an_owner_keeps_freezing_with_its_clock in gray::four,
+    verdicts::several_nodes_keep_freezing_with_their_clocks in gray::four,
+    verdicts::a_racing_clock_takes_no_slow_link_for_a_freeze in gray::prepare,
     verdicts::an_owners_creates_all_conflict in gray::prepare,
     verdicts::a_cordoned_node_is_left_with_the_databases in verdicts::eager_pair_and_spare,
     verdicts::a_handover_cannot_store_its_snapshot in verdicts::eager_pair_and_spare,
@@ -213,6 +217,8 @@ pub const STORIES: &[Story] = &stories![
     errands::one_log_hangs_and_another_node_dies in errands::busy_four,
     errands::a_recovery_owner_is_stuck_on_a_distant_bucket in errands::distant_eight,
     errands::an_owner_of_many_dies_on_a_slow_bucket in errands::many_on_a_slow_bucket,
+    chains::a_proposal_is_lost_with_its_connection in trio_of_owners,
+    chains::an_abort_is_lost_with_its_connection in distant_trio,
     chains::a_long_chain_is_decided_at_once in distant_trio,
     chains::a_chain_outlasts_every_deadline in watched_trio,
     chains::a_coordinator_loses_the_bucket_in_mid_payment in watched_trio,
@@ -331,6 +337,10 @@ pub const STORIES: &[Story] = &stories![
     tenants::two_slow_parts_commit in watched_trio,
     tenants::a_slow_payment_is_run_again_after_an_abort in watched_trio,
     tenants::a_slow_payment_is_run_again_after_a_late_vote in watched_trio,
+    deadlines::a_slow_payment_outlasts_a_silence in watched_trio,
+    deadlines::the_waits_before_a_refusal_share_one_deadline in watched_trio,
+    deadlines::a_payment_that_is_slow_to_open_is_not_handed_back in trio,
+    deadlines::a_stand_in_hands_its_payment_back in watched_trio,
     tenants::a_statement_kills_whoever_runs_it in tenants::make_takeovers_instant,
     tenants::a_snapshot_passes_a_slow_write in |setup| {
         watched_trio(setup);

@@ -98,6 +98,43 @@ pub async fn an_owner_is_paused_for_two_seconds_at_a_time(cluster: &Cluster) -> 
     try_join!(cluster.keep_serving(fault), cluster.stays_away(owner)).map(drop)
 }
 
+/// As a virtual machine can. It cannot tell that it was paused, and its pauses hardly show as silence.
+pub async fn an_owner_keeps_freezing_with_its_clock(cluster: &Cluster) -> Step {
+    cluster.sleep(cluster.dice.up_to(secs(4))).await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let fault = async {
+        sickness::freeze(cluster, owner, [millis(1200), millis(80)], FAULT_LASTS).await;
+        Ok(())
+    };
+    try_join!(cluster.keep_serving(fault), cluster.stays_away(owner)).map(drop)
+}
+
+/// One to three of four, each in a rhythm of its own. The others must keep their leases.
+pub async fn several_nodes_keep_freezing_with_their_clocks(cluster: &Cluster) -> Step {
+    let (dice, nodes) = (&cluster.dice, Vec::from_iter(cluster.machines()));
+    cluster.sleep(dice.up_to(secs(4))).await;
+    let (sick, healthy) = nodes.split_at(dice.within(1..4));
+    let rhythm = || [dice.any_scale(millis(600), millis(9600)), dice.any_scale(millis(30), millis(1500))];
+    let fault = async {
+        join_all(sick.iter().map(|&node| sickness::freeze(cluster, node, rhythm(), FAULT_LASTS))).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(healthy, cluster.keep_serving(fault)).await
+}
+
+/// By that node's clock, its peers keep it waiting and their clocks hardly move.
+pub async fn a_racing_clock_takes_no_slow_link_for_a_freeze(cluster: &Cluster) -> Step {
+    let [racer, peers @ ..] = cluster.cast()?;
+    cluster.warm_up().await;
+    let race = async {
+        cluster.wires.set_lag(racer, millis(35));
+        cluster.set_clock_speed(racer, cluster.dice.pick(&[400, 500]));
+        cluster.sleep(secs(20)).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(&peers, race).await
+}
+
 /// Each of its requests is answered promptly, and none of its creates stores anything.
 pub async fn an_owners_creates_all_conflict(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
