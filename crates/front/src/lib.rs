@@ -145,9 +145,9 @@ impl Front {
         loop {
             self.host.sleep(room::PATIENCE).await;
             let debtor = self.transit.debtor();
-            if let Some(role) = debtor.as_deref().filter(|_| debtor == before) {
+            if let Some(merchant) = debtor.as_deref().filter(|_| debtor == before) {
                 let message = "terminating connection because its role holds memory that other roles need";
-                self.registry.end_merchants_sessions(role, message);
+                self.registry.end_merchants_sessions(merchant, message);
             }
             before = debtor;
         }

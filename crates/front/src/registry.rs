@@ -24,8 +24,8 @@ use crate::{
 
 /// A tenth of the seats are kept for the administrator, but no more than this.
 const MOST_RESERVED: usize = 100;
-/// Sessions that have lost their seats, and still hold their sockets. Most are gone in a millisecond.
-const MOST_LEAVING: usize = 512;
+/// Sessions that hold a socket and no seat, having lost it or not got it yet. Most do so for a millisecond.
+const MOST_STANDING: usize = 512;
 /// How much of a statement `pg_stat_activity` shows, as in PostgreSQL.
 const SHOWN_BYTES: usize = 1023;
 
@@ -43,48 +43,58 @@ struct Seated {
     lines: Map<u32, Arc<Line>>,
     by_role: Map<Arc<str>, usize>,
     by_database: Map<Arc<str>, usize>,
-    /// The sessions of each role that is not the platform's, without those that are `leaving`.
+    /// The sessions of each merchant's [tenant](Access::tenant), without those that are `standing`.
     by_merchant: Map<Arc<str>, BTreeSet<u32>>,
-    /// Those whose seats have gone to others.
-    leaving: BTreeSet<u32>,
+    /// Those whose seats have gone to others, and logins that will take another's once they have passed every check.
+    standing: BTreeSet<u32>,
 }
 
 impl Seated {
     fn taken(&self) -> usize {
-        self.lines.len() - self.leaving.len()
+        self.lines.len() - self.standing.len()
     }
 
-    /// Ends a session of the merchant that has most, for the sake of one that has under half as many, or for the platform's
+    /// The merchant that has most must give up a seat for one that has under half as many, or for the platform
     /// while merchants have over half of the `seats`. So no number of roles can keep the others out.
-    fn free_seat_for(&mut self, merchant: Option<&str>, seats: usize) -> bool {
-        let largest = self.by_merchant.iter().max_by_key(|&(role, sessions)| (sessions.len(), role));
-        let Some((role, sessions)) = largest.filter(|_| self.leaving.len() < MOST_LEAVING) else {
-            return false;
-        };
+    fn who_gives_way_to(&self, merchant: Option<&str>, seats: usize) -> Option<Arc<str>> {
+        let (largest, sessions) =
+            self.by_merchant.iter().max_by_key(|&(merchant, sessions)| (sessions.len(), merchant))?;
         let is_unfair = match merchant {
             Some(merchant) => {
                 sessions.len() > 2 * (self.by_merchant.get(merchant).map_or(0, BTreeSet::len) + 1)
             }
             None => self.by_merchant.values().map(BTreeSet::len).sum::<usize>() > seats.div_ceil(2),
         };
-        if is_unfair {
-            let is_idle = |process: &&u32| self.lines[*process].activity.lock().state == SessionState::Idle;
-            let process = *sessions.iter().find(is_idle).or(sessions.first()).expect("no set is empty");
-            self.lines[&process]
-                .end("terminating connection because its role holds seats that other roles need");
-            self.forget_merchants(&role.clone(), process);
-            self.leaving.insert(process);
-        }
-        is_unfair
+        is_unfair.then(|| largest.clone())
     }
 
-    fn forget_merchants(&mut self, role: &str, process: u32) {
+    /// A role may have as many standing as there is still room for, so that its logins leave some for others.
+    fn has_standing_room(&self, role: &str) -> bool {
+        let own = self.standing.iter().filter(|process| *self.lines[*process].role == *role).count();
+        own + self.standing.len() < MOST_STANDING
+    }
+
+    fn unseat_one_of(&mut self, merchant: &str) {
+        let sessions = &self.by_merchant[merchant];
+        let is_idle = |process: &&u32| self.lines[*process].activity.lock().state == SessionState::Idle;
+        let process = *sessions.iter().find(is_idle).or(sessions.first()).expect("no set is empty");
+        self.lines[&process].end("terminating connection because its role holds seats that other roles need");
+        self.forget_merchants(merchant, process);
+        self.standing.insert(process);
+    }
+
+    fn seat(&mut self, merchant: Option<&Arc<str>>, process: u32) {
+        self.standing.remove(&process);
+        merchant.map(|merchant| self.by_merchant.entry(merchant.clone()).or_default().insert(process));
+    }
+
+    fn forget_merchants(&mut self, merchant: &str, process: u32) {
         if self
             .by_merchant
-            .get_mut(role)
+            .get_mut(merchant)
             .is_some_and(|sessions| sessions.remove(&process) && sessions.is_empty())
         {
-            self.by_merchant.remove(role);
+            self.by_merchant.remove(merchant);
         }
     }
 }
@@ -134,6 +144,9 @@ pub struct Seat<'a> {
     registry: &'a Registry,
     pub process: u32,
     pub line: Arc<Line>,
+    merchant: Option<Arc<str>>,
+    /// Until it is [claimed](Seat::claim), another session still has it.
+    is_anothers: bool,
 }
 
 /// What one node asks another about its sessions. A role of `None` stands for all of them.
@@ -200,6 +213,18 @@ impl Registry {
         Ok(())
     }
 
+    fn seats_for_roles(&self) -> usize {
+        self.limit - self.limit.div_ceil(10).min(MOST_RESERVED).min(self.limit / 2)
+    }
+
+    fn no_seat(&self, seated: &Seated) -> SqlError {
+        let message = match seated.taken() < self.limit {
+            true => "remaining connection slots are reserved for the administrator".into(),
+            false => format!("sorry, too many clients already: this node takes {}", self.limit),
+        };
+        SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message)
+    }
+
     /// Unless it `is_unshared`, a role gets at most half of the seats that roles may take.
     pub fn enter(
         &self,
@@ -211,21 +236,24 @@ impl Registry {
     ) -> Result<Seat<'_>> {
         let (role, merchant, mut seated) = (&access.role, access.tenant(), self.seated.lock());
         self.check_open()?;
+        let mut is_anothers = false;
         if *role.name != *ADMINISTRATOR {
-            let for_roles = self.limit - self.limit.div_ceil(10).min(MOST_RESERVED).min(self.limit / 2);
+            let for_roles = self.seats_for_roles();
             let share = for_roles.div_ceil(2);
             if !is_unshared && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
                 let message = format!("too many connections for role \"{}\"", role.name);
                 let hint = format!("A role without a CONNECTION LIMIT may have {share} on this node.");
                 return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message).with_hint(hint));
             }
-            let has_seat = seated.taken() < for_roles || seated.free_seat_for(merchant.as_deref(), for_roles);
-            if !has_seat && seated.taken() < self.limit {
-                fail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for the administrator");
+            is_anothers = seated.taken() >= for_roles;
+            if is_anothers
+                && (seated.who_gives_way_to(merchant.as_deref(), for_roles).is_none()
+                    || !seated.has_standing_room(&role.name))
+            {
+                return Err(self.no_seat(&seated));
             }
-        }
-        if seated.taken() >= self.limit {
-            fail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already: this node takes {}", self.limit);
+        } else if seated.taken() >= self.limit {
+            return Err(self.no_seat(&seated));
         }
         let mut process = (host.random() >> 33) as u32;
         while seated.lines.contains_key(&process) {
@@ -257,8 +285,11 @@ impl Registry {
         seated.lines.insert(process, line.clone());
         *seated.by_role.entry(role.name.clone()).or_default() += 1;
         *seated.by_database.entry(database.clone()).or_default() += 1;
-        merchant.map(|role| seated.by_merchant.entry(role).or_default().insert(process));
-        Ok(Seat { registry: self, process, line })
+        match is_anothers {
+            true => _ = seated.standing.insert(process),
+            false => seated.seat(merchant.as_ref(), process),
+        }
+        Ok(Seat { registry: self, process, line, merchant, is_anothers })
     }
 
     pub fn empty_seats(&self) -> usize {
@@ -289,11 +320,11 @@ impl Registry {
         }
     }
 
-    pub fn end_merchants_sessions(&self, role: &str, message: &str) {
+    pub fn end_merchants_sessions(&self, merchant: &str, message: &str) {
         let seated = self.seated.lock();
         seated
             .by_merchant
-            .get(role)
+            .get(merchant)
             .into_iter()
             .flatten()
             .for_each(|process| seated.lines[process].end(message));
@@ -382,13 +413,31 @@ impl Registry {
     }
 }
 
+impl Seat<'_> {
+    /// The last step of a login, so that one that is refused costs nobody a session.
+    pub fn claim(&mut self) -> Result<()> {
+        self.line.ended.get().cloned().map_or(Ok(()), Err)?;
+        if !std::mem::take(&mut self.is_anothers) {
+            return Ok(());
+        }
+        let (mut seated, for_roles) = (self.registry.seated.lock(), self.registry.seats_for_roles());
+        if seated.taken() >= for_roles {
+            let largest = seated.who_gives_way_to(self.merchant.as_deref(), for_roles);
+            let largest = largest.ok_or_else(|| self.registry.no_seat(&seated))?;
+            seated.unseat_one_of(&largest);
+        }
+        seated.seat(self.merchant.as_ref(), self.process);
+        Ok(())
+    }
+}
+
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
         let seated = &mut *self.registry.seated.lock();
-        seated.forget_merchants(&self.line.role, self.process);
-        let Seated { lines, by_role, by_database, leaving, .. } = seated;
+        self.merchant.iter().for_each(|merchant| seated.forget_merchants(merchant, self.process));
+        let Seated { lines, by_role, by_database, standing, .. } = seated;
         lines.remove(&self.process);
-        leaving.remove(&self.process);
+        standing.remove(&self.process);
         for (counts, name) in [(by_role, &self.line.role), (by_database, &self.line.database)] {
             let count = counts.get_mut(name).expect("it was counted when it entered");
             *count -= 1;

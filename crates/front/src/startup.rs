@@ -180,7 +180,8 @@ async fn seat<'a>(
     if *database != *ALWAYS_THERE {
         access.check_reading(&database)?;
     }
-    let seat = front.registry.enter(&front.host, &access, limits.is_unshared, &database, arrival.address)?;
+    let mut seat =
+        front.registry.enter(&front.host, &access, limits.is_unshared, &database, arrival.address)?;
     arrival.sit_down();
     // The role may have changed since its password was read, when there was no session to end.
     access.renew();
@@ -213,7 +214,9 @@ async fn seat<'a>(
         }
     }
 
-    Ok(Client { seat, access, database, settings: settings?, replies: Replies::default() })
+    let settings = settings?;
+    seat.claim()?;
+    Ok(Client { seat, access, database, settings, replies: Replies::default() })
 }
 
 fn initial_settings(front: &Front, access: &Access, startup: &Startup, now: i64) -> values::Result<Settings> {

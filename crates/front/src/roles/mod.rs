@@ -84,13 +84,17 @@ pub struct Access<'a> {
     identity: String,
     /// The database that the client connected to.
     own: Arc<str>,
+    /// The role's name as a tenant. The platform's tenants are named after their databases, so this has a character
+    /// that no database's name can.
+    tenant: Arc<str>,
     /// The cache's, when `role` was taken from it.
     edition: u64,
 }
 
 impl<'a> Access<'a> {
     pub fn new(hold: Hold<'a>, role: Arc<Role>, own: Arc<str>) -> Self {
-        Self { hold, identity: role.identity.clone(), role, own, edition: 0 }
+        let tenant = format!("\0{}", role.name).into();
+        Self { hold, identity: role.identity.clone(), role, own, tenant, edition: 0 }
     }
 
     pub fn is_administrator(&self) -> bool {
@@ -158,7 +162,7 @@ impl<'a> Access<'a> {
 
     /// See [`Terms::tenant`].
     pub fn tenant(&self) -> Option<Arc<str>> {
-        (!self.is_platform()).then(|| self.role.name.clone())
+        (!self.is_platform()).then(|| self.tenant.clone())
     }
 
     /// For a statement on `database`, in a session that has `chosen` these limits.

@@ -207,6 +207,25 @@ async fn a_role_that_keeps_what_the_modest_need_loses_its_sessions() {
     merchant.expect("E(57P01) closed").await;
 }
 
+#[tokio::test]
+async fn a_role_does_not_pay_for_the_platforms_work_on_a_database_of_its_name() {
+    let (server, mut merchant) = merchant().await;
+    let mut platform = Wire::new(server.accept().0);
+    platform.write(&startup(&["user", "postgres", "database", "m"])).await;
+    platform.receive_until_ready(1).await;
+    platform.check("Q BEGIN", "C(BEGIN) Z(T)").await;
+    let text = format!("SELECT '{}'", "x".repeat(MIB));
+    for name in 0..8 {
+        platform.write(&Messages::default().parse("", &text).bind(&format!("p{name}"), "").sync().0).await;
+        platform.expect("1 2 Z(T)").await;
+    }
+    let mut others = Vec::from_iter((0..100).map(|at| server.front.transit.reservation(&at.to_string())));
+    others.retain_mut(|other| other.resize(MIB / 2).is_ok());
+    assert_eq!(server.front.transit.debtor().as_deref(), Some("m"));
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    merchant.check("Q SELECT 1 AS n", "T(n:23) D(1) C(SELECT 1) Z(I)").await;
+}
+
 /// Each is charged a quarter of a millisecond, of the fifth of a thread that a role may take.
 #[tokio::test]
 async fn a_role_that_keeps_logging_in_waits_for_its_turns() {
