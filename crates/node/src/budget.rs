@@ -13,6 +13,11 @@ const RESERVE: usize = 160 << 20;
 /// The part of that for plans, schemas and SQLite's connections. The cache shrinks by what they take beyond it.
 pub const RESERVED_FOR_PLANS: usize = 32 << 20;
 
+/// With less, the code and the threads alone take the quarter, and smaller pools would only refuse everyday statements.
+pub const LEAST_MEMORY: usize = 192 << 20;
+/// Each pool has this much where the node can spare it, which is enough for an import of some 100 MB in one transaction.
+const USUAL_POOL: usize = 192 << 20;
+
 pub struct Budget {
     /// Pages that the bucket has too.
     pub cache: usize,
@@ -26,28 +31,32 @@ pub struct Budget {
     pub most_uncompacted: usize,
     /// Large requests and results, between their clients and their owners.
     pub transit: usize,
-    /// The platform's prepared statements. The least is more than one session may have.
+    /// The platform's prepared statements.
     pub prepared: usize,
-    /// What statements and transactions hold, and the old versions that they keep alive: see [`sql::Pool`]. The least
-    /// lets a small node take an import of some 100 MB.
+    /// What statements and transactions hold, and the old versions that they keep alive: see [`sql::Pool`].
     pub statements: usize,
     /// Statements on threads of their own, each with tens of megabytes of syntax trees and plans.
     pub long_runs: usize,
+    /// The size of a page object. Each load and each snapshot holds a dozen while it packs and sends them.
+    pub object: usize,
 }
 
 impl Budget {
     pub fn of(memory_bytes: usize) -> Self {
         let bytes = memory_bytes - RESERVE.min(memory_bytes / 3);
+        let memory_bytes = memory_bytes.max(LEAST_MEMORY);
+        let least_pool = USUAL_POOL.min(memory_bytes / 8 * 3);
         Self {
             cache: bytes / 8 * 3,
             dirty: bytes / 6,
             most_dirty: bytes / 4,
             compaction: bytes / 48,
             most_uncompacted: bytes / 10,
-            transit: (memory_bytes / 8).max(192 << 20),
-            prepared: (memory_bytes / 4).max(128 << 20),
-            statements: (memory_bytes / 3).max(192 << 20),
+            transit: (memory_bytes / 8).max(least_pool),
+            prepared: memory_bytes / 4,
+            statements: (memory_bytes / 3).max(least_pool),
             long_runs: (memory_bytes >> 27).clamp(4, 32),
+            object: (memory_bytes / 128).min(pages::Tuning::default().object_bytes),
         }
     }
 }

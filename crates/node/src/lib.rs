@@ -60,11 +60,10 @@ pub struct Node {
 impl Node {
     /// Joins the cluster that lives in `bucket`, and returns when it is ready for clients.
     pub async fn start(host: Host, bucket: Bucket, network: Arc<dyn Network>, config: Config) -> Arc<Self> {
-        let caches = CacheConfig {
-            memory_bytes: Budget::of(config.memory_bytes).cache,
-            disk: config.disk_cache.clone(),
-        };
-        let pages = PageStore::new(host.clone(), bucket.clone(), caches);
+        let budget = Budget::of(config.memory_bytes);
+        let caches = CacheConfig { memory_bytes: budget.cache, disk: config.disk_cache.clone() };
+        let tuning = pages::Tuning { object_bytes: budget.object, ..pages::Tuning::default() };
+        let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, tuning);
         Self::start_with(host, bucket, network, pages, config).await
     }
 

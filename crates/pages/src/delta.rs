@@ -11,6 +11,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of};
@@ -18,14 +19,56 @@ use crate::page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of};
 /// The page number under which the file header is patched.
 pub const HEADER: PageNumber = 0;
 const RANGE_PREFIX: usize = 4;
+/// An empty range, which no comparison gives.
+const LEFT_OUT: [u8; RANGE_PREFIX] = [0; RANGE_PREFIX];
 
 fn checksum(bytes: &[u8]) -> u32 {
     xxh3_64(bytes) as u32
 }
 
+/// A delta that has yet to be logged or [staged](crate::Staging). One that is large enough to be staged may leave out
+/// the pages that are staged whole, since its image has them, and a copy would double what the transaction holds.
+#[derive(Clone, Default)]
+pub struct Difference {
+    pub(crate) bytes: Bytes,
+    left_out: usize,
+}
+
+impl Difference {
+    /// That of the whole delta.
+    pub fn len(&self) -> usize {
+        self.bytes.len() + self.left_out
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// For one that is too small to be staged.
+    pub fn into_delta(self) -> Bytes {
+        assert_eq!(self.left_out, 0, "a delta that lacks its pages can only be staged");
+        self.bytes
+    }
+}
+
+impl From<Bytes> for Difference {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, left_out: 0 }
+    }
+}
+
+/// Whether a page is worth storing whole, in place of a patch of this length.
+fn is_rewritten(number: PageNumber, length: usize, pages_before: u32) -> bool {
+    number != HEADER && (number > pages_before || length >= PAGE_SIZE / 2)
+}
+
 pub struct Encoder {
     bytes: Vec<u8>,
     changed: bool,
+    pages_before: u32,
+    /// From this length on, it leaves out the pages that are rewritten.
+    whole_bytes: usize,
+    left_out: usize,
 }
 
 impl Encoder {
@@ -33,15 +76,37 @@ impl Encoder {
         let mut bytes = Vec::with_capacity(768);
         bytes.extend(pages_before.to_le_bytes());
         bytes.extend(pages_after.to_le_bytes());
-        Self { bytes, changed: pages_before != pages_after }
+        Self {
+            bytes,
+            changed: pages_before != pages_after,
+            pages_before,
+            whole_bytes: usize::MAX,
+            left_out: 0,
+        }
+    }
+
+    pub fn whole_up_to(self, whole_bytes: usize) -> Self {
+        Self { whole_bytes, ..self }
     }
 
     /// Adds the difference, which is all of `new` if `old` is not known.
     pub fn compare(&mut self, number: PageNumber, old: Option<&[u8]>, new: &[u8]) {
-        self.patch(number, checksum(new), |bytes| match old {
-            Some(old) => push_differences(bytes, old, new),
-            None => push_range(bytes, 0, new),
+        let (may_leave_out, pages_before) = (self.bytes.len() >= self.whole_bytes, self.pages_before);
+        let mut left_out = 0;
+        self.patch(number, checksum(new), |bytes| {
+            let start = bytes.len();
+            match old {
+                Some(old) => push_differences(bytes, old, new),
+                None => push_range(bytes, 0, new),
+            }
+            let length = bytes.len() - start;
+            if may_leave_out && length > 0 && is_rewritten(number, length, pages_before) {
+                bytes.truncate(start);
+                bytes.extend(LEFT_OUT);
+                left_out = length - LEFT_OUT.len();
+            }
         });
+        self.left_out += left_out;
     }
 
     pub fn repeat(&mut self, number: PageNumber, patched: &Patched) {
@@ -70,6 +135,10 @@ impl Encoder {
 
     pub fn finish(self) -> Vec<u8> {
         if self.changed { self.bytes } else { Vec::new() }
+    }
+
+    pub fn into_difference(self) -> Difference {
+        Difference { left_out: self.left_out, bytes: self.finish().into() }
     }
 }
 
@@ -153,8 +222,12 @@ impl<'a> Delta<'a> {
 }
 
 impl Patch<'_> {
-    pub fn len(&self) -> usize {
-        self.ranges.len()
+    pub fn is_left_out(&self) -> bool {
+        self.ranges == LEFT_OUT
+    }
+
+    pub fn is_rewritten(&self, pages_before: u32) -> bool {
+        self.is_left_out() || is_rewritten(self.number, self.ranges.len(), pages_before)
     }
 
     fn is_in_bounds(&self) -> bool {

@@ -18,7 +18,7 @@ use bytes::Bytes;
 
 use crate::{
     PageError,
-    delta::{self, Delta, Encoder, Patch, Patched},
+    delta::{self, Delta, Difference, Encoder, Patch, Patched},
     dirty::{Content, Dirty, Pruned},
     page::{HEADER_SIZE, Header, PAGE_FOOTPRINT, PAGE_SIZE, Page, PageNumber, ZEROS, number_at},
     snapshot::{Cursor, Snapshot},
@@ -125,15 +125,20 @@ impl Image {
     /// A page whose old content has left memory since it was written is sent whole. This image
     /// must not have been rebased on a snapshot that is later than `ancestor`.
     pub fn delta_from(&self, ancestor: &Image) -> Bytes {
+        self.difference_from(ancestor, usize::MAX).into_delta()
+    }
+
+    /// The same, but without the rewritten pages that follow its first `whole_bytes`.
+    pub(crate) fn difference_from(&self, ancestor: &Image, whole_bytes: usize) -> Difference {
         let (old, new) = (&*ancestor.0, &*self.0);
         if old.generation == new.generation {
-            return Bytes::new();
+            return Difference::default();
         }
         assert!(old.generation < new.generation, "a delta is taken from an ancestor");
         let based_on = new.base.as_ref().map_or(Generation::default(), |base| base.generation);
         assert!(based_on <= old.generation, "the changes since the ancestor have left memory");
 
-        let mut delta = Encoder::new(old.page_count, new.page_count);
+        let mut delta = Encoder::new(old.page_count, new.page_count).whole_up_to(whole_bytes);
         if old.header != new.header {
             delta.compare(delta::HEADER, Some(&old.header), &new.header);
         }
@@ -152,7 +157,7 @@ impl Image {
                 }
             }
         }
-        delta.finish().into()
+        delta.into_difference()
     }
 
     /// Replays a delta in place. Reads nothing: pages that are not at hand are patched, and

@@ -56,6 +56,7 @@ mod warm;
 pub use archive::{Archive, Published, newest_manifest};
 use bucket::envelope::Corrupt;
 pub use changes::Stamp;
+pub use delta::Difference;
 pub use expiry::{Base, Expiry, Garbage};
 pub use export::check_object;
 pub use fetch::Held;

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Image, PageError, PageStore,
     cache::Shelf,
-    delta::{self, Delta, Encoder},
+    delta::{Delta, Difference, Encoder},
     fork,
     frame::{self, Packed, Span},
     image::Generation,
@@ -138,13 +138,14 @@ impl Staging {
 
     /// Uploads the bulk of `delta`, which gave `image`, and returns what to log in its place.
     /// `is_first` says that no settled version holds the database yet.
-    pub async fn stage(&self, image: &Image, delta: Bytes, is_first: bool) -> Bytes {
+    pub async fn stage(&self, image: &Image, delta: impl Into<Difference>, is_first: bool) -> Bytes {
         let origin = if is_first { Origin::FirstTransaction } else { Origin::Transaction };
         let (store, whole) = (&self.shelf.store, image.clone());
         // What names a fork's origin stays in the log.
-        let mut delta = delta;
+        let difference: Difference = delta.into();
+        let (bytes, mut delta) = (difference.len(), difference.bytes);
         let kept = delta.split_to(fork::split(&delta).0.len());
-        let (pages, rest) = store.compute(delta.len(), move || split(&whole, &delta)).await;
+        let (pages, rest) = store.compute(bytes - kept.len(), move || split(&whole, &delta)).await;
         let rest = async {
             if rest.len() < store.tuning.staged_bytes {
                 return Rest::Inline(rest.into());
@@ -260,13 +261,15 @@ fn split(image: &Image, delta: &[u8]) -> (Vec<(PageNumber, Page)>, Vec<u8>) {
     let delta = Delta::parse(delta).expect("we have just made it");
     let (mut pages, mut rest) = (Vec::new(), Encoder::new(delta.pages_before, delta.pages_after));
     for patch in delta.patches {
-        let is_rewritten = patch.number > delta.pages_before || patch.len() >= PAGE_SIZE / 2;
-        match image.0.own(patch.number).filter(|_| is_rewritten && patch.number != delta::HEADER) {
+        match image.0.own(patch.number).filter(|_| patch.is_rewritten(delta.pages_before)) {
             Some(page) => {
                 pages.push((patch.number, page.clone()));
                 rest.replace(patch, &[]);
             }
-            None => rest.copy(patch),
+            None => {
+                assert!(!patch.is_left_out(), "an image keeps its pages until they are staged");
+                rest.copy(patch);
+            }
         }
     }
     (pages, rest.finish())
@@ -288,6 +291,11 @@ pub(crate) fn unstaged_bytes(logged: &[u8]) -> usize {
 impl PageStore {
     pub fn should_stage(&self, bytes: usize) -> bool {
         bytes >= self.tuning.staged_bytes
+    }
+
+    /// What turns `ancestor` into `image`, in little memory however large it is.
+    pub fn difference(&self, image: &Image, ancestor: &Image) -> Difference {
+        image.difference_from(ancestor, self.tuning.staged_bytes)
     }
 
     /// The delta that a log entry of the shard under `prefix` stands for.

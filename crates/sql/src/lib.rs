@@ -50,7 +50,7 @@ mod temporary;
 mod transaction;
 mod worker;
 
-pub use account::{NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
+pub use account::{FREE_BYTES, NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 pub use answer::{Answer, Column, Command, Description, Object, Row};
 pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database, is_condemned};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};

@@ -12,12 +12,7 @@ use sql::{
 };
 use values::{Result, SqlError, fail};
 
-use super::{
-    Origin, Session, TEXT,
-    fairness::TURN,
-    pending::Reply,
-    staging::{SLICE_BYTES, Stage},
-};
+use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply, staging::Stage};
 use crate::{
     Backend, Routed,
     copy::{Reader, field_format},
@@ -159,17 +154,17 @@ impl<B: Backend> Session<'_, B> {
 
     async fn read_rows(&mut self, copy: &mut CopyIn, piece: &[u8]) -> Result<()> {
         copy.reader.read(piece).map_err(|error| self.misfit(copy, error))?;
-        let held = copy.size_in_bytes();
+        let (held, slice) = (copy.size_in_bytes(), self.slice_bytes());
         // Setting a slice aside takes room of its own, so it must begin before the tenant's share has run out.
         if copy.stage.is_none()
-            && copy.stages_at.is_some_and(|bytes| {
-                held >= bytes || held > SLICE_BYTES && !self.has_room(held + 2 * SLICE_BYTES)
-            })
+            && copy
+                .stages_at
+                .is_some_and(|bytes| held >= bytes || held > slice && !self.has_room(held + 2 * slice))
         {
             copy.stage = Some(self.begin_stage(copy.confined_to).await?);
         }
-        while let Some(stage) = copy.stage.as_mut().filter(|_| copy.reader.size_in_bytes() > SLICE_BYTES) {
-            let batches = copy.reader.take_batches(SLICE_BYTES);
+        while let Some(stage) = copy.stage.as_mut().filter(|_| copy.reader.size_in_bytes() > slice) {
+            let batches = copy.reader.take_batches(slice);
             if batches.is_empty() {
                 break;
             }

@@ -9,7 +9,9 @@ use super::{Origin, Session};
 use crate::{Backend, Cancel, Ending, Routed, copy};
 
 /// Each slice waits for the bucket twice, so they are large.
-pub const SLICE_BYTES: usize = 16 << 20;
+const SLICE_BYTES: usize = 16 << 20;
+/// A COPY holds three slices while it sets one aside, and a small node must have room for a few such.
+const SLICES_IN_POOL: usize = 12;
 /// A table without indexes is written once from front to back, which costs the same staged or not.
 const HEAP_BYTES: usize = 4 * SLICE_BYTES;
 /// With the pause between them, these outlast a takeover.
@@ -23,6 +25,10 @@ pub struct Stage {
 }
 
 impl<B: Backend> Session<'_, B> {
+    pub(super) fn slice_bytes(&self) -> usize {
+        SLICE_BYTES.min(self.front.transit.size_in_bytes() / SLICES_IN_POOL)
+    }
+
     /// Only a COPY that is a transaction by itself can be staged, since any other reads a version that lacks the
     /// rows. A staged one uploads an index's pages again whenever it returns to them, so for a table with
     /// indexes that is the last resort.

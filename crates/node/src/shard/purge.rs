@@ -111,7 +111,7 @@ impl Purger {
         let Some(image) = cleared.ok_or(Cause::Overloaded)?.map_err(|error| lost(shard, error))? else {
             return Ok(tip.read(&self.log));
         };
-        let change = Change { delta: image.delta_from(&tip.state), image, uploaded: None };
+        let change = Change::new(image.clone(), image.delta_from(&tip.state));
         self.writer.append(shard, &Part::new(shard.id.clone()), &tip, change, None, None)
     }
 }

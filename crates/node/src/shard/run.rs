@@ -8,7 +8,7 @@ use std::{mem, sync::Arc, time::Duration};
 use bytes::Bytes;
 use front::{Terms, count_answers};
 use host::{Debts, Host, POLL_EVERY, Thread};
-use pages::{Held, Image, Miss, OnMiss, PageError, Spill};
+use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
 use sql::{Description, Drawn, Engine, Progress, Run, RunOptions, Statement, Stop};
 use values::{SqlError, SqlState};
@@ -42,23 +42,29 @@ pub struct Ran {
     pub image: Option<Image>,
     pub drawn: Vec<Drawn>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
-    delta: Option<Bytes>,
+    delta: Option<Difference>,
 }
 
 /// A new image, and the delta that gives it.
 pub struct Change {
     pub image: Image,
-    pub delta: Bytes,
+    pub delta: Difference,
     /// What to log in place of the delta, if that has been uploaded already.
     pub uploaded: Option<(Bytes, UnloggedUploads)>,
+}
+
+impl Change {
+    pub fn new(image: Image, delta: impl Into<Difference>) -> Self {
+        Self { image, delta: delta.into(), uploaded: None }
+    }
 }
 
 impl Ran {
     /// `None` if nothing changed.
     pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
-        let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base));
-        (!delta.is_empty()).then(|| Change { image: image.clone(), delta, uploaded: None })
+        let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
+        (!delta.is_empty()).then(|| Change::new(image.clone(), delta))
     }
 
     /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
@@ -327,7 +333,7 @@ impl Runner {
             effort.held = Held::default();
         }
         let overlay = self.pins.overlay_of(part, shard, image);
-        let (base, whole) = (image.clone(), part.clone());
+        let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let work = move |engine: &Engine, options: RunOptions| {
@@ -342,9 +348,10 @@ impl Runner {
             match performed {
                 Err(Halt::Stopped(stop)) => Err(stop),
                 // Comparing a hundred megabytes of pages would hold a serving thread up too.
-                Ok(ran) if goal == Goal::Commit => {
-                    Ok(Ok(Ran { delta: ran.image.as_ref().map(|image| image.delta_from(&base)), ..ran }))
-                }
+                Ok(ran) if goal == Goal::Commit => Ok(Ok(Ran {
+                    delta: ran.image.as_ref().map(|image| pages.difference(image, &base)),
+                    ..ran
+                })),
                 performed => Ok(performed),
             }
         };

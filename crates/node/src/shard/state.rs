@@ -9,7 +9,7 @@ use std::{
 };
 
 use host::{Host, Instant};
-use pages::{Archive, Image, Past, Published, Staging};
+use pages::{Archive, Difference, Image, Past, Published, Staging};
 use parking_lot::Mutex;
 use protocol::{Epoch, History, IncarnationId, Lease, Outcome, ShardId, Timestamp, Tip, Version};
 
@@ -110,7 +110,7 @@ pub fn database_in(image: &Image) -> Option<u64> {
 
 impl State {
     /// Without snapshots a shard's changes would fill the node's memory, so the only one that it takes is its own drop.
-    pub fn check_damage(&self, image: &Image, delta: &[u8]) -> Result<(), Refusal> {
+    pub fn check_damage(&self, image: &Image, delta: &Difference) -> Result<(), Refusal> {
         self.damage.as_ref().filter(|_| !delta.is_empty() && !image.is_empty()).cloned().map_or(Ok(()), Err)
     }
 

@@ -13,7 +13,7 @@ use std::sync::{
 use bucket::Bucket;
 use bytes::Bytes;
 use host::Host;
-use pages::Image;
+use pages::{Difference, Image};
 use protocol::{Gate, Log, Tip};
 
 use super::{
@@ -37,7 +37,7 @@ impl Drop for Counted<'_> {
 
 impl Shard {
     /// Uploads the bulk of a change, and returns what to log in its place.
-    async fn upload(&self, image: &Image, delta: Bytes) -> Bytes {
+    async fn upload(&self, image: &Image, delta: Difference) -> Bytes {
         let is_first = self.state.lock().history.settled().state.is_empty();
         self.staging.stage(image, delta, is_first).await
     }
@@ -69,7 +69,7 @@ impl Uploads {
         shard: &Arc<Shard>,
         state: &mut State,
         image: Image,
-        delta: Bytes,
+        delta: Difference,
         gate: Gate,
     ) {
         let (this, shard, version, bytes) =

@@ -1,11 +1,11 @@
 //! Appending a change to a shard, which makes it the tip and starts it on its way to the bucket.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use host::Host;
-use pages::Image;
+use host::{Host, POLL_EVERY};
+use pages::{Difference, Image, PAGE_FOOTPRINT, PAGE_SIZE};
 use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
-use sql::{NEGLIGIBLE_BYTES, Reservation};
+use sql::{FREE_BYTES, NEGLIGIBLE_BYTES, Reservation};
 
 use super::{
     run::Change,
@@ -20,6 +20,9 @@ use crate::{
     },
     shared::{Context, Shared},
 };
+
+/// How long a write that has overfilled the node's memory waits with its answer. A snapshot takes a few round trips.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The only way for a change to enter a shard's history.
 pub struct Writer {
@@ -60,6 +63,7 @@ impl Writer {
             shard.state.lock().check_damage(&image, &delta)?;
         }
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
+        let written = (delta.len() > FREE_BYTES).then(|| image.bytes_written_since(&base.state));
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
@@ -71,7 +75,7 @@ impl Writer {
         let (logged, staged) = match &uploaded {
             Some((pointer, _)) => (Some(pointer.clone()), None),
             None if is_large => (None, Some((image.clone(), delta))),
-            None => (Some(delta), None),
+            None => (Some(delta.into_delta()), None),
         };
         let ticket = state
             .history
@@ -92,6 +96,9 @@ impl Writer {
             self.uploads.stage(shard, &mut state, image, delta, ticket.gate.clone());
         }
         self.snapshotter.note_change(shard, &mut state, logged_bytes);
+        if let Some(bytes) = written {
+            self.charge_overfill(part, bytes);
+        }
         if let Some(kept) = kept {
             let (shard, ticket) = (shard.clone(), ticket.clone());
             self.host.duty(async move {
@@ -103,6 +110,36 @@ impl Writer {
         Ok(ticket)
     }
 
+    /// One write may overfill the node's share for changes by any amount. So much of it stays charged to its tenant
+    /// until snapshots have made room, or the next could be as large while this one is still in memory.
+    fn charge_overfill(self: &Arc<Self>, part: &Part, written_bytes: usize) {
+        let (this, mut reservation) = (self.clone(), self.shared.engine.pool().reservation(part.tenant()));
+        let mut charge = move || {
+            reservation.insist(written_bytes.min(this.overfill()) / PAGE_SIZE * PAGE_FOOTPRINT);
+            reservation.bytes() > 0
+        };
+        if charge() {
+            let host = self.host.clone();
+            self.host.duty(async move {
+                while charge() {
+                    host.sleep(POLL_EVERY).await;
+                }
+            });
+        }
+    }
+
+    fn overfill(&self) -> usize {
+        self.snapshotter.backlog.dirty_bytes().saturating_sub(self.shared.budget.most_dirty)
+    }
+
+    /// Holds back the answer to a large write while that is still charged, or its client's next would be refused for it.
+    pub async fn await_room(&self, delta_bytes: usize) {
+        let began = self.host.now();
+        while delta_bytes > FREE_BYTES && self.overfill() > 0 && self.host.now() - began < SNAPSHOT_PATIENCE {
+            self.host.sleep(POLL_EVERY).await;
+        }
+    }
+
     /// Until a change settles, the pages that it replaced stay in memory. That is usually a few of them for a moment,
     /// but a small delta can replace thousands, and behind an upload it waits for minutes.
     fn reserve_base(
@@ -110,7 +147,7 @@ impl Writer {
         part: &Part,
         base: &Tip<Image>,
         image: &Image,
-        delta: &[u8],
+        delta: &Difference,
         is_prepare: bool,
     ) -> Result<Option<Reservation>, Cause> {
         let bytes = base.state.bytes_kept_beside(image);

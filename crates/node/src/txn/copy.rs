@@ -144,8 +144,7 @@ impl Copies {
             }
             let (staging, delta, mut image) =
                 (shard.staging.clone(), fork.into_delta(pin.clone()), tip.state.clone());
-            let apply =
-                move || staging.apply(&mut image, &delta).map(|()| Change { image, delta, uploaded: None });
+            let apply = move || staging.apply(&mut image, &delta).map(|()| Change::new(image, delta));
             let change = self.host.offload(apply).await.map_err(|corrupt| unreadable(&template, corrupt))?;
             self.writer.append(shard, part, &tip, change, None, stamp)
         };
@@ -168,7 +167,7 @@ impl Copies {
         tip: &Tip<Image>,
         stamp: Option<Timestamp>,
     ) -> Result<(Tip<Image>, Gate), Refusal> {
-        let nothing = Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
+        let nothing = Change::new(tip.state.clone(), Bytes::new());
         let trace = self.writer.append(shard, part, tip, nothing, None, stamp)?;
         // An abort may have rewound the shard already, and with that the DROP that freed the name.
         let new = shard.state.lock().history.tip();

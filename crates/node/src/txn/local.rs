@@ -87,7 +87,7 @@ impl LocalTransactions {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let may_write = part.may_write();
-        let (ticket, appended, results) = if may_write {
+        let (ticket, appended_bytes, results) = if may_write {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
             self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, waited))).await?
         } else {
@@ -105,7 +105,7 @@ impl LocalTransactions {
                     self.health.unless_canceled(cancel, run).await?
                 };
                 if is_newest || !ran.results.answers.iter().any(Answer::has_read_sequence) {
-                    break (ticket, false, ran.results);
+                    break (ticket, None, ran.results);
                 }
                 // A sequence's values are given out before their reservation is durable.
                 (tip, is_newest) = (shard.tip(self.host.now())?, true);
@@ -114,25 +114,27 @@ impl LocalTransactions {
         drop(self.turns.finish_turn(&part, goal));
         // If the part is freed now, its memory is reused while it is still in the processor's cache.
         drop(part);
+        let appended = appended_bytes.is_some();
         // A read has nothing on its way. Nor need a write that appended nothing wait minutes for another's upload.
         let may_cancel = !may_write || !appended && ticket.gate.is_deferred();
         let settled = pin!(self.prover.settle(ticket, appended));
         let proof =
             if may_cancel { self.health.unless_canceled(cancel, settled).await? } else { settled.await? };
-        if appended {
+        if let Some(bytes) = appended_bytes {
             shard.advance();
+            self.writer.await_room(bytes).await;
         }
         Ok(Reply::Results(proof.covers(results)))
     }
 
-    /// Also says whether it appended a commit or a `setval`. It appends only after its last await, so it is safe to cancel.
+    /// Also says how many bytes it appended, if they were a commit or a `setval`. It appends only after its last await, so it is safe to cancel.
     async fn write(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         goal: Goal,
         waited: Duration,
-    ) -> Result<(Ticket, bool, Results), Refusal> {
+    ) -> Result<(Ticket, Option<usize>, Results), Refusal> {
         // The size of the statements is our first guess at how much they will write.
         let (mut expected_bytes, mut must_spill) = (part.size_in_bytes(), false);
         loop {
@@ -158,16 +160,17 @@ impl LocalTransactions {
             };
             match change {
                 // A transaction that changes nothing is a read.
-                None => return Ok((tip.read(&self.log), false, ran.results)),
+                None => return Ok((tip.read(&self.log), None, ran.results)),
                 Some(Change { delta, .. })
                     if self.backpressure.must_queue_again(expected_bytes, delta.len()) =>
                 {
                     expected_bytes = delta.len()
                 }
                 Some(change) => {
+                    let bytes = (commits || part.sets_sequence()).then_some(change.delta.len());
                     return Ok((
                         self.writer.append(shard, part, &tip, change, None, None)?,
-                        commits || part.sets_sequence(),
+                        bytes,
                         ran.results,
                     ));
                 }

@@ -231,7 +231,7 @@ impl Participant {
         };
         let outcome = self.decisions.watch(txn);
         outcome.set_voters(voters);
-        let no_change = || Change { image: tip.state.clone(), delta: Bytes::new(), uploaded: None };
+        let no_change = || Change::new(tip.state.clone(), Bytes::new());
         let change = change.unwrap_or_else(no_change);
         let ticket =
             self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()), Some(stamp))?;

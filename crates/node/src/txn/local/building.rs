@@ -101,7 +101,7 @@ impl LocalTransactions {
                 let bytes = image.bytes_written_since(&tip.state) as u64;
                 room =
                     room.checked_sub(bytes).ok_or_else(|| Refusal::Failed(sql::builds_too_much().into()))?;
-                tip = self.append_spill(shard, part, &tip, Change { image, delta, uploaded: None }).await?;
+                tip = self.append_spill(shard, part, &tip, Change::new(image, delta)).await?;
                 let _ = reply.send(tip.state.clone());
                 Ok::<_, Refusal>(())
             };
