@@ -185,6 +185,7 @@ How the fixes were checked, and what they cost:
 One entry for each bug: how it showed, its cause, the fix and its test.
 
 - [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md)
+- [A bulk load outgrew a small node](bug-a-bulk-load-outgrew-a-small-node.md)
 - [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md)
 - [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md)
 - [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
@@ -233,6 +234,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
 - [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md)
 - [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md)
+- [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md)
 - [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md)
 - [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
 - [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)

@@ -26,8 +26,8 @@ A node of 512 MiB that created 20,000 databases took 484, where it once took 730
 
 **Cost.** A node under 1 GiB faults more pages in, which we could not tell from the noise. A node may have a few dozen more connections while it fetches ahead. A small node that writes hard keeps more dead pages in the bucket.
 
-**Still open.** Loading those customers took the same nodes to 407 MiB. The two pools have 192 MiB each and plans 64, however small the node, and with less it would refuse an ordinary import.
+**Left.** Loading those customers took the same nodes to 407 MiB, which was [another bug](bug-a-bulk-load-outgrew-a-small-node.md).
 The replay of loads that no snapshot has covered is bounded only by what the dead node could hold.
 
 **Tests.** `many_cold_runs_together_are_told_so_long_before_each_is_full`, `cold_lookups_together_hold_a_bounded_amount`, `large_reads_leave_the_buffers_of_other_connections_small`,
-`snapshots_together_compact_no_more_than_the_node_has_room_for`, `a_tight_heap_gives_back_a_large_block_whose_neighbours_stay`, and `known_bug_large_statements_outgrow_a_small_node`.
+`snapshots_together_compact_no_more_than_the_node_has_room_for` and `a_tight_heap_gives_back_a_large_block_whose_neighbours_stay`.

@@ -9,6 +9,10 @@ place of its call, so the tree that is evaluated can be as high as the product o
 200 ORs in a view under a search path, is gone. A qualified name counts as one token. An expression that we evaluate ourselves is never built higher than SQLite's bound of 1,000,
 and beyond that the client gets 54001.
 
+**The bounds together.** The binder counts one depth across queries, views, functions and domains, and only the chain at each level comes on top of that. We nested the longest chains and UNIONs in each other through all of those,
+and tried chains of foreign keys, types and JSON values. No node died, and the deepest stack of a development build was 6 MiB of 128. An optimised build's frames would have to be twenty times as large.
+`views_and_functions_of_the_highest_trees_fit_the_stack_together` keeps one such case.
+
 **Cost.** Address space. Only the part of a stack that has been used takes memory, and a thread for long statements gives it back when it has been idle for ten seconds.
 
 **Tests.** `the_highest_trees_fit_the_stack`, which has half of a node's stack, `a_node_has_stacks_for_the_longest_chains`, `a_thousand_ors_work_wherever_a_condition_does` and `functions_cannot_build_a_higher_tree_than_sqlite_takes`.

@@ -21,10 +21,23 @@ We also weighed letting COMMIT give new answers in place of the old. The session
 **What it costs.** Every transaction copies a few pointers, and every write reads one number. While such a transaction runs again, its databases take no other write for
 three to five round trips. Its first run leaves a gap in the sequences that it drew from. It adds a request to the peer format.
 
-**Still open.** A role may not keep the writers of a database waiting if it may only read it, so a busy row there can outlast all 16 reruns:
-`known_bug_a_whole_transaction_conflicts_on_a_busy_row_that_its_role_may_only_read`. Nor can a transaction run again once it has had to wait for an advisory lock after it
-released an older one, sent a signal, or set a sequence to a value that has changed since. Each would do something twice, or without its lock. Replies are held back only up to 64 MiB,
-and one that spans databases loses its precedence at any statement that takes 400 ms.
+**Two more cases.** Each conflicted at every run.
+
+- A role got no precedence in a database that it may only read. It now gets it as a *guest*: for 0.75 s at most, after which no guest gets it there for four times as long as it was held. The owner sees to that.
+  So readers can take a fifth of a database's time from its writers, where they could take none, and a write can wait 0.75 s for one.
+- One that spans databases lost its precedence at any step of 400 ms, since its gateway could not tell slow work from a paused owner. An owner that is running the step on a thread now says so whenever the precedence is renewed,
+  and so does the session for its own work. That counts for 2 s in all, half of a writer's patience. So the writers of its other databases can wait 2.4 s, and not 0.4. This changes the peer format.
+
+**Still open.** Each has a test in `sim/tests/conflicts.rs`, whose name begins with `known_bug_a_whole_transaction`.
+
+| Case | Why it stays |
+|---|---|
+| Over 0.75 s, on a busy row that its role may only read | To commit, it needs the row to stand still for as long as it runs. Any reader could then stop the writers |
+| Across databases, with over 2 s of slow steps | The writers of its other databases would be refused in its place |
+| It has run again for 10 s, or waited as long behind others | They take turns of a few round trips, so enough of them cannot all commit and be [answered in time](bug-reruns-had-no-deadline.md) |
+| Over 64 MiB of replies | They must leave, so it cannot run again. To keep its precedence instead would make writers wait for its client |
+| It waits for an advisory lock after a `setval`, a signal or the release of an older lock | The lock's holder may need to write that row first, so it must give way. And a second run would do something twice, or without its lock |
 
 **The tests.** `reruns.rs` of `front` puts a conflict at every call, and demands the same replies and the same session. The stories `a_whole_transaction_never_conflicts` and
 `no_rerun_pays_twice` send each form across two busy databases, in a calm and in a storm, and `a_transaction_runs_again_after_its_setval` watches a sequence. `a_whole_transaction_that_takes_a_lock_after_a_write_does_not_conflict` has a real node.
+`sim/tests/conflicts.rs` has the later two, and `readers_that_run_again_leave_a_writer_most_of_its_commits`.

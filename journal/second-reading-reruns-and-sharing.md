@@ -35,6 +35,6 @@ The two new tests of floods only ask that enough time passes. A slow machine can
 
 ## Left as it is
 
-- A pool knows a tenant by its name. So a role shares with the platform's work on a database of the same name, as it always has, and can now lose its sessions for that work while the pool stays overdrawn.
-- A login takes a merchant's seat before its own `CONNECTION LIMIT` is checked. If it is then refused, the seat stays free for the next.
+- A pool knows a tenant by its name. So a role shares with the platform's work on a database of the same name, as it always has, and can now lose its sessions for that work while the pool stays overdrawn. [Since fixed](bug-a-role-paid-for-a-database-of-its-name.md).
+- A login takes a merchant's seat before its own `CONNECTION LIMIT` is checked. If it is then refused, the seat stays free for the next. [Since fixed](bug-two-roles-took-every-seat.md).
 - A transaction that runs again is counted again in `pg_stat_statements`, and repeats its `attempt` lines in the audit log.

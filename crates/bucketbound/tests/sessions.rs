@@ -7,7 +7,7 @@ use common::{connect, eventually, insist, options, without_latency};
 use lab::{
     bucket::{Faults, Outage},
     client::{Connection, Login},
-    cluster::{Cluster, Options},
+    cluster::{Cache, Cluster, Options},
 };
 
 /// A cluster with the database `shop`, and a connection to that.
@@ -142,10 +142,8 @@ async fn a_whole_transaction_that_takes_a_lock_after_a_write_does_not_conflict()
     tokio::join!(whole.query(pay), meanwhile).0.unwrap();
 }
 
-/// It may not keep that database's writers waiting, so each of its runs finds the row changed.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "another transaction changed")]
-async fn known_bug_a_whole_transaction_conflicts_on_a_busy_row_that_its_role_may_only_read() {
+async fn a_whole_transaction_does_not_conflict_on_a_busy_row_that_its_role_may_only_read() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, _) = shop(options(dir.path(), 1, &[])).await.unwrap();
     let grant = "CREATE DATABASE own; CREATE TABLE own.log (n int); CREATE ROLE clerk LOGIN PASSWORD 'secret'; \
@@ -186,11 +184,10 @@ async fn known_bug_reruns_queue_for_longer_than_an_answer_may_take() {
     assert!(!futures::future::join_all((0..100).map(send)).await.contains(&false), "no answer in 5 s");
 }
 
-/// Only new pages can go to the bucket before the commit.
+/// Only new pages can go to the bucket before the commit, so it moves the table to such.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a minute"]
-#[should_panic(expected = "transaction writes over 256 MiB")]
-async fn known_bug_a_lone_copy_that_changes_all_of_a_large_index_is_refused() {
+async fn a_lone_copy_may_change_all_of_a_large_index() {
     let dir = tempfile::tempdir().unwrap();
     let (_cluster, mut client) = shop(options(dir.path(), 1, &["--memory", "4GiB"])).await.unwrap();
     let key = "lpad(id::text, 8, '0') || repeat('x', 900)";
@@ -200,4 +197,43 @@ async fn known_bug_a_lone_copy_that_changes_all_of_a_large_index_is_refused() {
     let loaded = client.copy_in("COPY notes (id) FROM STDIN", ids(0, 2).as_bytes()).await;
     assert!(loaded.is_ok(), "the first load failed");
     client.copy_in("COPY notes (id) FROM STDIN", ids(1, 8).as_bytes()).await.unwrap();
+}
+
+/// The pages that it changes do not fit in this node, so it moves each kind of table, with its indexes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_copy_that_moves_its_table_is_whole_or_absent() -> Result<()> {
+    for key in ["id int PRIMARY KEY", "id int UNIQUE"] {
+        let dir = tempfile::tempdir()?;
+        let mut options = without_latency(dir.path(), 1);
+        options.nodes[0].args.push("--memory=192MiB".into());
+        let (cluster, mut client) = shop(options).await?;
+        let note = "lpad(id::text, 8, '0') || repeat('x', 800)";
+        let create = format!(
+            "CREATE TABLE notes ({key}, note text GENERATED ALWAYS AS ({note}) STORED UNIQUE, state text); \
+             CREATE INDEX ON notes (state, abs(id)) WHERE id > 5"
+        );
+        insist(&mut client, &create).await?;
+        let ids = |first, step| String::from_iter((first..120_000).step_by(step).map(|id| format!("{id}\n")));
+        let count = "SELECT count(*) || ' ' || count(*) FILTER (WHERE EXISTS (SELECT FROM notes WHERE note = n.note)) \
+                     FROM notes n";
+        for (rows, code, all) in [
+            (ids(0, 2), None, "60000 60000"),
+            (ids(1, 8) + "4\n", Some("23505"), "60000 60000"),
+            (ids(1, 8), None, "75000 75000"),
+        ] {
+            // A stall of the machine may get it refused with 40001, like any other write.
+            let copied = loop {
+                match client.copy_in("COPY notes (id) FROM STDIN", rows.as_bytes()).await {
+                    Err(failure) if failure.code() == Some("40001") => {}
+                    copied => break copied,
+                }
+            };
+            assert_eq!(copied.as_ref().err().and_then(|it| it.code()), code, "{copied:?}");
+            assert_eq!(value(&mut client, count).await?, all);
+        }
+        cluster.node(0).restart(Cache::Empty).await?;
+        insist(&mut connect(&cluster, 0).await?, "TABLE shop.t").await?;
+        assert_eq!(value(&mut log_in(&cluster).await?, count).await?, "75000 75000");
+    }
+    Ok(())
 }

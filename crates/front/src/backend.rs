@@ -1,9 +1,9 @@
 //! What a session needs from the cluster behind it.
 
-use std::{collections::BTreeSet, num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Limits, Statement};
+use sql::{Answer, Description, Limits, Statement, scan::Right};
 use values::{SqlError, SqlState};
 
 use crate::{Cancel, Inquiry, Report};
@@ -204,10 +204,11 @@ pub trait Transaction: Send + 'static {
     ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 
     /// Keeps other writers of these databases waiting, so that it meets no conflict there from now on. It fails with
-    /// any that it has met already. Only for a transaction that will not wait for its client.
+    /// any that it has met already. Only for a transaction that will not wait for its client. Where its role may only
+    /// read, they wait only briefly.
     fn go_first(
         &mut self,
-        _databases: &BTreeSet<Arc<str>>,
+        _databases: &BTreeMap<Arc<str>, Right>,
         _: &Cancel,
     ) -> impl Future<Output = Result<(), SqlError>> + Send {
         async { Ok(()) }
@@ -215,6 +216,9 @@ pub trait Transaction: Send + 'static {
 
     /// Lets those writers go on.
     fn give_way(&mut self) {}
+
+    /// Says whether the session itself is working at length, which is no sign of trouble elsewhere.
+    fn set_at_work(&mut self, _: bool) {}
 
     /// A mark for `rollback_to`, which may be used any number of times.
     fn savepoint(&mut self) -> usize;

@@ -14,7 +14,7 @@ const RESERVE: usize = 160 << 20;
 pub const RESERVED_FOR_PLANS: usize = 32 << 20;
 
 /// With less, the code and the threads alone take the quarter, and smaller pools would only refuse everyday statements.
-pub const LEAST_MEMORY: usize = 192 << 20;
+const LEAST_MEMORY: usize = 192 << 20;
 /// Each pool has this much where the node can spare it, which is enough for an import of some 100 MB in one transaction.
 const USUAL_POOL: usize = 192 << 20;
 

@@ -44,6 +44,8 @@ pub struct RunOptions<'a> {
     pub limits: Limits,
     /// Whose share of the pool the run draws from, if not the database's.
     pub payer: Option<&'a str>,
+    /// Whether a COPY first moves its table to unused pages, so that all that it changes can [spill](pages::Spill).
+    pub moves_table: bool,
 }
 
 impl<'a> RunOptions<'a> {
@@ -60,6 +62,7 @@ impl<'a> RunOptions<'a> {
             progress: None,
             limits: Limits::default(),
             payer: None,
+            moves_table: false,
         }
     }
 }
@@ -261,7 +264,13 @@ fn run(
                 Err(error) => return Ok(Err(error)),
             };
             match worker.transact(&before, options, |open| {
-                open.set_missing(is_missing).run(ordinary, last, options.progress, answers, drawn)
+                open.set_missing(is_missing).set_moving(options.moves_table).run(
+                    ordinary,
+                    last,
+                    options.progress,
+                    answers,
+                    drawn,
+                )
             })? {
                 // A stand-in is never kept, and `postgres` gets a file only when something is put in it.
                 Ok(_) if is_missing => {}

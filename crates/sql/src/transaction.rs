@@ -16,7 +16,7 @@ use crate::{
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
-    sqlite::{Connection, context::Shelf, estimates},
+    sqlite::{Connection, context::Shelf, estimates, moving},
     worker::{Cached, Caches},
 };
 
@@ -28,6 +28,8 @@ pub struct Transaction<'a> {
     defined: &'a mut bool,
     has_changed_locks: bool,
     carried: run::Carried,
+    moves_table: bool,
+    has_moved_table: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -37,7 +39,8 @@ impl<'a> Transaction<'a> {
         schema: Arc<Schema>,
         defined: &'a mut bool,
     ) -> Self {
-        Self { connection, caches, schema, defined, has_changed_locks: false, carried: Default::default() }
+        let (has_changed_locks, carried, moves_table, has_moved_table) = Default::default();
+        Self { connection, caches, schema, defined, has_changed_locks, carried, moves_table, has_moved_table }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -55,6 +58,12 @@ impl<'a> Transaction<'a> {
     /// Says that the image is only a stand-in for a database that does not exist.
     pub fn set_missing(&mut self, is_missing: bool) -> &mut Self {
         self.connection.context().is_missing = is_missing;
+        self
+    }
+
+    /// See [`RunOptions::moves_table`](crate::RunOptions::moves_table).
+    pub fn set_moving(&mut self, moves_table: bool) -> &mut Self {
+        self.moves_table = moves_table;
         self
     }
 
@@ -111,6 +120,9 @@ impl<'a> Transaction<'a> {
             catalog.new_labels.clear();
             self.schema = self.caches.schema(&catalog.encode(), || Ok(catalog))?;
         }
+        if self.has_moved_table {
+            moving::free_old_pages(self.connection)?;
+        }
         if *self.defined {
             schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;
         }
@@ -163,6 +175,14 @@ impl<'a> Transaction<'a> {
         }
         check(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
+        if let Work::Steps(_, Step::Write(write)) = &plan.work
+            && plan.copied.is_some()
+            && std::mem::take(&mut self.moves_table)
+        {
+            self.begin_defining()?;
+            moving::move_table(self.connection, self.schema.catalog.table(write.table.id))?;
+            self.has_moved_table = true;
+        }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let mut answer = match &plan.work {
             Work::Steps(members, step) => {

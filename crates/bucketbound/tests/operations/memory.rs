@@ -1,7 +1,13 @@
 //! The limits that a node sets on its own, as a client meets them.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use anyhow::Result;
-use lab::{client::Connection, cluster::Cluster};
+use futures::future::try_join_all;
+use lab::{
+    client::{Connection, Login},
+    cluster::Cluster,
+};
 
 use crate::support::*;
 
@@ -129,15 +135,62 @@ async fn an_open_transaction_pays_for_its_pages_as_the_allocator_rounds_them() -
     panic!("it holds more than its share");
 }
 
-/// Each of its pools has 192 MiB however small the node is, or it could take no import.
+fn assert_within_a_quarter_more(cluster: &Cluster, mebibytes: u64) -> Result<()> {
+    let peak = cluster.node(0).peak_resident_bytes()? >> 20;
+    assert!(peak <= mebibytes / 4 * 5, "a small node took over its memory and a quarter: {peak} MiB");
+    Ok(())
+}
+
 #[tokio::test]
-#[should_panic(expected = "a small node took over its memory and a quarter")]
-async fn known_bug_large_statements_outgrow_a_small_node() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "192MiB"])).await.unwrap();
-    let client = &mut connect(&cluster, 0).await.unwrap();
-    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await.unwrap();
+async fn large_statements_do_not_outgrow_a_small_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "192MiB"])).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
     let _ = client.query(&insert(105)).await;
-    let peak = cluster.node(0).peak_resident_bytes().unwrap();
-    assert!(peak <= 240 << 20, "a small node took over its memory and a quarter: {peak} bytes");
+    // Each takes nearly all of its share, and none is refused for what the last one still holds.
+    for _ in 0..4 {
+        insist(client, &insert(36)).await?;
+    }
+    assert_within_a_quarter_more(&cluster, 192)
+}
+
+/// Its pages take 138 MiB, and an idle node 50.
+#[tokio::test]
+async fn a_large_write_is_not_copied_on_its_way_to_the_bucket() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "512MiB"])).await?;
+    let client = &mut connect(&cluster, 0).await?;
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await?;
+    let before = cluster.node(0).peak_resident_bytes()?;
+    insist(client, &insert(110)).await?;
+    let growth = (cluster.node(0).peak_resident_bytes()? - before) >> 20;
+    assert!(growth < 200, "{growth} MiB");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_loads_do_not_outgrow_a_small_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "256MiB"])).await?;
+    // Uploads hold more if their pages do not compress.
+    let noise = |at: u64| format!("{:016x}", BuildHasherDefault::<DefaultHasher>::new().hash_one(at));
+    let row = |id: u64| format!("{id}\t{}\n", String::from_iter((56 * id..56 * (id + 1)).map(noise)));
+    let rows = String::from_iter((0..100_000).map(row));
+    let load = async |database: &str| {
+        let create =
+            format!("CREATE DATABASE {database}; CREATE TABLE {database}.t (id int PRIMARY KEY, pad text)");
+        insist(&mut connect(&cluster, 0).await?, &create).await?;
+        let login = Login { database: database.into(), ..Login::default() };
+        let mut client = Connection::connect(&cluster.node(0).sql.to_string(), &login).await?;
+        // Beside the others it may be refused, and then it has loaded nothing.
+        loop {
+            match client.copy_in("COPY t FROM STDIN", rows.as_bytes()).await {
+                Err(failure) if matches!(failure.code(), Some("40001" | "53200")) => {}
+                copied => return anyhow::Ok(copied?[0].count()),
+            }
+        }
+    };
+    assert_eq!(try_join_all(["a", "b", "c", "d"].map(load)).await?, [Some(100_000); 4]);
+    assert_within_a_quarter_more(&cluster, 256)
 }

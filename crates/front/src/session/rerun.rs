@@ -8,10 +8,11 @@
 //! Nothing can be done twice that way. A conflict says for certain that nothing was committed. A checkpoint ends with any
 //! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
 
-use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use host::Instant;
+use sql::scan::Right;
 use values::{Result, SqlError};
 
 use super::{
@@ -52,8 +53,8 @@ pub struct Checkpoint<T> {
 struct Runs {
     conflicts: u32,
     first_conflict_at: Option<Instant>,
-    /// Those that it has used a step at a time, and in which its role may keep writers waiting.
-    databases: BTreeSet<Arc<str>>,
+    /// Those that it has used a step at a time, with its role's right to each.
+    databases: BTreeMap<Arc<str>, Right>,
     has_written: bool,
     /// Another run would have to set the same value, which is unlikely after a conflict.
     has_set_sequence: bool,
@@ -140,8 +141,10 @@ impl<B: Backend> Session<'_, B> {
         let Some(mut checkpoint) = self.checkpoint.take() else { return };
         for Routed { database, statement, terms } in statements {
             let is_own_business = statement.is_for_locks() || database.starts_with("pg_");
-            if terms.as_of.is_none() && !is_own_business && self.may_write(database) {
-                checkpoint.runs.databases.insert(database.clone());
+            if let Some(right) =
+                self.access.right(database).filter(|_| terms.as_of.is_none() && !is_own_business)
+            {
+                checkpoint.runs.databases.insert(database.clone(), right);
             }
         }
         checkpoint.runs.has_written |= self.block.has_written;

@@ -11,7 +11,7 @@
 mod listing;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -19,7 +19,7 @@ use std::{
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
 use futures::future::join_all;
 use protocol::ShardId;
-use sql::{Answer, Command, Description, Drawn, Reservation, Shortage, Statement};
+use sql::{Answer, Command, Description, Drawn, Reservation, Shortage, Statement, scan::Right};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -462,9 +462,13 @@ impl Interactive {
     }
 
     /// Returns the shards on which it is new. One that refuses is left to chance, since the statements will hear why.
-    async fn take_precedence(&mut self, databases: &BTreeSet<Arc<str>>, cancel: &Cancel) -> Vec<ShardId> {
+    async fn take_precedence(
+        &mut self,
+        databases: &BTreeMap<Arc<str>, Right>,
+        cancel: &Cancel,
+    ) -> Vec<ShardId> {
         self.ahead.take_if(|ahead| ahead.is_given_up());
-        let mut shards = Vec::from_iter(databases.iter().cloned().map(ShardId));
+        let mut shards = Vec::from_iter(databases.keys().cloned().map(ShardId));
         'attempts: for _ in 0..ATTEMPTS_TO_GO_FIRST {
             let (client, mut taken) = (&self.client, Vec::new());
             let ahead = self.ahead.get_or_insert_with(|| {
@@ -475,7 +479,9 @@ impl Interactive {
                 if left == 0 {
                     break;
                 }
-                let Some(task) = ahead.ask_for(shard, Duration::from_secs(left)) else { continue };
+                let Some(task) = ahead.ask_for(shard, databases[&shard.0], Duration::from_secs(left)) else {
+                    continue;
+                };
                 ahead.note_call(client.calls.load(Relaxed), shard);
                 let began = client.node.shared.host.now();
                 let reply = client.ask(shard, task, false, cancel).await;
@@ -612,7 +618,11 @@ impl Transaction for Interactive {
         self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
     }
 
-    async fn go_first(&mut self, databases: &BTreeSet<Arc<str>>, cancel: &Cancel) -> Result<(), SqlError> {
+    async fn go_first(
+        &mut self,
+        databases: &BTreeMap<Arc<str>, Right>,
+        cancel: &Cancel,
+    ) -> Result<(), SqlError> {
         let taken = self.take_precedence(databases, cancel).await;
         taken.first().inspect(|shard| self.note_call(shard));
         // Once their tips have settled, every way of choosing a version to read finds those.
@@ -629,6 +639,10 @@ impl Transaction for Interactive {
 
     fn give_way(&mut self) {
         self.ahead = None;
+    }
+
+    fn set_at_work(&mut self, is_at_work: bool) {
+        self.ahead.iter().for_each(|ahead| ahead.set_at_work(is_at_work));
     }
 
     fn savepoint(&mut self) -> usize {

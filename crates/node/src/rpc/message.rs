@@ -10,7 +10,7 @@ use protocol::{
     ShardId, Stored, Term, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Reservation, Shortage, Statement};
+use sql::{Answer, Description, Reservation, Shortage, Statement, scan::Right};
 use values::SqlError;
 
 use super::{
@@ -128,7 +128,7 @@ pub enum Task {
     /// Open the shard, or else a stand-in that can only be dropped.
     OpenToDrop,
     /// Give an interactive transaction [precedence](crate::shard::precedence), or say [`Reply::Withheld`].
-    Precede(Claim, Wait),
+    Precede(Claim, Wait, Right),
 }
 
 impl Task {
@@ -276,6 +276,8 @@ pub enum Notice {
     RetentionChanged,
     /// The receiver has lately lost this much time, though its own clock does not show it.
     Frozen(Duration),
+    /// Answers a renewal of precedence, while a statement of that transaction is running at length.
+    AtWork(Token),
 }
 
 /// A node's report that `trial` has been taking `delay` for a while.

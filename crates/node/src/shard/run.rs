@@ -90,6 +90,8 @@ pub struct Effort {
     pub missed: Option<Miss>,
     /// For its next attempt on a thread.
     pub spill: Option<Box<Spill>>,
+    /// See [`RunOptions::moves_table`].
+    pub moves_table: bool,
     /// An object of the past may have expired, which is no damage. So its loss is left here for the caller to judge.
     is_on_the_past: bool,
     pub lost: Option<Box<PageError>>,
@@ -336,8 +338,9 @@ impl Runner {
         let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
+        let (moves_table, _at_work) = (effort.moves_table, shard.precedence.note_work(part));
         let work = move |engine: &Engine, options: RunOptions| {
-            let options = RunOptions { progress: Some(&progress), ..options };
+            let options = RunOptions { progress: Some(&progress), moves_table, ..options };
             let run = || perform(engine, &base, overlay.as_ref(), &whole, options);
             let (performed, base) = match spill.lock().take() {
                 Some(spill) => {

@@ -77,6 +77,15 @@ impl Holds {
         self.ahead.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
     }
 
+    /// The gateway of a transaction that has precedence here, if one of its statements is running at length.
+    pub fn gateway_if_at_work(&self, token: Token) -> Option<IncarnationId> {
+        let ahead = self.ahead.lock();
+        ahead
+            .get(&token)
+            .filter(|(all, ..)| all.iter().any(Ahead::is_at_work))
+            .map(|&(_, gateway, _)| gateway)
+    }
+
     pub fn has_lapsed_since(&self, coordinator: IncarnationId, since: Instant) -> bool {
         self.lapsed_at.lock().get(&coordinator).is_some_and(|&at| at > since)
     }
@@ -85,7 +94,10 @@ impl Holds {
     pub fn lapse(&self, now: Instant, peers: &Peers) {
         let is_quiet = |node, since| now - since >= peers.silent_after(node);
         self.rehearsed.lock().retain(|_, (_, coordinator, renewed_at)| !is_quiet(*coordinator, *renewed_at));
-        self.ahead.lock().retain(|_, (_, gateway, renewed_at)| !is_quiet(*gateway, *renewed_at));
+        self.ahead.lock().retain(|_, (all, gateway, renewed_at)| {
+            all.retain(|ahead| !ahead.has_overstayed(now));
+            !is_quiet(*gateway, *renewed_at)
+        });
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);
         self.held.lock().retain(|_, (hold, renewed_at)| {

@@ -13,6 +13,7 @@ use host::Host;
 use protocol::{Log, Ticket};
 use sql::Answer;
 
+use self::building::Way;
 use super::joint_snapshot::JointSnapshots;
 use crate::{
     health::Health,
@@ -136,23 +137,23 @@ impl LocalTransactions {
         waited: Duration,
     ) -> Result<(Ticket, Option<usize>, Results), Refusal> {
         // The size of the statements is our first guess at how much they will write.
-        let (mut expected_bytes, mut must_spill) = (part.size_in_bytes(), false);
+        let (mut expected_bytes, mut way) = (part.size_in_bytes(), Way::InMemory);
         loop {
             let _admitted = self.backpressure.admit_write(part.tenant(), expected_bytes).await?;
-            let (_lock, Executed { tip, ran, change }) = if must_spill || self.should_spill(shard, part, goal)
-            {
-                // It has waited its turn for each spill, and must not run again.
-                expected_bytes = usize::MAX;
-                Box::pin(self.build(shard, part)).await?
-            } else {
+            if way == Way::InMemory && self.should_spill(shard, part, goal) {
+                way = Way::Spilling;
+            }
+            let executed = if way == Way::InMemory {
                 let wait = Wait::new(Waiter::Alone).after(waited);
-                let executed = self.locker.run(shard, &mut Job::alone(part, goal), wait).await;
-                must_spill = self.has_outgrown_memory(part, goal, &executed);
-                if must_spill {
-                    continue;
-                }
-                executed?
+                self.locker.run(shard, &mut Job::alone(part, goal), wait).await
+            } else {
+                Box::pin(self.build(shard, part, way)).await
             };
+            if let Some(next) = way.next().filter(|_| self.has_outgrown_memory(part, goal, &executed)) {
+                way = next;
+                continue;
+            }
+            let (_lock, Executed { tip, ran, change }) = executed?;
             let commits = goal == Goal::Commit && ran.image.is_some();
             let change = match commits {
                 true => change,
@@ -161,8 +162,10 @@ impl LocalTransactions {
             match change {
                 // A transaction that changes nothing is a read.
                 None => return Ok((tip.read(&self.log), None, ran.results)),
+                // One that spills has waited its turn for each spill, and must not run again.
                 Some(Change { delta, .. })
-                    if self.backpressure.must_queue_again(expected_bytes, delta.len()) =>
+                    if way == Way::InMemory
+                        && self.backpressure.must_queue_again(expected_bytes, delta.len()) =>
                 {
                     expected_bytes = delta.len()
                 }

@@ -13,6 +13,7 @@ use protocol::{
     Clock, Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Position, Ticket, Timestamp,
     Tip, TxnId,
 };
+use sql::scan::Right;
 
 use super::holds::{Hold, Holds};
 use crate::{
@@ -147,10 +148,20 @@ impl Participant {
     }
 
     /// Keeps the shard's other writers waiting, until the transaction's gateway releases it or goes quiet.
-    pub async fn precede(&self, shard: &Shard, claim: Claim, wait: Wait) -> Result<Reply, Refusal> {
-        let Some(ahead) =
-            self.host.timeout(wait.patience, shard.precedence.take(&self.host, claim.token, wait)).await
-        else {
+    pub async fn precede(
+        &self,
+        shard: &Shard,
+        claim: Claim,
+        wait: Wait,
+        right: Right,
+    ) -> Result<Reply, Refusal> {
+        let take = async {
+            match right {
+                Right::Write => Some(shard.precedence.take(&self.host, claim.token, wait).await),
+                Right::Read => shard.precedence.take_as_guest(&self.host, claim.token, wait).await,
+            }
+        };
+        let Some(ahead) = self.host.timeout(wait.patience, take).await.flatten() else {
             return Ok(Reply::Withheld);
         };
         // Whoever has the lock got in before it.

@@ -42,14 +42,12 @@ use crate::{
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     run::{self, Inputs, Runner},
-    sqlite::layout,
+    sqlite::layout::{self, OLD_TABLE},
     syntax::{self, Tree, refuse},
 };
 
 /// Each change of schema rewrites the catalog, and each connection loads all of it.
 const MAX_RELATIONS: usize = 10_000;
-/// What SQLite calls a table while it is being copied or renamed.
-const OLD_TABLE: &str = "\"bucketbound old\"";
 
 pub struct Definer<'a> {
     runner: Runner<'a>,

@@ -1,11 +1,12 @@
 //! CREATE, ALTER and DROP ROLE, GRANT and REVOKE, and the forms of ALTER DATABASE that are stored
 //! with them. A right covers a whole database, or all of them.
 
+use serde::{Deserialize, Serialize};
 use values::{Result, SqlError};
 
 use super::{Control, control, cursor::Cursor};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
     Read,
     /// Includes reading, and changing the schema.

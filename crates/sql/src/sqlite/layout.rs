@@ -17,6 +17,8 @@ pub const DEFERRED: &str = "\"bucketbound deferred\"";
 
 /// The rows of [advisory locks](crate::advisory). A database has it only once a lock has been taken in it.
 pub const LOCKS: &str = "\"bucketbound locks\"";
+/// What SQLite calls a table while it is being copied or renamed.
+pub const OLD_TABLE: &str = "\"bucketbound old\"";
 
 fn stored(name: &str, number: usize) -> String {
     let taken = name.starts_with("sqlite_") || ["rowid", "json_each", "generate_series"].contains(&name);

@@ -4,6 +4,7 @@ mod callbacks;
 pub mod context;
 pub mod estimates;
 pub mod layout;
+pub mod moving;
 
 use std::sync::Arc;
 

@@ -155,6 +155,25 @@ fn functions_cannot_build_a_higher_tree_than_sqlite_takes() {
     });
 }
 
+/// Each level has the next at the bottom of a chain that is nearly as long as the parser takes.
+#[test]
+fn views_and_functions_of_the_highest_trees_fit_the_stack_together() {
+    on_half_a_stack(|database| {
+        let (unions, ors) = (" UNION ALL SELECT 1".repeat(480), " OR true".repeat(4800));
+        database.run("CREATE VIEW v0 AS SELECT a FROM t");
+        let is_refused = |level: usize| {
+            let answer = database.run(&format!(
+                "CREATE FUNCTION f{level}() RETURNS int LANGUAGE sql AS 'SELECT a FROM v{}{unions} LIMIT 1'; \
+                 CREATE VIEW v{level} AS SELECT 1 AS a WHERE f{level}() = 1{ors}; TABLE v{level}",
+                level - 1
+            ));
+            assert!(answer.ends_with("a\n1") || answer.ends_with("ERROR 54001"), "{answer}");
+            answer.ends_with("ERROR 54001")
+        };
+        assert!((1..40).position(is_refused).is_some_and(|levels| levels > 4));
+    });
+}
+
 #[test]
 fn what_a_tables_checks_expand_to_is_counted_and_bounded() {
     let mut database = Database::new();

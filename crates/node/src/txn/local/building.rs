@@ -4,7 +4,7 @@
 //! [spill](pages::Spill). Readers go on, and the versions that it appends meanwhile all look the same to them.
 //!
 //! A lone COPY may be of any size. Its file does not show what defaults and indexes will add, so it also spills once
-//! it has turned out not to fit.
+//! it has turned out not to fit. If the pages that its table already has do not fit either, it moves the table first.
 
 use std::{pin::pin, sync::Arc};
 
@@ -33,6 +33,24 @@ const LARGE_BYTES: u64 = 32 << 20;
 /// What is built, and what is sorted for it, may each be this many times the size of the database.
 const MOST_GROWTH: u64 = 4;
 
+/// The ways to run a write, each for one that has outgrown the last.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Way {
+    InMemory,
+    Spilling,
+    MovingTable,
+}
+
+impl Way {
+    pub fn next(self) -> Option<Self> {
+        match self {
+            Self::InMemory => Some(Self::Spilling),
+            Self::Spilling => Some(Self::MovingTable),
+            Self::MovingTable => None,
+        }
+    }
+}
+
 fn is_lone_copy(part: &Part) -> bool {
     part.earlier.is_empty()
         && part.statements.iter().any(|statement| statement.copies_in())
@@ -51,7 +69,7 @@ impl LocalTransactions {
             && shard.state.lock().history.tip_state().bytes_in_use() > LARGE_BYTES
     }
 
-    /// Whether a lone COPY has failed for a reason that spilling may cure.
+    /// Whether a lone COPY has failed for a reason that the next [`Way`] may cure.
     pub(super) fn has_outgrown_memory(
         &self,
         part: &Part,
@@ -74,6 +92,7 @@ impl LocalTransactions {
         &self,
         shard: &Arc<Shard>,
         part: &Arc<Part>,
+        way: Way,
     ) -> Result<(Guard, Executed), Refusal> {
         let thread = self.runner.await_thread(part.tenant()).await;
         let lock = shard.lock(&self.host, Wait::new(Waiter::Alone).to_finish()).await?;
@@ -90,6 +109,7 @@ impl LocalTransactions {
             send.send((image, delta, reply)).ok().and_then(|()| committed.recv().ok())
         };
         let mut effort = Effort::default();
+        effort.moves_table = way == Way::MovingTable;
         effort.spill =
             Some(self.shared.pages.spill(&image, limits.temp_file_limit.unwrap_or(most_bytes), commit));
         let mut run = pin!(self.runner.run_on(Some(thread), shard, &image, part, Goal::Commit, &mut effort));

@@ -1,0 +1,204 @@
+//! Transactions that arrive whole but run a step at a time, beside a writer that keeps a row of `d0` busy.
+
+use std::time::Duration;
+
+use futures::future::{LocalBoxFuture, join_all};
+use lab::client::{Connection, Login, Statement, Style};
+use sim::{Cluster, Halt, Story};
+
+type Client = Connection<Box<dyn host::Stream>>;
+type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
+
+const SECOND: Duration = Duration::from_secs(1);
+const WRITE: &str = "UPDATE d0.public.t SET n = n + 1 RETURNING n";
+const READ: &str = "TABLE d0.public.t";
+/// It takes as long as [`set_up`] was told.
+const SLOW: &str = "SELECT count(*) FROM generate_series(1, 200000)";
+/// It makes the statements before it run.
+const STEP: &str = "DECLARE c CURSOR FOR TABLE t; FETCH c; CLOSE c";
+
+fn holds(seeds: u64, play: Play) {
+    let prepare = |setup: &mut _| {
+        (Story::named("a_whole_transaction_never_conflicts").unwrap().prepare)(setup);
+        setup.memory_bytes = 4 << 30;
+    };
+    for seed in 0..seeds {
+        let report = Story { name: "a_conflict", prepare, play }.run(seed);
+        report.result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+/// The role `clerk` may write `d1`, and only read `d0`.
+async fn set_up(cluster: &Cluster, slow_work: Duration) {
+    let create = "CREATE TABLE d0.public.t AS SELECT 0 AS n; CREATE TABLE t (n int); CREATE SEQUENCE d0.public.s; \
+                  CREATE USER clerk; GRANT ALL ON DATABASE d1 TO clerk; GRANT SELECT ON DATABASE d0 TO clerk";
+    log_in(cluster, "postgres").await.query(create).await.unwrap();
+    cluster.sleep(4 * SECOND).await;
+    cluster.machines().for_each(|node| cluster.process(node, |process| process.set_long_work(slow_work)));
+}
+
+async fn log_in(cluster: &Cluster, user: &str) -> Client {
+    let login = Login { user: user.into(), database: "d1".into(), ..Login::default() };
+    Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap()
+}
+
+/// Runs `work` beside the writer, and says how long each of its writes took. None may be refused.
+async fn beside_writer(cluster: &Cluster, work: impl Future<Output = ()>) -> Vec<Duration> {
+    let (mut writer, mut times) = (log_in(cluster, "postgres").await, Vec::new());
+    let keep_writing = async {
+        loop {
+            let began = cluster.world.now();
+            writer.query(WRITE).await.unwrap_or_else(|failure| panic!("the writer got {failure}"));
+            times.push(cluster.world.now() - began);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = work => {}
+        never = keep_writing => never,
+    }
+    times
+}
+
+fn whole(statements: &[&str]) -> String {
+    format!("BEGIN; INSERT INTO t VALUES (1); {}; {STEP}; COMMIT", statements.join("; "))
+}
+
+async fn commits(cluster: &Cluster, user: &str, statements: &[&str]) -> Result<(), Halt> {
+    let mut client = log_in(cluster, user).await;
+    let send = async {
+        for _ in 0..3 {
+            client.query(&whole(statements)).await.unwrap_or_else(|failure| panic!("{failure}"));
+        }
+    };
+    beside_writer(cluster, send).await;
+    Ok(())
+}
+
+#[test]
+fn a_whole_transaction_does_not_conflict_on_a_row_that_its_role_may_only_read() {
+    holds(20, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            commits(cluster, "clerk", &[READ]).await
+        })
+    });
+}
+
+#[test]
+fn readers_that_run_again_leave_a_writer_most_of_its_commits() {
+    holds(6, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, SECOND).await;
+            let alone = beside_writer(cluster, cluster.sleep(20 * SECOND)).await.len();
+            let keep_reading = async |index: usize| {
+                let mut reader = log_in(cluster, "clerk").await;
+                loop {
+                    reader.query(&whole(&[READ, SLOW][..1 + index % 2])).await.ok();
+                    reader.query("ROLLBACK").await.ok();
+                }
+            };
+            let readers = cluster.world.timeout(20 * SECOND, join_all((0..10).map(keep_reading)));
+            let times = beside_writer(cluster, async { drop(readers.await) }).await;
+            let longest = times.iter().max().unwrap();
+            assert!(times.len() > alone * 2 / 3, "{} commits of {alone}", times.len());
+            assert!(*longest < SECOND * 5 / 4, "a write took {longest:?}");
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn a_whole_transaction_across_databases_does_not_conflict_for_a_slow_step() {
+    holds(20, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, SECOND * 3 / 2).await;
+            // The session itself runs the first, and an owner the second.
+            commits(cluster, "postgres", &[WRITE, STEP, SLOW]).await?;
+            commits(cluster, "postgres", &[WRITE, STEP, &format!("{SLOW}, t")]).await
+        })
+    });
+}
+
+/// It would have to keep the writers waiting for as long as it likes.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_that_is_slow_conflicts_on_a_row_that_its_role_may_only_read() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, SECOND).await;
+            commits(cluster, "clerk", &[READ, STEP, SLOW]).await
+        })
+    });
+}
+
+/// The writers of its other database would be refused. So every run conflicts, until its time is up.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_across_databases_conflicts_for_a_step_of_seconds() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, 3 * SECOND).await;
+            commits(cluster, "postgres", &[WRITE, STEP, SLOW]).await
+        })
+    });
+}
+
+/// They take turns, and there is not time for all of those before the last must be answered.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_conflicts_behind_many_of_its_kind() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let send = async |_| log_in(cluster, "postgres").await.query(&whole(&[WRITE])).await;
+            for sent in join_all((0..200).map(send)).await {
+                sent.unwrap_or_else(|failure| panic!("{failure}"));
+            }
+            Ok(())
+        })
+    });
+}
+
+/// Its client has heard the first answers, so it cannot run again.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_conflicts_after_64_mib_of_replies() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let rows = "SELECT repeat('x', 1048576) FROM generate_series(1, 65)";
+            let request = whole(&[WRITE, rows, STEP]);
+            let pipeline = Vec::from_iter(request.split("; ").map(Statement::new));
+            let mut client = log_in(cluster, "postgres").await;
+            let send = async {
+                client.send(Style::Pipeline, &pipeline).await.unwrap_or_else(|failure| panic!("{failure}"));
+            };
+            beside_writer(cluster, send).await;
+            Ok(())
+        })
+    });
+}
+
+/// Whoever has the lock may need to write the row first, and a `setval` must not be done twice.
+#[test]
+#[should_panic(expected = "another transaction changed")]
+fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval() {
+    holds(1, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let (mut holder, mut client) =
+                (log_in(cluster, "postgres").await, log_in(cluster, "postgres").await);
+            holder.query("SELECT pg_advisory_lock(1)").await.unwrap();
+            let meanwhile = async {
+                cluster.sleep(3 * SECOND).await;
+                holder.query(WRITE).await.unwrap();
+                holder.query("SELECT pg_advisory_unlock(1)").await.unwrap();
+            };
+            let set = "SELECT setval('d0.public.s', n + 1) FROM d0.public.t";
+            let request = whole(&[set, "SELECT pg_advisory_xact_lock(1)"]);
+            futures::join!(client.query(&request), meanwhile).0.unwrap_or_else(|failure| panic!("{failure}"));
+            Ok(())
+        })
+    });
+}
