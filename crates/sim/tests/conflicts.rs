@@ -94,7 +94,7 @@ fn readers_that_run_again_leave_a_writer_most_of_its_commits() {
             let keep_reading = async |index: usize| {
                 let mut reader = log_in(cluster, "clerk").await;
                 loop {
-                    reader.query(&whole(&[READ, SLOW][..1 + index % 2])).await.ok();
+                    reader.query(&whole(&[READ, STEP, SLOW][..1 + index % 2 * 2])).await.ok();
                     reader.query("ROLLBACK").await.ok();
                 }
             };
