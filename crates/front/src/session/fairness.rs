@@ -62,7 +62,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn feed_while_connected(&mut self, link: &mut Link<'_>) -> usize {
         let ((input, hang_up), host) = (link.due_and_hang_up(), &self.front.host);
         let (line, debts) = (self.seat.line.clone(), &self.front.debts);
-        let is_merchant = !self.access.is_platform();
+        let merchant = self.access.tenant();
         let abandon = async {
             hang_up.await;
             // The session gets a new cancel after each error, and the input may hold more work.
@@ -70,7 +70,7 @@ impl<B: Backend> Session<'_, B> {
                 host.sleep(AFTER_HANG_UP).await;
                 line.cancel.lock().abandon();
                 // It would keep its seat, and its place in line, for work that nobody wants.
-                if is_merchant && debts.is_in_debt(&line.role, host.now()) {
+                if merchant.as_ref().is_some_and(|tenant| debts.is_in_debt(tenant, host.now())) {
                     line.end(CLIENT_HAS_GONE);
                 }
             }

@@ -240,7 +240,7 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn receive(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
         let in_transaction = self.block.is_begun() || self.copying.is_some();
         let idle_timeout = in_transaction.then(|| self.idle_limit()).flatten();
-        let (Front { host, debts, .. }, is_merchant) = (self.front, !self.access.is_platform());
+        let (Front { host, debts, .. }, merchant) = (self.front, self.access.tenant());
         let deadline_from_now = || idle_timeout.map(|timeout| host.now() + timeout);
         let (mut idle_deadline, mut has_queued) = (deadline_from_now(), false);
         // A cancel request is void if it comes too late for one request, or too early for the next.
@@ -256,8 +256,8 @@ impl<'a, B: Backend> Session<'a, B> {
                     "terminating connection because this node is shutting down, or cut off from its peers";
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());
             }
-            let role = &self.seat.line.role;
-            let must_wait = move || is_merchant && !has_queued && debts.is_in_debt(role, host.now());
+            let tenant = merchant.as_deref().filter(|_| !has_queued);
+            let must_wait = move || tenant.is_some_and(|tenant| debts.is_in_debt(tenant, host.now()));
             tokio::select! {
                 biased;
                 received = link.receive(&self.cancel, must_wait) => match received? {
@@ -277,8 +277,8 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         };
         // Reading is work too, and it is all that a client gets who has left the line.
-        if has_queued {
-            debts.charge(&self.seat.line.role, Debts::BRIEF, host.now());
+        if let Some(tenant) = merchant.filter(|_| has_queued) {
+            debts.charge(&tenant, Debts::BRIEF, host.now());
             if link.due_and_hang_up().1.now_or_never().is_some() {
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, fairness::CLIENT_HAS_GONE).into());
             }

@@ -226,6 +226,35 @@ async fn a_role_does_not_pay_for_the_platforms_work_on_a_database_of_its_name() 
     merchant.check("Q SELECT 1 AS n", "T(n:23) D(1) C(SELECT 1) Z(I)").await;
 }
 
+/// To do what they have sent would take minutes of the role's turns.
+#[tokio::test]
+async fn the_sessions_of_a_role_in_debt_end_when_their_clients_have_gone() {
+    let (server, _merchant) = merchant().await;
+    let work =
+        Messages::default().times(1000, |all, _| all.query("SELECT count(*) FROM generate_series(1, 300)"));
+    let mut crowd = Vec::new();
+    for _ in 0..300 {
+        let wire = crowd.push_mut(Wire::new(server.accept().0));
+        wire.write(&startup(&["user", "m"])).await;
+        wire.receive_until_ready(1).await;
+    }
+    for wire in &mut crowd {
+        wire.write(&work.0).await;
+    }
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    crowd.clear();
+    let (mut administrator, began) = (server.connect().await, std::time::Instant::now());
+    loop {
+        administrator.send("Q SELECT count(*) FROM pg_stat_activity WHERE usename = 'm'").await;
+        let replies = administrator.receive_until_ready(1).await;
+        if replies.contains("D(1)") {
+            break;
+        }
+        assert!(began.elapsed() < Duration::from_secs(20), "{replies}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Each is charged a quarter of a millisecond, of the fifth of a thread that a role may take.
 #[tokio::test]
 async fn a_role_that_keeps_logging_in_waits_for_its_turns() {
