@@ -4,7 +4,7 @@
 
 **How it showed.** Once [`chaos` was held to its bars](tests-as-strict-as-the-promises.md), every run missed the 5 s in which a whole transaction must be answered, and it needs no fault.
 With 40 clients on 12 databases, a quarter of the transactions that have a ROLLBACK TO took 5 to 14 s in one run. The other whole ones took 1.7 s at most.
-Amid a pause of a node, one took 34 s.
+Amid a pause of a node, the slowest has twice taken over 33 s.
 
 **The cause.** Each that [runs again](bug-whole-transactions-conflicted.md) has its databases to itself for several round trips of the bucket, and the waiting writers go between one and the next.
 So a database gets through only a few a second. The workload offers its busiest one more, and they queue [for up to 10 s](bug-reruns-had-no-deadline.md).

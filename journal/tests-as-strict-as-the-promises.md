@@ -18,11 +18,12 @@ Later a database was handed to the victim just after `chaos` had asked who owns 
 
 | Lone faults | Episodes | Victim's databases back | Others' stall, of 2 s | Answer, of 5 s | Run by |
 |---|---:|---|---|---|---|
-| Kills and SIGTERM | 80 | 1.6 s, of 5 | 1.0 s | 2.0 s | `./test` |
-| Pauses | 48 | 15.7 s, of 20 | 1.0 s | 3.5 s | `./test` |
-| Cuts | 30 | 10.6 s, of 20 | **2.2 s** before the rerun's fix, and 1.3 s since | **5.3 s** once, and otherwise 4.6 s | `./test long` |
+| Kills and SIGTERM | 95 | 2.0 s, of 5 | 1.0 s | 2.0 s | `./test` |
+| Pauses | 57 | 15.7 s, of 20 | 1.0 s | 3.5 s | `./test` |
+| Cuts | 39 | 10.6 s, of 20 | **2.2 s** before the rerun's fix. **3.1 s** once since, and otherwise 1.3 s | **5.3 s** once, and otherwise 4.6 s | `./test long` |
 
 Those are the worst of each, at load averages of 40 to 200. A cut from the bucket is answered by a deadline at about 4.3 s, which leaves too little room for `./test`. The one miss was sent a second before the cut.
+**The stall of 3.1 s is unexplained.** It was a partition in `cut_off_owners_are_replaced_within_their_bars`, about when the last fault's victim takes its databases back. The test did not keep its record, and two more runs gave 1.0 and 0.7 s.
 Reruns are held to the same 5 s in a column of their own, which is the one figure that these tests let pass.
 
 ## Hostile tenants
