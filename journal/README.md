@@ -315,6 +315,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
 - [Reading a dead node's long log crowded everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md)
 - [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md)
+- [After an outage, lost uploads took turns to probe](bug-lost-uploads-took-turns-to-probe.md)
 - [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
 - [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md)
 - [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md)

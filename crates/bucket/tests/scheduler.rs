@@ -438,3 +438,26 @@ async fn a_log_is_prompt_as_soon_as_a_stall_has_ended() {
     log.put("key", Bytes::new()).await;
     assert!(log.batch_gap() <= 2 * LATENCY, "{:?}", log.batch_gap());
 }
+
+#[tokio::test(start_paused = true)]
+async fn lost_uploads_of_several_sizes_do_not_each_wait_for_a_turn_to_probe() {
+    let (host, bucket, _) = finite(Link { losses: 3, ..Link::default() });
+    let bucket = bucket.for_class(Class::Bulk);
+    let puts = [16 << 10, 128 << 10, MEGABYTE].map(|bytes| bucket.put("unlucky", vec![0; bytes].into()));
+    let took = timed(&host, join_all(puts)).await;
+    assert!(took < 3 * SECOND, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_uploads_crowd_only_a_narrow_link() {
+    for (rate, is_narrow) in [(2_000_000, true), (1_000_000_000, false)] {
+        let (host, bucket, _) = finite(Link { bytes_a_second: Some(rate), ..Link::default() });
+        let (_segments, mut was_crowded) =
+            (flood(bucket.for_class(Class::Bulk), 1, "key", 5 * MEGABYTE), false);
+        for _ in 0..200 {
+            host.sleep(LATENCY / 2).await;
+            was_crowded |= bucket.allowance(Duration::ZERO).crowded_rate.is_some();
+        }
+        assert_eq!(was_crowded, is_narrow, "at {rate}");
+    }
+}

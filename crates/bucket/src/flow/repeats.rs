@@ -175,8 +175,13 @@ impl Repeats {
         may
     }
 
-    pub fn refund(&mut self, flight: &Flight) {
-        self.debt = self.debt.saturating_sub(flight.paid);
+    /// For a repeat that was answered promptly. A transfer also gives back its class's turn to probe, since its answer
+    /// says nothing of larger ones that were lost with it.
+    pub fn refund(&mut self, Flight { request, paid, .. }: &Flight) {
+        self.debt = self.debt.saturating_sub(*paid);
+        if request.is_transfer() {
+            self.probed_at.remove(&(request.class, request.kind()));
+        }
     }
 
     /// A probe needs a `gap` since the last of its class.

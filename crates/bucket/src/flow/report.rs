@@ -14,7 +14,7 @@ pub struct Allowance {
     pub batch_bytes: usize,
     /// What an upload that is in a hurry can count on getting through. Nothing, if even a small one is slow.
     pub prompt_bytes: usize,
-    /// While uploads fill their window: how many bytes a second one of them moves.
+    /// While uploads fill a window that has had to narrow: how many bytes a second one of them moves.
     pub crowded_rate: Option<usize>,
 }
 

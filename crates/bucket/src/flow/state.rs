@@ -260,7 +260,7 @@ impl State {
         let time_to_transfer = (SLOWEST / 5).checked_sub(self.timing.latency());
         let prompt_bytes = time_to_transfer.map_or(0, |it| self.timing.uploaded_in(it));
         let batch_bytes = if log_lag > self.timing.allowed_for(0) { SMALL_BYTES } else { usize::MAX };
-        let crowded_rate = window.is_full().then(|| self.timing.uploaded_in(Duration::from_secs(1)));
+        let crowded_rate = window.is_crowded().then(|| self.timing.uploaded_in(Duration::from_secs(1)));
         Allowance { upload_bytes, batch_bytes, prompt_bytes, crowded_rate }
     }
 

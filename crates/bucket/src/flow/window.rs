@@ -44,6 +44,11 @@ impl Window {
         self.used >= self.size()
     }
 
+    /// One large upload fills the window on any link, but only late answers have made it this narrow.
+    pub fn is_crowded(&self) -> bool {
+        self.is_full() && self.size < self.resting
+    }
+
     pub fn is_congested(&self) -> bool {
         self.lateness > 0.0
     }
