@@ -236,6 +236,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md)
 - [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md)
 - [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md)
+- [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md)
+- [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md)
 - [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
 - [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)
 - [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md)

@@ -1,6 +1,6 @@
 # After a restart of every node, one node's takeovers starved
 
-**This is only partly fixed.** A second restart still passes 30 s in some runs, and a restart with a slow sixth of the keys does so in all.
+**This was only part of the cure.** [A later entry](bug-a-restart-waited-twice.md) has the rest, and the figures at full size.
 
 **How it showed.** `scale restart` kept databases out for 52 s in the round `twice`, and for 112 s in `slow`. Every figure below is from one run at a tenth of that size,
 beside 70 to 150 other runnable threads, with a temporary line that logged each request and each refusal.

@@ -34,6 +34,11 @@ impl Likeness {
         Self { verb: Verb::List, key: prefix.to_owned(), bytes: 0, has_conflicted: false }
     }
 
+    /// A small write in the same partition of the bucket as `key`.
+    pub fn of_write_beside(key: &str) -> Self {
+        Self { verb: Verb::Put, ..Self::of_listing(key) }
+    }
+
     /// The longest that it is worth waiting for a trial of this.
     pub fn longest_wait(&self) -> Duration {
         crate::LONGEST_WAIT + Duration::from_secs_f64(self.bytes.min(LARGEST_TRIAL) as f64 / NARROWEST_LINK)

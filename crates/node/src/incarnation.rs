@@ -21,6 +21,7 @@ use crate::{
         time::Timekeeper,
         watchdog::Watchdog,
     },
+    gateway::pacing::Pacing,
     health::Health,
     proof::Prover,
     rpc::{
@@ -58,6 +59,7 @@ pub struct Incarnation {
     pub decisions: Arc<Decisions>,
     resolver: Arc<Resolver>,
     pub admission: Arc<Admission>,
+    pub pacing: Pacing,
     pub health: Arc<Health>,
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
@@ -182,6 +184,7 @@ impl Incarnation {
             decisions: cx.decisions.clone(),
             resolver,
             admission: Arc::default(),
+            pacing: Pacing::new(host),
             health,
             prover,
             peers,
@@ -228,6 +231,7 @@ impl Incarnation {
         host.duty(self.clone().balance_memory());
         host.duty(self.pins.clone().end_unclaimed(self.peers.clone()));
         host.duty(self.placement.clone().balance());
+        host.duty(self.placement.clone().flee_slow_log());
         host.duty(self.admission.clone().serve_queues(host.clone()));
     }
 
@@ -258,6 +262,7 @@ impl Incarnation {
             self.participant.holds.lapse(now, &self.peers);
             self.turns.lapse(now);
             self.bucket.note_peers_wait(self.peers.takeover_wait(now));
+            self.pacing.review(&self.members.roster(), &self.bucket, now);
             // These are in no hurry, and take longer.
             if round % 5 == 0 {
                 isolation.check(now);

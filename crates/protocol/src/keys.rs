@@ -36,7 +36,7 @@ const WITNESS: &str = "!witness";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
 /// so a log's segments are spread over this many.
-const SEGMENT_PREFIXES: u64 = 4;
+pub(crate) const SEGMENT_PREFIXES: u64 = 4;
 
 fn folder(kind: &str, owner: IncarnationId, variant: u64) -> String {
     format!("{}/{kind}/{owner}/", spread(format!("{kind}{owner}{variant}")))

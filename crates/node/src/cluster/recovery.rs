@@ -4,13 +4,14 @@
 //! to start, so we wait for that one node for as long as it answers. If it is stuck, its peers replace it like any
 //! other node, and all pass to the same next one. Whoever is asked does the work itself, so waits never form a circle.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use host::{Host, Map, TICK};
+use host::{Host, Instant, Map, TICK};
 use parking_lot::Mutex;
 use protocol::{
-    Decisions, IncarnationId, LogRecovery, Members, Position, RecoveryPeers, Rights, Stored, Term, TxnId,
+    Decisions, IncarnationId, LogRecovery, Members, Position, RecoveryPeers, Rights, Roster, Stored, Term,
+    TxnId,
 };
 use tokio::sync::oneshot;
 
@@ -26,10 +27,15 @@ use crate::{
     txn::sequencing::Sequencing,
 };
 
+/// Nodes that are restarted together join within this of each other, and all within [`ALL_JOIN`].
+const NEXT_JOINS: Duration = Duration::from_secs(1);
+const ALL_JOIN: Duration = Duration::from_secs(3);
+
 /// Gets a dead node's log recovered, by us or by the node that it hashes to.
 pub struct Recovery {
     host: Host,
     me: IncarnationId,
+    joined_at: Instant,
     members: Arc<Members>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -51,6 +57,7 @@ impl Recovery {
         Arc::new(Self {
             host: cx.host.clone(),
             me: cx.me,
+            joined_at: cx.host.now(),
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -84,6 +91,15 @@ impl Recovery {
         self.requested.lock().contains_key(&dead)
     }
 
+    /// Whether the dead node's own successor may be about to join. The first nodes to start would otherwise begin on
+    /// every log, and each later node on its share of them again.
+    fn expects_successor(&self, roster: &Roster, dead: IncarnationId) -> bool {
+        let now = self.host.now();
+        let are_joining = now - self.joined_at < ALL_JOIN && now - roster.changed_at < NEXT_JOINS;
+        let is_awaited = roster.gone.contains(&dead) && !roster.successors.contains_key(&dead);
+        are_joining && is_awaited && roster.is_restarting() && !self.is_requested(dead)
+    }
+
     async fn left_to_us(&self, dead: IncarnationId) {
         while !self.is_requested(dead) {
             self.host.sleep(TICK).await;
@@ -95,6 +111,10 @@ impl RecoveryPeers for Recovery {
     async fn delegate(&self, dead: IncarnationId) -> Option<u64> {
         loop {
             let roster = self.members.roster();
+            if self.expects_successor(&roster, dead) {
+                self.host.sleep(TICK).await;
+                continue;
+            }
             // A node that is no longer listed had its log recovered long ago.
             let is_theirs =
                 |&node: &_| node != self.me && !self.is_requested(dead) && roster.gone.contains(&dead);

@@ -398,7 +398,12 @@ impl Backend for Client {
         let mut draft = Draft::default();
         draft.add(statements);
         let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
-        outcome(self.finish(draft.plan(goal), cancel).await)
+        let (plan, incarnation) = (draft.plan(goal), self.node.current());
+        if incarnation.pacing.may_apply() && plan.parts.iter().all(|part| part.terms.tenant.is_none()) {
+            return outcome(Box::pin(incarnation.pacing.pace(self.finish(plan, cancel), cancel)).await);
+        }
+        drop(incarnation);
+        outcome(self.finish(plan, cancel).await)
     }
 
     fn begin(&mut self) -> Interactive {

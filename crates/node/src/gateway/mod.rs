@@ -5,5 +5,6 @@ mod ahead;
 pub mod census;
 pub mod client;
 pub mod interactive;
+pub mod pacing;
 pub mod past;
 mod reservations;

@@ -287,6 +287,11 @@ impl Peers {
         self.announce().await;
     }
 
+    pub async fn cordon(&self) {
+        self.members.cordon();
+        self.announce().await;
+    }
+
     pub fn uncordon(self: &Arc<Self>) {
         self.members.uncordon();
         let this = self.clone();

@@ -235,6 +235,7 @@ impl Shards {
             self.shared.retention.newest().await.map_err(|error| unreadable(id, error))?;
         }
         let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
+        let waited = changes.first().map(|oldest| self.shared.clock.now().since(oldest.stamp));
         let (archive, mut image) = snapshot.state;
         let (mut past, staging, snapshot_bytes) = (archive.past(), archive.staging(), archive.head_bytes());
         let replay = move || {
@@ -267,6 +268,7 @@ impl Shards {
         if entries > 0 || chain >= LONG_CHAIN {
             self.snapshotter.note_change(&shard, &mut shard.state.lock(), logged_bytes);
         }
+        waited.inspect(|&waited| self.snapshotter.note_inherited(&shard, waited));
         if chain >= 2 * LONG_CHAIN {
             self.snapshotter.snapshot_soon(&shard);
         }

@@ -1,5 +1,5 @@
 //! Moving shards between living nodes: home when a node joins, away from one that is overloaded,
-//! and all of them when it leaves.
+//! and all of them when it leaves, or when its log lies on a slow server of the bucket.
 
 use std::{
     cmp::Reverse,
@@ -12,10 +12,10 @@ use std::{
     time::Duration,
 };
 
-use bucket::Bucket;
+use bucket::{Bucket, LONGEST_WAIT, Likeness};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use host::{Host, Instant, TICK};
-use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, ShardId, SnapshotId};
+use protocol::{Clock, IncarnationId, Lease, Log, Members, Roster, Settlement, ShardId, SnapshotId, keys};
 use tokio::sync::oneshot;
 
 use super::{
@@ -62,6 +62,22 @@ const PROMPT_MOVE: Duration = Duration::from_millis(800);
 const SETTLES_WITHIN: Duration = Duration::from_millis(300);
 /// This long after a fault, those whom it stalled have had their answers.
 const STALLS_LAST: Duration = Duration::from_millis(1200);
+
+/// A write that takes no longer than this is prompt.
+const PROMPT_WRITE: Duration = Duration::from_millis(500);
+/// After so many of those in a row, a second apart, a slow server has recovered.
+const PROMPT_WRITES: usize = 8;
+/// How long a shard that is fleeing waits for its last entries to be stored.
+const SLOWEST_LOG: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reason {
+    /// Nodes have joined or are leaving.
+    Membership,
+    Load,
+    /// Our log is so slow that the shard is out already.
+    SlowLog,
+}
 
 /// A shard that is in use, and its transactions per second.
 type Active = (Arc<Shard>, f32);
@@ -135,14 +151,56 @@ impl Placement {
             };
             let moves: Vec<_> = active.iter().filter_map(homeward).take(MOVES_PER_ROUND).collect();
             if !moves.is_empty() {
-                join_all(moves.iter().map(|(shard, home)| self.hand_over(shard, *home, false))).await;
+                join_all(moves.iter().map(|(shard, home)| self.hand_over(shard, *home, Reason::Membership)))
+                    .await;
             } else if is_strained
                 && now - shed_at > SHED_EVERY
                 && let Some((shard, to)) = self.excess(&roster, &active)
             {
                 shed_at = now;
-                let _ = self.hand_over(&shard, to, true).await;
+                let _ = self.hand_over(&shard, to, Reason::Load).await;
             }
+        }
+    }
+
+    /// Gives every shard away while our log lies on a slow server of the bucket. No peer does better at that log's keys,
+    /// so none replaces us. Nor should one: sealing the log takes several slow requests in a row, and a handover one.
+    pub async fn flee_slow_log(self: Arc<Self>) {
+        let trial = async |writer, limit| {
+            self.bucket.time(&Likeness::of_write_beside(&keys::log(writer)), limit).await.is_some()
+        };
+        loop {
+            self.host.sleep(2 * TICK).await;
+            // Small trials, since a large batch on a narrow link lags too, and would on any server.
+            let is_slow = self.log.lag() > LONGEST_WAIT
+                && !trial(self.me, LONGEST_WAIT).await
+                && trial(IncarnationId(self.host.random()), PROMPT_WRITE).await;
+            let roster = self.members.roster();
+            let cordoned = roster.live.values().filter(|member| member.cordoned).count();
+            if !is_slow || roster.is_cordoned(self.me) || 2 * (cordoned + 1) > roster.live.len() {
+                continue;
+            }
+            tracing::warn!("our log is on a slow server of the bucket, so we give our databases away");
+            let mut prompt = 0;
+            while prompt < PROMPT_WRITES {
+                if prompt == 0 {
+                    join_all(self.shards.all().iter().map(|shard| self.flee(shard))).await;
+                }
+                let (is_prompt, ()) =
+                    tokio::join!(biased; trial(self.me, PROMPT_WRITE), self.host.sleep(2 * PROMPT_WRITE));
+                prompt = if is_prompt { prompt + 1 } else { 0 };
+            }
+            self.peers.uncordon();
+        }
+    }
+
+    /// We are cordoned only once that has worked. If our log never answers us, we must be free to be replaced.
+    async fn flee(self: &Arc<Self>, shard: &Arc<Shard>) {
+        if let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node))
+            && self.hand_over(shard, to, Reason::SlowLog).await.is_ok()
+            && !self.members.roster().is_cordoned(self.me)
+        {
+            self.peers.cordon().await;
         }
     }
 
@@ -202,7 +260,7 @@ impl Placement {
         self: &Arc<Self>,
         shard: &Arc<Shard>,
         to: IncarnationId,
-        for_load: bool,
+        reason: Reason,
     ) -> Result<(), Refusal> {
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
@@ -210,7 +268,7 @@ impl Placement {
         drop(self.health.within_deadline(shard.archive.lock()).await?);
         // Most of a large upload can be done while we still serve.
         let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
-        let can_wait = !self.members.is_leaving();
+        let can_wait = !self.members.is_leaving() && reason != Reason::SlowLog;
         if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
             self.snapshotter.snapshot(shard, false).await?;
             // The next snapshot would be late too, with nobody serving the shard meanwhile.
@@ -232,11 +290,16 @@ impl Placement {
         let settled = async {
             let ticket = shard.state.lock().history.tip().read(&self.log);
             let began = self.host.now();
-            self.prover.settle(ticket, false).await?;
-            // Its clients have waited for the fault, and must not wait for the move straight after.
-            let is_late = self.host.now() - began > SETTLES_WITHIN.max(4 * self.bucket.round_trip());
-            if is_late && !mem::replace(&mut shard.state.lock().was_put_off, true) {
-                return Err(Cause::Moving.into());
+            if reason == Reason::SlowLog {
+                let settlement = self.host.timeout(SLOWEST_LOG, ticket.wait()).await;
+                settlement.filter(|&it| it == Settlement::Settled).ok_or(Cause::BucketSlow)?;
+            } else {
+                self.prover.settle(ticket, false).await?;
+                // Its clients have waited for the fault, and must not wait for the move straight after.
+                let is_late = self.host.now() - began > SETTLES_WITHIN.max(4 * self.bucket.round_trip());
+                if is_late && !mem::replace(&mut shard.state.lock().was_put_off, true) {
+                    return Err(Cause::Moving.into());
+                }
             }
             let snapshot = self.snapshot_in_time(shard).await?;
             // Nobody will read this epoch's log. Another thread may be slow to mark an entry durable.
@@ -252,12 +315,12 @@ impl Placement {
             shard.state.lock().tenure = Tenure::Left;
         }
         // We have stopped serving, so no moment above this one has been read.
-        let clock = self.clock.latest();
+        let (clock, for_load) = (self.clock.latest(), reason == Reason::Load);
         let lease = Lease { holder: to, handed_over_at: Some(snapshot), for_load, clock };
         if !lease.create(&self.bucket, &shard.id, shard.epoch.next()).await {
             self.log.end("a successor claimed a shard that we were handing over");
         }
-        tracing::debug!(shard = %shard.id, %to, for_load, "handed a shard over");
+        tracing::debug!(shard = %shard.id, %to, ?reason, "handed a shard over");
         self.router.set_holder(&shard.id, Some(to));
         self.shards.remove(&shard.id);
         let adopt =
@@ -303,7 +366,7 @@ impl Placement {
                 let Some(to) = self.members.roster().home(&shard.id, |node| self.can_take(node)) else {
                     return;
                 };
-                if self.hand_over(&shard, to, false).await.is_ok() {
+                if self.hand_over(&shard, to, Reason::Membership).await.is_ok() {
                     return;
                 }
             }

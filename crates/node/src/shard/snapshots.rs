@@ -142,6 +142,15 @@ impl Snapshotter {
         self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now());
     }
 
+    /// Counts the time that a shard's changes have `waited` under earlier owners. If each takeover began that wait
+    /// afresh, the logs would grow with every restart, and so would the next outage.
+    pub fn note_inherited(&self, shard: &Arc<Shard>, waited: Duration) {
+        let usual = self.host.jitter(self.shared.config.tuning.snapshot_after);
+        // One that is overdue still lets the other takeovers go first.
+        let wait = usual.saturating_sub(waited).max(usual / 10);
+        self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now() + wait);
+    }
+
     pub fn note_change(&self, shard: &Arc<Shard>, state: &mut State, logged_bytes: usize) {
         let (backlog, tuning) = (&self.backlog, &self.shared.config.tuning);
         backlog.account(state);

@@ -253,7 +253,11 @@ impl Members {
         self.state.lock().is_leaving
     }
 
-    /// Lifts the cordon that we joined with, unless we are leaving.
+    pub fn cordon(&self) {
+        self.advance(|_| true);
+    }
+
+    /// Lifts our cordon, unless we are leaving.
     pub fn uncordon(&self) {
         self.advance(|state| state.is_leaving);
     }
@@ -386,8 +390,11 @@ impl Members {
         let standing = |(node, member): (&IncarnationId, &Member)| (*node, member.cordoned);
         let same = live.iter().map(standing).eq(roster.live.iter().map(standing));
         let changed_at = if same { roster.changed_at } else { self.host.now() };
-        *roster =
-            Arc::new(Roster { live, gone: gone.into_iter().map(|(&node, _)| node).collect(), changed_at });
+        let by_id = BTreeMap::from_iter(live.iter().map(|(&node, member)| (member.node.0, node)));
+        let successors =
+            gone.iter().filter_map(|&(&dead, it)| Some((dead, *by_id.get(&it.member.node.0)?))).collect();
+        let gone = gone.into_iter().map(|(&node, _)| node).collect();
+        *roster = Arc::new(Roster { live, gone, successors, changed_at });
         self.changed.notify_one();
     }
 }

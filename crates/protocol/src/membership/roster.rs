@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::{IncarnationId, NodeId, ShardId};
 
+/// Fewer dead nodes than this are no mass restart, however small the cluster is.
+const MANY_DEAD: usize = 3;
+
 /// Where an incarnation runs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Location {
@@ -33,6 +36,8 @@ pub struct Roster {
     pub live: BTreeMap<IncarnationId, Member>,
     /// The dead incarnations whose logs have not been collected yet.
     pub gone: Vec<IncarnationId>,
+    /// Those of them whose node has been started again, each with its live incarnation.
+    pub successors: BTreeMap<IncarnationId, IncarnationId>,
     /// When the set of nodes that may be given shards last changed.
     pub changed_at: Instant,
 }
@@ -47,13 +52,22 @@ impl Roster {
         self.live.get(&node).is_some_and(|member| member.cordoned)
     }
 
-    /// The node that should recover a dead node's log, and later collect it.
+    /// Whether so many nodes are dead that the whole cluster is probably being restarted.
+    pub fn is_restarting(&self) -> bool {
+        self.gone.len() >= MANY_DEAD && 2 * self.gone.len() > self.live.len()
+    }
+
+    /// The node that should recover a dead node's log, and later collect it. In a mass restart that is its own
+    /// successor. A hash would give some nodes several logs, and would move each log again as later nodes joined.
     pub fn recovery_owner(
         &self,
         dead: IncarnationId,
         eligible: impl Fn(IncarnationId) -> bool,
     ) -> Option<IncarnationId> {
-        self.rendezvous(dead.0, |node| node != dead && eligible(node))
+        let successor = self.successors.get(&dead).copied();
+        successor
+            .filter(|&node| self.is_restarting() && !self.is_cordoned(node) && eligible(node))
+            .or_else(|| self.rendezvous(dead.0, |node| node != dead && eligible(node)))
     }
 
     /// Rendezvous hashing: picks the candidate with the highest weight for `subject`. When a node joins or

@@ -45,6 +45,14 @@ impl Lease {
         }
     }
 
+    /// The same in one request, for an epoch that has probably been served. It takes two in a row if not.
+    pub(crate) async fn read_served(bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> Result<Self, Corrupt> {
+        match Self::witnessed(bucket, shard, epoch).await {
+            Some(witness) => Ok(witness),
+            None => Self::read(bucket, shard, epoch).await,
+        }
+    }
+
     /// A damaged witness is no worse than none.
     pub(crate) async fn witnessed(bucket: &Bucket, shard: &ShardId, epoch: Epoch) -> Option<Self> {
         let key = keys::witness(shard, epoch);

@@ -172,10 +172,12 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             assert!(listing.newest_lease <= Some(epoch), "epochs must never go back");
             let adopted = listing.newest_lease == Some(epoch);
             let from = previous.as_ref().map(|previous| previous.holder);
+            // The log comes first, since every other takeover is waiting for it too, and it says how much to read.
+            if let Some(holder) = from {
+                self.recovery.recover(holder, self.rights).await?;
+            }
+            let listing = self.refine(listing, from);
             let claim = async {
-                if let Some(holder) = from {
-                    self.recovery.recover(holder, self.rights).await?;
-                }
                 match (self.claims_instead)() {
                     Some(other) if !adopted => Err(NotAcquired::Held(other)),
                     _ => Ok(adopted || self.lease_for(me).create(&self.bucket, self.shard, epoch).await),
@@ -197,6 +199,21 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             }
         }
         Err(NotAcquired::Contended)
+    }
+
+    /// Adds what the sealed logs know of the listed snapshot. A listing does not show where a manifest's head ends, and
+    /// a guess reads several times as much. If they know of the `holder`'s epoch, its entries need not wait for that head.
+    fn refine(&self, mut listing: Listing, holder: Option<IncarnationId>) -> Listing {
+        if let Some((writer, holding)) = self.recovery.last_holder(self.shard)
+            && let Some((id, listed)) = holding.snapshot.zip(listing.newest_snapshot.as_mut())
+            && listed.key == self.snapshots.key(self.shard, id)
+        {
+            listed.size = holding.snapshot_bytes.into();
+            if (Some(writer), Some(holding.epoch)) == (holder, listing.newest_lease) {
+                listing.source = Source::SealedLog(holding);
+            }
+        }
+        listing
     }
 
     /// The lease that we would claim with. Its clock is enough only once the last holder's log has been recovered.
@@ -391,7 +408,7 @@ impl<S: Snapshots, R: Rights> Takeover<'_, S, R> {
             Some(index) => Ok(known[index].clone()),
             // Its epoch ended at this very snapshot, so nothing that it says is used.
             None if snapshot.is_some() && known[0].handed_over_at == snapshot => Ok(known[0].clone()),
-            None => Lease::read(&self.bucket, self.shard, Epoch(number)).await,
+            None => Lease::read_served(&self.bucket, self.shard, Epoch(number)).await,
         };
         let leases = try_join_all((first..=epoch.0).map(lease)).await?;
         self.expect_snapshot(snapshot, leases.iter().map(|lease| lease.handed_over_at))?;

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
 use futures::future::join_all;
-use host::{Host, Set};
+use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -33,6 +33,31 @@ const MERGE: usize = 4;
 const TOP_LEVEL: u8 = 2;
 /// A sweep takes five LISTs, and an erasure may take two hours.
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
+
+/// A segment is late if its upload takes longer than this, and a second more for each [`SLOWEST_UPLOAD`] bytes.
+const LATE: Duration = Duration::from_millis(500);
+const SLOWEST_UPLOAD: f64 = 4e6;
+/// For how long we then avoid its prefix.
+const AVOID_FOR: Duration = Duration::from_secs(60);
+
+/// Until when to avoid each of our segments' prefixes. One may lie on a slow server of the bucket, where a segment would
+/// hold up the next, slow the logs that cannot leave that server, and later be slow for a successor to read.
+#[derive(Default)]
+struct Avoided([Instant; keys::SEGMENT_PREFIXES as usize]);
+
+impl Avoided {
+    /// The first id from `random` on whose prefix is not avoided, if there is one.
+    fn id(&self, random: u64, now: Instant) -> u64 {
+        let mut ids = (0..keys::SEGMENT_PREFIXES).map(|step| random.wrapping_add(step));
+        ids.find(|id| self.0[(id % keys::SEGMENT_PREFIXES) as usize] <= now).unwrap_or(random)
+    }
+
+    fn note_upload(&mut self, id: u64, bytes: usize, began: Instant, now: Instant) {
+        if now - began > LATE + Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD) {
+            self.0[(id % keys::SEGMENT_PREFIXES) as usize] = now + AVOID_FOR;
+        }
+    }
+}
 
 struct Segment {
     name: SegmentName,
@@ -77,7 +102,7 @@ impl Compactor {
     }
 
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
-        let writer = self.log.writer();
+        let (writer, mut avoided) = (self.log.writer(), Avoided::default());
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
         let mut sweep_at = self.host.now() + SWEEP_EVERY;
         loop {
@@ -97,7 +122,7 @@ impl Compactor {
             let position = batches.last().map_or(point.position, |last| last.position.next());
             assert_eq!(position.0, point.position.0 + batches.len() as u64, "truncation would skip a batch");
             assert!(position <= self.log.durable_below(), "truncation would pass the durable prefix");
-            let (id, all) = (self.host.random(), self.holdings.lock().clone());
+            let (id, all) = (avoided.id(self.host.random(), self.host.now()), self.holdings.lock().clone());
             let work = move || {
                 let compacted = compact(segments, batches, &aborted, &all, id, bytes);
                 let held = Vec::from_iter(all.keys());
@@ -112,7 +137,9 @@ impl Compactor {
                 continue;
             }
             if let Some(body) = upload {
+                let (bytes, began) = (body.len(), self.host.now());
                 self.bucket.put(&keys::segment(writer, id), body).await;
+                avoided.note_upload(id, bytes, began, self.host.now());
             }
 
             let next = TruncationPoint {

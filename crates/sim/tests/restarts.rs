@@ -1,0 +1,225 @@
+//! What keeps the outage short when every node restarts, once or again and again, or when a server of the bucket is slow.
+
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
+
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
+use lab::bucket::Capacity;
+use node::NodeId;
+use sim::{Cluster, Effect, Halt, Requests, Setup, Story, Verb};
+
+type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Three nodes with default settings and plenty of memory.
+fn prepare(setup: &mut Setup) {
+    (Story::named("an_owner_is_killed").unwrap().prepare)(setup);
+    (setup.cache_bytes, setup.memory_bytes, setup.work_is_free) = (64 << 20, 1 << 30, true);
+}
+
+fn with_early_snapshots(setup: &mut Setup) {
+    prepare(setup);
+    setup.node.snapshot_after = 20 * SECOND;
+}
+
+fn holds(prepare: fn(&mut Setup), seeds: u64, play: Play) {
+    for seed in 0..seeds {
+        let report = Story { name: "a_restart", prepare, play }.run(seed);
+        report.result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+fn expect(holds: bool, otherwise: String) -> Result<(), Halt> {
+    holds.then_some(()).ok_or(Halt::Wrong(otherwise))
+}
+
+async fn ask(cluster: &Cluster, sql: &str) -> Result<(), Halt> {
+    let is_done = async || async { cluster.log_in(0).await?.query(sql).await }.await.is_ok();
+    expect(cluster.until(20 * SECOND, is_done).await, format!("no answer to {sql}"))
+}
+
+/// Gives a new database a table of so many `rows`, with 16 bytes in each that do not compress.
+async fn create(cluster: &Cluster, name: &str, rows: u32) -> Result<(), Halt> {
+    ask(cluster, &format!("CREATE DATABASE {name}")).await?;
+    let rows = format!("SELECT id, md5(id::text) AS note FROM generate_series(1, {rows}) id");
+    ask(cluster, &format!("CREATE TABLE {name}.notes AS {rows}")).await
+}
+
+async fn restart_all(cluster: &Cluster) {
+    cluster.machines().for_each(|node| cluster.kill(node));
+    join_all(cluster.machines().map(|node| cluster.join(node))).await;
+}
+
+/// One query in four is for a database that is still closed, and the link opens about 40 of those a second. If the
+/// whole pool stood in that queue, each would wait 6 s, and be refused after 4.
+#[test]
+fn a_pool_of_connections_does_not_all_queue_for_takeovers() {
+    const DATABASES: u32 = 900;
+    const POOL: usize = 240;
+    holds(prepare, 2, |cluster| {
+        Box::pin(async move {
+            let names = Vec::from_iter((0..DATABASES).map(|it| format!("m{it}")));
+            for names in names.chunks(100) {
+                try_join_all(names.iter().map(|name| create(cluster, name, 150))).await?;
+            }
+            cluster.sleep(5 * SECOND).await;
+            restart_all(cluster).await;
+            cluster.bucket.link.resize(Capacity { bandwidth: Some(480_000), ..Capacity::default() });
+
+            let (began, asked, refused) = (cluster.world.now(), Cell::new(0), Cell::new(0));
+            let client = async |number: usize| {
+                let mut connection = cluster.log_in(number % 3).await.map_err(|_| Halt::Astray)?;
+                while asked.get() + 1 < DATABASES {
+                    let is_cold = cluster.dice.chance(0.25);
+                    asked.set(asked.get() + u32::from(is_cold));
+                    let sql =
+                        format!("SELECT count(*) FROM m{}.notes", if is_cold { asked.get() } else { 0 });
+                    let is_refused = connection.query(&sql).await.is_err();
+                    refused.set(refused.get() + u32::from(is_refused));
+                }
+                Ok::<_, Halt>(())
+            };
+            try_join_all((0..POOL).map(client)).await?;
+            let (took, refused) = (cluster.world.now() - began, refused.get());
+            cluster.bucket.link.resize(Capacity::default());
+            expect(
+                refused < DATABASES / 20 && took < 25 * SECOND,
+                format!("{refused} were refused, in {took:?}"),
+            )
+        })
+    });
+}
+
+/// A snapshot is due 10 to 30 s after a change, and no node lives for 10.
+#[test]
+fn a_restart_does_not_put_a_snapshot_off() {
+    holds(with_early_snapshots, 10, |cluster| {
+        Box::pin(async move {
+            create(cluster, "m", 10).await?;
+            for _ in 0..5 {
+                restart_all(cluster).await;
+                ask(cluster, "SELECT count(*) FROM m.notes").await?;
+                cluster.sleep(8 * SECOND).await;
+            }
+            expect(!cluster.bucket.keys("/m/image/").is_empty(), "its changes are still in a log".into())
+        })
+    });
+}
+
+/// The first client comes before the dead node's log is sealed, so nothing predicts the manifest, and it is listed.
+#[test]
+fn a_takeover_that_lists_its_manifest_reads_only_the_head() {
+    holds(with_early_snapshots, 10, |cluster| {
+        Box::pin(async move {
+            create(cluster, "m", 100).await?;
+            for _ in 0..40 {
+                ask(cluster, "UPDATE m.notes SET note = md5(note)").await?;
+            }
+            cluster.sleep(40 * SECOND).await;
+            let logs = Requests { about: "/truncation/", ..Requests::default() };
+            let _slow = cluster.bucket.impairments.add(logs, Effect::Delay(SECOND / 2));
+            let before = cluster.bucket.bytes_read();
+            restart_all(cluster).await;
+            ask(cluster, "SELECT count(*) FROM m.notes").await?;
+            let read = cluster.bucket.bytes_read() - before;
+            expect(read < 48 << 10, format!("it read {read} bytes"))
+        })
+    });
+}
+
+/// Each of those epochs has a witness, which says all that its lease does.
+#[test]
+fn a_takeover_reads_no_lease_of_the_epochs_that_it_replays() {
+    holds(prepare, 10, |cluster| {
+        Box::pin(async move {
+            create(cluster, "m", 10).await?;
+            let leases_read = || cluster.bucket.census().get(&(Verb::Get, "/lease/")).copied().unwrap_or(0);
+            let mut read = 0;
+            for _ in 0..4 {
+                cluster.sleep(5 * SECOND).await;
+                restart_all(cluster).await;
+                cluster.sleep(5 * SECOND).await;
+                let before = leases_read();
+                ask(cluster, "UPDATE m.notes SET id = id + 1").await?;
+                read = leases_read() - before;
+            }
+            // Our own claim may be read back, if it was hedged.
+            expect(read < 3, format!("it read {read} leases"))
+        })
+    });
+}
+
+/// Eight nodes come back on their old disks, a quarter of a second apart. Each log takes seconds to read.
+#[test]
+fn nodes_that_start_one_after_another_read_each_log_once() {
+    let eight = |setup: &mut Setup| {
+        prepare(setup);
+        (setup.running, setup.shape.nodes, setup.shape.databases) = (8, 8, 24);
+    };
+    holds(eight, 10, |cluster| {
+        Box::pin(async move {
+            cluster.workload.start();
+            cluster.sleep(5 * SECOND).await;
+            let statuses = Vec::from_iter(cluster.machines().filter_map(|node| cluster.status(node)));
+            cluster.machines().for_each(|node| cluster.kill(node));
+            let delay = |about, reads| {
+                let requests = Requests { about, reads: Some(reads), ..Requests::default() };
+                cluster.bucket.impairments.add(requests, Effect::Delay(SECOND / 2 * u32::from(reads)))
+            };
+            let _slow = delay("/log/", true);
+            // Whoever has read a log stores its tail as a segment.
+            let tails =
+                statuses.iter().map(|it| delay(format!("/segment/{}/", it.incarnation).leak(), false));
+            let tails = Vec::from_iter(tails);
+            for (node, status) in statuses.iter().enumerate() {
+                cluster.start_as(node, NodeId::parse(&status.id).ok_or(Halt::Astray)?);
+                cluster.sleep(SECOND / 4).await;
+            }
+            cluster.sleep(10 * SECOND).await;
+            let read: usize = tails.iter().map(|it| it.hits()).sum();
+            expect(read <= 12, format!("eight logs were read {read} times"))
+        })
+    });
+}
+
+/// A log's segments are spread over four prefixes, so about a quarter of them would go to this one.
+#[test]
+fn segments_avoid_a_slow_server() {
+    holds(prepare, 10, |cluster| {
+        Box::pin(async move {
+            cluster.workload.start();
+            cluster.sleep(5 * SECOND).await;
+            let key = cluster.bucket.keys("/segment/").pop().ok_or(Halt::Astray)?;
+            let about = &*key[..key.rfind('/').ok_or(Halt::Astray)?].to_owned().leak();
+            let uploads = Requests { about, reads: Some(false), least_bytes: 1, ..Requests::default() };
+            let _slow = cluster.bucket.impairments.add(uploads, Effect::Delay(SECOND * 4 / 5));
+            let mut stored = BTreeSet::from_iter(cluster.bucket.keys(about));
+            let before = stored.len();
+            for _ in 0..55 {
+                cluster.sleep(SECOND).await;
+                stored.extend(cluster.bucket.keys(about));
+            }
+            // One shows that it is slow, and another may have been on its way.
+            let more = stored.len() - before;
+            expect(more <= 2, format!("{more} more segments went to the slow server"))
+        })
+    });
+}
+
+/// No peer does better at that log's keys, so its node is not replaced, though a log elsewhere would be prompt.
+#[test]
+fn databases_leave_a_log_that_is_on_a_slow_server() {
+    holds(Story::named("one_nodes_bucket_is_slow").unwrap().prepare, 40, |cluster| {
+        Box::pin(async move {
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            let incarnation = cluster.status(owner).ok_or(Halt::Astray)?.incarnation;
+            let log = Requests { about: format!("/log/{incarnation}/").leak(), ..Requests::default() };
+            let _slow = cluster.bucket.impairments.add(log, Effect::Delay(Duration::from_secs(11)));
+            let serves = async || cluster.serves((owner + 1) % 3, 0).await;
+            cluster.workload.start();
+            cluster.sleep(Duration::from_secs(8)).await;
+            let is_back = cluster.until(Duration::from_secs(30), serves).await;
+            is_back.then_some(()).ok_or(Halt::Wrong("its log stays on the slow server".into()))
+        })
+    });
+}

@@ -1,0 +1,17 @@
+# A log on a slow server kept its databases out
+
+**How it showed.** With 11 s added to every request for one node's log, whoever sent it, that node's databases were out for as long as the fault lasted.
+
+**The cause.** A node is replaced only by a peer that does better at the same request, and none did. Replacing it would not have kept promise 5 either: sealing the log takes a listing and one or two
+rounds of creates on that same server, one after another.
+
+**The fix.** The node is alive, so it hands its databases over, and nobody needs its log. That costs one slow write, for the entries that are on their way. It does so when its log is 5 s behind, a small write
+beside the log takes over 5 s too, and one elsewhere is prompt. The handover is the usual one, but for how long it waits for the shard to settle, so no safety rule changes. After the first that succeeds the node is
+cordoned, until eight writes in a row beside its log are prompt. It keeps its lease. It does not begin if that would cordon over half of the nodes. See `Placement::flee_slow_log`.
+
+**The test.** `databases_leave_a_log_that_is_on_a_slow_server`, which was expected to fail before.
+
+**What it costs.** A snapshot and two moves for each of the node's databases, even if the server recovers just after the 10 s that it takes to decide.
+
+**What it does not cover.** A server that never answers, since an entry that may still land cannot be given up without a seal. One that takes much over 11 s, since the last entries may need two writes in a row.
+And one that is slow by less than 5 s: its log stays, and serves slowly.
