@@ -19,3 +19,4 @@ Statements of under 8 KiB are not spaced, whatever they change, so memory is sti
 
 **A fault of the test.** In seed 31704 a bulk writer got 57014. Its node's clock had run at fifteen times the speed for 55 of the statement's 60 s, and a jump cost it the other five, as documented. The recorded clients were already
 excused for a timeout that had wholly passed on their node's clock. Now the bulk writers are too, and for both, a jump counts for up to 5 s.
+A second reader found that sound.

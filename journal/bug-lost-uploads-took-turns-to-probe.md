@@ -7,6 +7,6 @@ manifest took that turn, and its answer says nothing of uploads twenty times its
 
 **The fix.** A copy of a transfer that is answered promptly gives its turn back, so the next probe goes at once. That can cost one more copy for each that has won.
 
-**The test.** `lost_uploads_of_several_sizes_do_not_each_wait_for_a_turn_to_probe`.
+**The test.** `lost_uploads_of_several_sizes_do_not_each_wait_for_a_turn_to_probe`. Three uploads end after 6 s, or after 11 s without the fix.
 
 **Left as it is.** A judge begins new trials at each report of a stall, though its earlier ones have not ended. On this link of 2 MB/s they slowed each connection to 70 kB/s. One at a time would spare the link, but a lost trial would then delay a verdict.

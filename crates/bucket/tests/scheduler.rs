@@ -441,11 +441,12 @@ async fn a_log_is_prompt_as_soon_as_a_stall_has_ended() {
 
 #[tokio::test(start_paused = true)]
 async fn lost_uploads_of_several_sizes_do_not_each_wait_for_a_turn_to_probe() {
-    let (host, bucket, _) = finite(Link { losses: 3, ..Link::default() });
+    let (host, bucket, _) = finite(Link { losses: 4, ..Link::default() });
     let bucket = bucket.for_class(Class::Bulk);
     let puts = [16 << 10, 128 << 10, MEGABYTE].map(|bytes| bucket.put("unlucky", vec![0; bytes].into()));
     let took = timed(&host, join_all(puts)).await;
-    assert!(took < 3 * SECOND, "{took:?}");
+    // The first probe is lost too, and the second has its turn after six seconds.
+    assert!(took < 7 * SECOND, "{took:?}");
 }
 
 #[tokio::test(start_paused = true)]
