@@ -209,6 +209,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md)
 - [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md)
 - [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md)
+- [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md)
 - [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md)
 - [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md)
 - [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md)

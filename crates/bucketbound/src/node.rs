@@ -18,6 +18,8 @@ use crate::{allocator, audit::Keeper, http, location::Location, process::stop_si
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
+/// A cache disk that takes longer than this over one small file counts as hung.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// A node whose heartbeat stands still for this long has lost its lease.
 const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(15);
 /// For logins, monitors, peers and the bucket together.
@@ -130,7 +132,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let key = adopt(&host, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let config = Config {
-        id: node_id(args.cache_dir.as_deref(), &advertise),
+        id: node_id(args.cache_dir.clone(), &advertise).await,
         advertise,
         memory_bytes: args.memory as usize,
         disk_cache: args.cache_dir.map(|dir| (dir, args.cache_size)),
@@ -172,19 +174,31 @@ where
 }
 
 /// The id is kept with the cache, so that a disk's databases follow it to a new address. Like the rest of
-/// the folder, the file may be lost or damaged at no cost but time.
-fn node_id(cache_dir: Option<&Path>, address: &str) -> NodeId {
-    let Some(dir) = cache_dir else { return NodeId::of_address(address) };
+/// the folder, the file may be lost, damaged or out of reach at no cost but time.
+async fn node_id(cache_dir: Option<PathBuf>, address: &str) -> NodeId {
+    let by_address = NodeId::of_address(address);
+    let Some(dir) = cache_dir else { return by_address };
+    let (found, kept) = tokio::sync::oneshot::channel();
+    // Not one of the runtime's threads: it waits for those when the node stops, and this one may never end.
+    std::thread::spawn(move || found.send(keep_id(&dir, by_address)));
+    let Ok(Ok(id)) = tokio::time::timeout(DISK_PATIENCE, kept).await else {
+        tracing::warn!("the cache disk does not answer, so the node takes its id from its address");
+        return by_address;
+    };
+    id
+}
+
+/// The id that the folder has, which is `new` if it had none.
+fn keep_id(dir: &Path, new: NodeId) -> NodeId {
     let file = dir.join("node-id");
     let kept = std::fs::read_to_string(&file).ok().and_then(|text| NodeId::parse(text.trim()));
     kept.unwrap_or_else(|| {
-        let id = NodeId::of_address(address);
         if let Err(error) =
-            std::fs::create_dir_all(dir).and_then(|()| std::fs::write(&file, format!("{id}\n")))
+            std::fs::create_dir_all(dir).and_then(|()| std::fs::write(&file, format!("{new}\n")))
         {
             tracing::warn!(%error, file = %file.display(), "cannot keep the node's id");
         }
-        id
+        new
     })
 }
 

@@ -243,6 +243,18 @@ async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> R
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_cache_disk_hangs_before_the_node_starts() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, cache) = (stocked(&dir.path().join("cluster")).await?, dir.path().join("cache"));
+    let folder = cache.to_str().unwrap();
+    // Whoever opens a pipe that has no other end waits for ever.
+    let prelude = format!("mkdir '{folder}' && mkfifo '{folder}/node-id'");
+    let guest = Guest::start(&cluster, &prelude, &["--cache-dir", folder], Stdio::null()).await?;
+    assert_eq!(guest.ask(SUM).await?, RIGHT_SUM);
+    guest.stops_in_good_order().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_cache_folder_cannot_be_made_or_cannot_grow() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (cluster, cache) = (stocked(&dir.path().join("cluster")).await?, dir.path().join("cache"));
