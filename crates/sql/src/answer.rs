@@ -48,11 +48,22 @@ pub struct Column {
     pub oid: u32,
     /// PostgreSQL's `atttypmod`, or -1.
     pub modifier: i32,
+    /// Set by the session, if its client knows the type by a [moved](crate::oids) oid.
+    #[serde(skip)]
+    pub moved_oid: Option<u32>,
 }
 
 impl Column {
     /// PostgreSQL's words for a prepared statement whose columns are no longer those described.
     pub const CHANGED: &str = "cached plan must not change result type";
+
+    pub fn new(name: &str, oid: u32, modifier: i32) -> Self {
+        Self { name: name.into(), oid, modifier, moved_oid: None }
+    }
+
+    pub fn shown_oid(&self) -> u32 {
+        self.moved_oid.unwrap_or(self.oid)
+    }
 
     /// Tells result types apart, on any node.
     pub fn fingerprint(columns: &[Column]) -> u64 {
@@ -278,7 +289,9 @@ impl Answer {
                         if let values::Type::Composite(_) = ty {
                             return crate::syntax::refuse("the binary form of a composite value");
                         }
-                        ty.write_binary(&ty.read_text(text, &Default::default())?, &mut bytes);
+                        let value = ty.read_text(text, &Default::default())?;
+                        // An array's oid follows its element's.
+                        crate::oids::write_binary(ty, &value, &mut bytes, |_| column.shown_oid() - 1);
                     }
                     _ => bytes.extend(text.unwrap_or_default()),
                 }

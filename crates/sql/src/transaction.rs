@@ -11,7 +11,7 @@ use crate::{
     advisory,
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
-    naming,
+    naming, oids,
     plan::{HiddenCatalogs, Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
@@ -46,7 +46,8 @@ impl<'a> Transaction<'a> {
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
-        self.caches.plan(&self.schema, statement)
+        let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
+        self.caches.plan(&self.schema, own.as_ref().unwrap_or(statement))
     }
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {

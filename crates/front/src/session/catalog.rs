@@ -91,9 +91,7 @@ impl<B: Backend> Session<'_, B> {
                     statement.naming.session.iter_mut().for_each(|session| session.oids.push(oid));
                     (oid, self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed)))
                 }
-                Oid::Counted(oid) => {
-                    (oid, self.origins.of_counted(oid, query.names.lists_types).or(found.as_ref()))
-                }
+                Oid::Counted(oid) => (oid, found.as_ref()),
             };
             let name = name.cloned().ok_or_else(|| oids::homeless(number))?;
             if found.is_none() && self.is_visible(&name, &routed).await? {

@@ -24,7 +24,7 @@ use crate::{
 const MAX_ROW_BYTES: usize = UNCOUNTED_BYTES;
 
 pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
-    let column = |name: &str, ty: Type| Column { name: name.into(), oid: ty.oid(), modifier: -1 };
+    let column = |name: &str, ty: Type| Column::new(name, ty.oid(), -1);
     let of_call = |call: &Call| match call.function {
         SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, Type::Text),
         SessionFunction::CurrentDatabase => column(&call.label, Type::Name),
@@ -193,7 +193,6 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn reset_all(&mut self) -> Result<()> {
-        self.origins.forget_counted();
         self.settings.change(false, |settings| {
             settings.clone_from(&self.initial);
             Ok(())

@@ -275,16 +275,16 @@ impl<B: Backend> Session<'_, B> {
         query: &Query,
     ) -> Result<Description> {
         let statement = self.statement_to_describe(prepared, query);
-        let described = self.describe_statement(database.clone(), statement).await?;
-        if let Some(database) = &database {
-            self.origins.note_types(database, described.columns.as_deref(), &described.parameters);
-        }
-        database.into_iter().for_each(|database| _ = prepared.first_database.set(database));
+        let mut described = self.describe_statement(database.clone(), statement).await?;
+        database.iter().for_each(|database| _ = prepared.first_database.set(database.clone()));
         prepared.fix_types(
             described.parameters[..].into(),
             described.columns.as_deref(),
             described.may_be_outdated,
         );
+        if let Some(database) = database.filter(|_| !self.sees_schemas()) {
+            self.origins.show_description(&database, &mut described);
+        }
         Ok(described)
     }
 

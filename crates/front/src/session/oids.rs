@@ -1,97 +1,69 @@
 //! Which database an oid is from, for a client of `postgres`. [`sql::oids`] says how they are numbered.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
-use sql::{
-    Answer, Argument, Column, Formats, Source,
-    oids::{self, Oid},
-};
+use sql::{Column, Description, oids};
 
 /// A pooled connection may meet every merchant. Beyond these bounds, more oids are refused.
 const MAX_DATABASES: usize = 64;
-const MAX_COUNTED: usize = 1024;
+const MAX_TYPES: usize = 256;
 /// Two databases whose moved ids begin this close together may well have the same ones.
-const TOO_CLOSE: u32 = 1 << 12;
+const TOO_CLOSE: u32 = oids::STRIDE << 12;
 
-/// Each transaction keeps a copy, so the large parts are shared.
+/// Each transaction keeps a copy, so the parts are shared.
 #[derive(Clone, Default)]
 pub struct Origins {
     /// Those whose catalogs have been read, the latest last.
     databases: Arc<VecDeque<Arc<str>>>,
-    counted: Arc<BTreeMap<u32, Giver>>,
-    /// Once that is full, it stands for all other numbers.
-    overflow: Option<Giver>,
+    /// The types that the client has been told of, and that its driver may look up, the latest last.
+    types: Arc<VecDeque<(u32, Arc<str>)>>,
 }
 
-/// The database that gave a number last.
-#[derive(Clone)]
-struct Giver {
-    database: Arc<str>,
-    /// Another has given it before.
-    is_contested: bool,
-    /// It gave it as the type of a column or a parameter.
-    has_described: bool,
+/// Makes `item` the last of at most `most`.
+fn note<T: Clone + PartialEq>(latest: &mut Arc<VecDeque<T>>, item: T, most: usize) {
+    if latest.back() != Some(&item) {
+        let latest = Arc::make_mut(latest);
+        latest.retain(|own| *own != item);
+        latest.push_back(item);
+        latest.drain(..latest.len().saturating_sub(most));
+    }
 }
 
 impl Origins {
     pub fn note_catalog(&mut self, database: &Arc<str>) {
-        let databases = Arc::make_mut(&mut self.databases);
-        databases.retain(|own| own != database);
-        databases.push_back(database.clone());
-        databases.drain(..databases.len().saturating_sub(MAX_DATABASES));
+        note(&mut self.databases, database.clone(), MAX_DATABASES);
     }
 
-    fn note(&mut self, oid: u32, database: &Arc<str>, describes: bool) {
-        let first = || Giver { database: database.clone(), is_contested: false, has_described: false };
-        let giver = match self.counted.len() < MAX_COUNTED || self.counted.contains_key(&oid) {
-            true => Arc::make_mut(&mut self.counted).entry(oid).or_insert_with(first),
-            false => self.overflow.get_or_insert_with(first),
-        };
-        if giver.database != *database {
-            *giver = Giver { is_contested: true, ..first() };
-        }
-        giver.has_described |= describes;
+    fn show_type(&mut self, database: &Arc<str>, oid: u32) -> Option<u32> {
+        oids::of_type(oid, database)
+            .inspect(|&moved| note(&mut self.types, (moved, database.clone()), MAX_TYPES))
     }
 
-    pub fn note_types(&mut self, database: &Arc<str>, columns: Option<&[Column]>, parameters: &[u32]) {
-        let types = columns.into_iter().flatten().map(|column| column.oid).chain(parameters.iter().copied());
-        for oid in types.filter(|&oid| Oid::of(oid.into()) == Some(Oid::Counted(oid))) {
-            self.note(oid, database, true);
-        }
-    }
-
-    /// For a catalog query's rows, where any number may be an oid.
-    pub fn note_rows(&mut self, database: &Arc<str>, answer: &Answer, formats: &Formats) {
-        for row in answer.rows() {
-            for (at, (bytes, column)) in
-                row.fields().zip(answer.columns.iter().flat_map(|it| &**it)).enumerate()
-            {
-                let field = Argument { source: Source::Parameter(formats.of(at)), oid: column.oid, bytes };
-                for oid in field.oids() {
-                    if let Oid::Counted(oid) = oid {
-                        self.note(oid, database, false);
-                    }
-                }
+    /// Gives the types of a database's own the oids that the client knows them by.
+    pub fn show_columns(&mut self, database: &Arc<str>, columns: &mut Option<Arc<[Column]>>) {
+        let is_own = |column: &Column| oids::of_type(column.oid, database).is_some();
+        if let Some(columns) = columns.as_mut().filter(|columns| columns.iter().any(is_own)) {
+            for column in Arc::make_mut(columns) {
+                column.moved_oid = self.show_type(database, column.oid);
             }
         }
     }
 
-    /// For a connection that goes back to its pool.
-    pub fn forget_counted(&mut self) {
-        (self.counted, self.overflow) = Default::default();
-    }
-
-    /// The one database that gave it. But a driver looks a result's type up in `pg_type`, and means the latest.
-    pub fn of_counted(&self, oid: u32, reads_types: bool) -> Option<&Arc<str>> {
-        let giver = self.counted.get(&oid).or(self.overflow.as_ref())?;
-        (!giver.is_contested || (giver.has_described && reads_types)).then_some(&giver.database)
+    pub fn show_description(&mut self, database: &Arc<str>, description: &mut Description) {
+        self.show_columns(database, &mut description.columns);
+        for oid in &mut description.parameters {
+            *oid = self.show_type(database, *oid).unwrap_or(*oid);
+        }
     }
 
     /// The only database that it can be from, among those and the one `at_hand`. Its owner checks that it is.
     pub fn of_moved<'a>(&'a self, oid: u32, at_hand: &'a Arc<str>) -> Option<&'a Arc<str>> {
+        // A driver goes on from an array to its element, which is counted from the same id.
+        let mut givers =
+            self.types.iter().filter(|it| it.0 / oids::STRIDE == oid / oids::STRIDE).map(|it| &it.1);
+        if let Some(giver) = givers.next() {
+            return givers.all(|other| other == giver).then_some(giver);
+        }
         let below = |name: &'a Arc<str>| Some((oid.checked_sub(oids::origin(name))?, name));
         let candidates = || self.databases.iter().chain([at_hand]).filter_map(below);
         let (distance, nearest) = candidates().min()?;

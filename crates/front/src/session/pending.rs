@@ -80,8 +80,6 @@ struct Gap {
     mark: Mark,
     writes: bool,
     database: Arc<str>,
-    /// It reads catalogs for a client of `postgres`.
-    may_give_oids: bool,
 }
 
 /// Statements that go to the backend together.
@@ -235,10 +233,9 @@ impl<B: Backend> Session<'_, B> {
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
-        let (database, naming) = (routed.database.clone(), &routed.statement.naming);
-        let may_give_oids = !writes && naming.session.is_some() && !naming.sees_schemas;
+        let database = routed.database.clone();
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes, database, may_give_oids });
+        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes, database });
         Ok(timeout)
     }
 
@@ -252,7 +249,7 @@ impl<B: Backend> Session<'_, B> {
         for gap in gaps {
             self.replies.extend_from(&ran_ahead, copied..gap.at - first);
             copied = gap.at - first;
-            let Some(answer) = answers.next() else {
+            let Some(mut answer) = answers.next() else {
                 let error = outcome.error.unwrap_or_else(|| {
                     SqlError::new(SqlState::OUTCOME_UNKNOWN, "a database's owner left a statement unanswered")
                 });
@@ -270,11 +267,8 @@ impl<B: Backend> Session<'_, B> {
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
-            self.origins.note_types(&gap.database, answer.columns.as_deref(), &answer.parameters);
-            if gap.may_give_oids {
-                let formats =
-                    if let Reply::Rows { formats, .. } = &gap.reply { formats } else { &super::TEXT };
-                self.origins.note_rows(&gap.database, &answer, formats);
+            if !self.sees_schemas() {
+                self.origins.show_columns(&gap.database, &mut answer.columns);
             }
             self.answer(gap.reply, answer);
         }

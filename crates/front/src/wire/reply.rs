@@ -163,7 +163,7 @@ impl Replies {
                 put_text(body, &column.name);
                 // The table and column that it came from: none.
                 body.put_slice(&[0; 6]);
-                body.put_u32(column.oid);
+                body.put_u32(column.shown_oid());
                 body.put_i16(Type::from_oid(column.oid).map_or(-1, Type::length));
                 body.put_i32(column.modifier);
                 body.put_u16((formats.of(index) == Format::Binary).into());

@@ -1,6 +1,9 @@
 //! That a name reaches the merchant it stands for, or none.
 
-use tokio_postgres::Client;
+use tokio_postgres::{
+    Client,
+    types::{FromSql, IsNull, Kind, ToSql, Type, to_sql_checked},
+};
 
 use crate::roles::{ask, log_in, platform};
 
@@ -289,37 +292,97 @@ async fn an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used() {
     check(&log_in(&server, "postgres", "secret", "postgres").await.unwrap(), &steps).await;
 }
 
-const ENUMS: &str = "CREATE TYPE mine.e AS ENUM ('ours'); CREATE TYPE theirs.e AS ENUM ('others')";
+const TYPES: &str = "CREATE TYPE @.e AS ENUM ('@'); CREATE DOMAIN @.d AS int; CREATE TYPE @.c AS (a int); \
+                     CREATE TABLE @.typed (e @.e, d @.d, l @.e[]); \
+                     CREATE FUNCTION @.f(@.e) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+
+async fn define_types(pool: &Client) {
+    check(pool, &[(&TYPES.replace('@', "mine"), ""), (&TYPES.replace('@', "theirs"), "")]).await;
+}
 
 #[tokio::test]
-async fn the_oid_of_a_type_is_read_in_the_database_that_gave_it() {
-    let (_server, pool) = platform().await;
-    check(&pool, &[(ENUMS, "")]).await;
-    let oid = ask(&pool, "SET search_path = mine; SELECT 'e'::regtype::oid").await;
-    let labels = format!("SELECT enumlabel FROM pg_enum WHERE enumtypid = {oid}");
+async fn the_oid_of_a_type_means_one_merchants_wherever_it_was_learnt() {
+    let (server, pool) = platform().await;
+    define_types(&pool).await;
+    for name in ["e", "e[]", "d", "c", "typed"] {
+        let oid = ask(&pool, &format!("SET search_path = mine; SELECT '{name}'::regtype::oid")).await;
+        let home = format!("SELECT typnamespace::regnamespace FROM pg_type WHERE oid = {oid}");
+        let theirs = format!("SET search_path = theirs; SELECT '{name}'::regtype::oid, NULL::e");
+        assert!(!ask(&pool, &theirs).await.contains(&oid), "{name}");
+        check(&pool, &[(&home, "mine"), (&format!("SELECT {oid}::regtype"), &format!("mine.{name}"))]).await;
+        let other = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+        ask(&other, &theirs).await;
+        check(&other, &[(&home, REFUSED), ("SET search_path = mine", ""), (&home, "mine")]).await;
+    }
     let steps = [
-        ("SELECT a FROM theirs.t", "7"),
-        (&*labels, "ours"),
-        ("SET search_path = theirs; SELECT 'e'::regtype::oid", &oid),
-        (&labels, REFUSED),
-        ("SELECT 'others'::theirs.e", "others"),
-        ("SELECT count(*) FROM mine.t", "0"),
-        (&labels, REFUSED),
-        (&format!("SELECT typnamespace::regnamespace FROM pg_type WHERE oid = {oid}"), "theirs"),
+        ("SET search_path = mine", ""),
+        ("SELECT enumlabel FROM pg_enum WHERE enumtypid = 'e'::regtype", "mine"),
+        ("SELECT typname FROM pg_type WHERE oid = pg_typeof(NULL::e[])", "_e"),
+        ("SELECT typname FROM pg_type WHERE oid = pg_typeof(1::d)", "d"),
+        ("SELECT typname FROM pg_type t, pg_proc WHERE t.oid = proargtypes[0] AND proname = 'f'", "e"),
+        (
+            "SELECT format_type(atttypid, -1) FROM pg_attribute WHERE attrelid = 'typed'::regclass AND attnum > 0 ORDER BY attnum",
+            "e,d,e[]",
+        ),
+        ("CREATE VIEW v AS SELECT typname FROM pg_type WHERE oid = 'e'::regtype; TABLE v", "e"),
     ];
     check(&pool, &steps).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the type was looked up in another database")]
-async fn known_bug_an_oid_of_a_type_is_misread_after_a_result_with_another_merchants_type() {
+async fn a_driver_finds_each_merchants_own_type_and_its_statements_follow_the_path() {
     let (_server, pool) = platform().await;
-    check(&pool, &[(ENUMS, "")]).await;
-    let oid = ask(&pool, "SET search_path = mine; SELECT 'e'::regtype::oid").await;
-    check(&pool, &[("SELECT 'others'::theirs.e", "others")]).await;
-    let found =
-        ask(&pool, &format!("SELECT typnamespace::regnamespace FROM pg_type WHERE oid = {oid}")).await;
-    assert_ne!(found, "theirs", "the type was looked up in another database");
+    define_types(&pool).await;
+    let mut kinds = Vec::new();
+    for merchant in ["mine", "theirs"] {
+        let statement = pool.prepare(&format!("SELECT l FROM {merchant}.typed WHERE e = $1")).await.unwrap();
+        let (own, list) = (statement.params()[0].clone(), statement.columns()[0].type_());
+        assert_eq!((own.schema(), own.kind()), (merchant, &Kind::Enum(vec![merchant.into()])));
+        assert_eq!(list.kind(), &Kind::Array(own.clone()));
+        let row = pool.query_one(&format!("SELECT '{{{merchant}}}'::{merchant}.e[]"), &[]).await.unwrap();
+        assert_eq!(row.get::<_, Raw>(0).0[8..12], own.oid().to_be_bytes(), "the elements of a binary array");
+        kinds.push(own);
+    }
+    let declared = async |query| pool.prepare_typed(query, &kinds[..1]).await;
+    assert_eq!(declared("SELECT $1 FROM mine.typed").await.unwrap().columns()[0].type_(), &kinds[0]);
+    assert_eq!(declared("SELECT $1 FROM theirs.typed").await.unwrap_err().code().unwrap().code(), REFUSED);
+
+    check(&pool, &[("SET search_path = mine", "")]).await;
+    let insert = pool.prepare("INSERT INTO typed (l) VALUES ($1) RETURNING l::text, e").await.unwrap();
+    for merchant in ["mine", "theirs"] {
+        check(&pool, &[(&format!("SET search_path = {merchant}"), "")]).await;
+        let row = pool.query_one(&insert, &[&vec![Raw(merchant.into())]]).await.unwrap();
+        assert_eq!(row.get::<_, &str>(0), format!("{{{merchant}}}"));
+    }
+}
+
+/// A value of any type, in its binary form.
+#[derive(Debug)]
+struct Raw(Vec<u8>);
+
+type Failure = Box<dyn std::error::Error + Sync + Send>;
+
+impl FromSql<'_> for Raw {
+    fn from_sql(_: &Type, bytes: &[u8]) -> Result<Self, Failure> {
+        Ok(Self(bytes.into()))
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+impl ToSql for Raw {
+    fn to_sql(&self, _: &Type, out: &mut bytes::BytesMut) -> Result<IsNull, Failure> {
+        out.extend_from_slice(&self.0);
+        Ok(IsNull::No)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    to_sql_checked!();
 }
 
 #[tokio::test]

@@ -376,6 +376,16 @@ impl Binder<'_> {
         Some(Typed { volatility: Volatility::Stable, ..Typed::constant(i64::from(id).into(), Type::Oid) })
     }
 
+    /// The oid of a type, as the client knows it.
+    pub(super) fn regtype(&mut self, oid: catalog::Id) -> Result<Typed> {
+        let constant = |ty| Typed::constant(i64::from(oid).into(), ty);
+        let shown = match oid > catalog::FIRST_ID {
+            true => self.builtin("pg_oid_of_id", vec![constant(Type::Int8)])?,
+            false => constant(Type::Oid),
+        };
+        Ok(Typed { alias: Some(Alias::Type), ..shown })
+    }
+
     pub(super) fn cast_to_alias(&mut self, value: Typed, alias: Alias) -> Result<Typed> {
         if alias == Alias::Class
             && let Some(id) = self.named_relation(&value)
@@ -390,10 +400,7 @@ impl Binder<'_> {
             && syntax::own_type(&written).is_some()
             && let Ok(declared) = self.data_type(&written)
         {
-            return Ok(Typed {
-                alias: Some(alias),
-                ..Typed::constant(i64::from(declared.oid()).into(), Type::Oid)
-            });
+            return self.regtype(declared.oid());
         }
         // PostgreSQL looks a literal up at once, so a wrong name fails even if no row needs it.
         if let (Type::Unknown, Some(Direct::Constant(Value::Text(name))), None) =

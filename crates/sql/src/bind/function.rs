@@ -177,9 +177,7 @@ impl Binder<'_> {
         }
         match (name, &arguments[..]) {
             ("pg_typeof", [value]) => {
-                let oid = value.alias.and_then(Alias::oid).unwrap_or(value.declared().oid());
-                let oid =
-                    Typed { alias: Some(Alias::Type), ..Typed::constant(i64::from(oid).into(), Type::Oid) };
+                let oid = self.regtype(value.alias.and_then(Alias::oid).unwrap_or(value.declared().oid()))?;
                 // It is worked out all the same, for its errors, and for the rows that it groups or makes.
                 let sql = format!("iif({} IS NULL, {1}, {1})", value.sql, oid.sql);
                 Ok(if value.ty == Type::Unknown { oid } else { oid.moved_to(sql) })

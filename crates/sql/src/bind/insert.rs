@@ -136,11 +136,8 @@ impl<'a> Binder<'a> {
         let table = target.table;
         let targets = copied_columns(table, columns)?;
         self.parameters = targets.iter().map(|&at| table.columns[at].ty).collect();
-        let described = |column: &catalog::Column| Column {
-            name: column.name.as_str().into(),
-            oid: column.ty.oid(),
-            modifier: column.typmod.0,
-        };
+        let described =
+            |column: &catalog::Column| Column::new(&column.name, column.ty.oid(), column.typmod.0);
         self.copied = Some(targets.iter().map(|&at| described(&table.columns[at])).collect());
         let fields = targets.iter().enumerate().map(|(at, &target)| {
             let ty = table.columns[target].ty;

@@ -458,7 +458,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
     let &Tree::Explain(ref explained, runs) = &**tree else { return Ok(plan_with(binder, schema, tree)?.0) };
     binder.labelled = Some(Vec::new());
     let (mut plan, entries) = plan_with(binder, schema, explained)?;
-    let columns = [Column { name: "QUERY PLAN".into(), oid: Type::Text.oid(), modifier: -1 }];
+    let columns = [Column::new("QUERY PLAN", Type::Text.oid(), -1)];
     Ok(Plan {
         parameters: plan.parameters.clone(),
         pinned: std::mem::take(&mut plan.pinned),
@@ -507,10 +507,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         }
         *ty = Type::Text;
     }
-    let column = |field: &Field| Column {
-        name: field.name.as_str().into(),
-        oid: field.value.alias.and_then(Alias::oid).unwrap_or(field.value.ty.oid()),
-        modifier: field.value.typmod.0,
+    let column = |Field { name, value, .. }: &Field| {
+        Column::new(name, value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid()), value.typmod.0)
     };
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
     let plan = Plan {

@@ -23,7 +23,7 @@ pub use scan::scan;
 
 use self::{foreign::Unsettled, table::Changer};
 use crate::{
-    Answer, Format, Formats, Piece, Statement,
+    Answer, Format, Formats, Piece, Statement, oids,
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
@@ -209,7 +209,9 @@ impl<'a> Output<'a> {
                     (_, Format::Text) => {
                         length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
                     }
-                    (_, Format::Binary) => length_prefixed(buffer, |buffer| ty.write_binary(value, buffer)),
+                    (_, Format::Binary) => length_prefixed(buffer, |buffer| {
+                        oids::write_binary(*ty, value, buffer, |oid| context.moved(oid))
+                    }),
                 }
             }
         });

@@ -35,8 +35,6 @@ pub struct Names {
     pub system_tables: bool,
     /// It reads `pg_database`.
     pub lists_databases: bool,
-    /// It reads `pg_type`.
-    pub lists_types: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
     /// It reads `pg_settings`, or calls `current_setting`.
@@ -360,7 +358,6 @@ impl Walk {
 
     fn table(&mut self, table: &str, schema: Option<&str>, shadowed: bool) {
         self.names.lists_databases |= table == "pg_database";
-        self.names.lists_types |= table == "pg_type";
         self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";

@@ -84,7 +84,7 @@ impl Builtin {
         let arguments = context.with_own_ids(self.args, arguments)?;
         let mut result = (self.body)(context, &arguments)?;
         if self.result == Oid {
-            context.show_oid(&mut result, &context.unmoved());
+            context.show_oids(&mut result);
         }
         Ok(result)
     }

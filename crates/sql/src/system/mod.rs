@@ -12,7 +12,7 @@ mod information_schema;
 mod objects;
 mod pg_catalog;
 mod postgres;
-mod row_types;
+pub mod row_types;
 mod session;
 pub mod spell;
 mod table;

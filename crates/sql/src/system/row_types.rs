@@ -14,6 +14,11 @@ pub fn oid(relation: Relation) -> Option<Id> {
     matches!(relation, Relation::Table(_) | Relation::View(_)).then(|| relation.id() | ROW)
 }
 
+/// That of the rows of the relation with this id, and that of their arrays.
+pub fn oids(relation: Id) -> [Id; 2] {
+    [relation | ROW, relation | ARRAY]
+}
+
 fn all(catalog: &Catalog) -> impl Iterator<Item = (Relation<'_>, Id)> {
     catalog.relations().filter_map(|relation| Some((relation, oid(relation)?)))
 }

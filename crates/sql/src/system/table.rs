@@ -189,7 +189,7 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
 /// A row may give a value as its text. Tables that share their rows each take the columns that they have.
 pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Context) -> Result<Range<usize>> {
     let types: Vec<_> = columns.iter().map(|column| column.ty).collect();
-    let (first, unmoved) = (context.shelf.rows.len(), context.unmoved());
+    let first = context.shelf.rows.len();
     for given in rows {
         let mut row: Vec<_> = columns.iter().map(|column| column.default.clone()).collect();
         for (name, value) in given {
@@ -200,8 +200,8 @@ pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Conte
                 }
                 value => value,
             };
-            if types[at] == Type::Oid {
-                context.show_oid(&mut row[at], &unmoved);
+            if types[at].element().unwrap_or(types[at]) == Type::Oid {
+                context.show_oids(&mut row[at]);
             }
         }
         context.shelve_values(&types, &row)?;

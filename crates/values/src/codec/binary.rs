@@ -181,7 +181,9 @@ fn read_array(element: Type, reader: &mut Reader, env: &Env) -> Result<Value> {
     if dimensions < 0 || !matches!(flags, 0 | 1) {
         fail!(INVALID_BINARY, "invalid array header");
     }
-    if oid != element.oid() {
+    // As in PostgreSQL, only the system's oids are checked: the others differ from database to database.
+    const FIRST_UNSTABLE: u32 = 10_000;
+    if oid != element.oid() && oid.max(element.oid()) < FIRST_UNSTABLE {
         fail!(DATATYPE_MISMATCH, "binary data has array element type {oid} instead of expected {element}");
     }
     let count = match dimensions {
