@@ -261,6 +261,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md)
 - [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
 - [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md)
+- [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md)
+- [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md)
 - [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)
 - [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md)
 - [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md)
@@ -347,3 +349,5 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md)
 - [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md)
 - [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md)
+- [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md)
+- [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)

@@ -7,4 +7,6 @@ asyncpg's lookup hands one on, and the oid of a built-in type names no database.
 
 **The fix.** A query that picks its rows by `oid = ANY (...::oid[])` is routed by those oids, and is not refused for handing a schema's name on.
 
+That excused too much, and [a general rule](bug-a-joined-name-of-a-schema-was-refused.md) has replaced it.
+
 **The test.** `drivers::asyncpg`.

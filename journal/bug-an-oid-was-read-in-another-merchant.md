@@ -16,9 +16,6 @@ Where two databases or roles in a list have the same hash, neither keeps it, and
 **Cost.** The oids travel with the statement, which changes the peer format. Nothing stored changes, but an oid that a client of `postgres` has put in a table no longer matches the catalogs, as after a restore.
 A constant `'t'::regclass` costs one call, except as the argument of `nextval` and its kin.
 
-**What is left.** The oids of types are not moved: they are in plans, in binary arrays, and in prepared statements that follow the path from one merchant to the next. The session remembers which
-database gave each, and refuses one that none has given, or several. But a driver looks a type up in `pg_type` when a result first has it, so there the latest result must decide. That is wrong for a client
-that had the same number from elsewhere: `known_bug_an_oid_of_a_type_is_misread_after_a_result_with_another_merchants_type`. Refusing would fail JDBC's `getObject` on an enum, once `getString` had read another merchant's.
-Nor can a session tell a number that it gave from the same one that another connection did. Moving types too would change every description and binary array, and end the sharing of a driver's codecs between merchants.
+Types were left out at first, and [have since been moved too](bug-the-oid-of-a-type-was-read-in-another-merchant.md).
 
-**Tests.** `an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used`, `the_oid_of_a_type_is_read_in_the_database_that_gave_it` and `an_oid_that_two_databases_share_stands_for_neither`.
+**Tests.** `an_oid_means_one_merchants_object_whenever_and_wherever_it_is_used` and `an_oid_that_two_databases_share_stands_for_neither`.

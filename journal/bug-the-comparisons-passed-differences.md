@@ -9,6 +9,9 @@
 PostgreSQL now runs without autovacuum, whose statistics would change its plans at a moment that the clock picks. And each round keeps an older transaction open there, or the
 other rounds' timing would decide when the place of a dead row is reused, and so the order of rows and which error comes first.
 
+A second reader has checked that older transaction, and finds the tests as strict as before. No seed, request, limit or comparison changed, and our side does not see it. It has a transaction id and no snapshot or lock, so no answer
+of PostgreSQL's depends on it, except by the order of rows on disk. It fixes that order to one which PostgreSQL could give anyway, and it ends with its round.
+
 ## What they then found
 
 Two requests of the usual seeds of `defined` failed. On 400 new rounds it was 107 of 34,564, all with two mistakes, of which we reported the other one. Fixed:
@@ -29,7 +32,7 @@ They fail the test, so that someone reads them.
 
 - In 250,541 requests of `generated`, 54 queries and no write. In each, one side met an overflow or a bad cast in a value that the other's plan did not need.
   PostgreSQL does not define the order of evaluation, and its own answer changes with the plan. In 18 of them the error was ours. The plainest is `lag` of a value
-  that fails in the last row: SQLite works out a window's arguments for every row first, and we did not try to put that off. `known_bug_lag_` shows it.
+  that fails in the last row: that one [has since been fixed](bug-lag-worked-out-a-row-that-it-never-reached.md).
 - In those 400 rounds of `defined`, about 20 statements have two mistakes and get the other's SQLSTATE. Both sides fail and change nothing. Most are an `ALTER TABLE`
   of two operations, which PostgreSQL takes in three phases and a dozen passes. We did not copy those.
 - In 120 more, one index was spelt otherwise, with the same meaning. PostgreSQL parses an index again when one of its columns changes type, and then casts each

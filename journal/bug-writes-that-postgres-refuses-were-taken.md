@@ -11,5 +11,4 @@ Each has a case in `answers/cases/regression.sql`. They were found by [reading t
 | So did `SET n = (SELECT 1 / 0 FROM empty)`, and the same in `VALUES` | No subquery's were | PostgreSQL's error, if the subquery is the whole of the value |
 | `FOR UPDATE` read a materialized view | It is a table inside | Refused, unless the clause names the tables to lock |
 
-A failing constant in any other subquery is still met only if a row needs it. PostgreSQL plans a subquery after it has simplified what is around it, so
-`id = (SELECT 100 / $1) AND $1 <> 0` runs there when `$1` is 0. Working out every subquery's constants would fail that statement.
+A failing constant in any other subquery [has since been dealt with](bug-a-failing-constant-did-not-stop-a-write.md).

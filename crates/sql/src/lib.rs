@@ -29,6 +29,7 @@ mod define;
 mod dialect;
 mod engine;
 pub mod file;
+mod folding;
 mod grammar;
 mod limits;
 mod namespace;

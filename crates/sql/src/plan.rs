@@ -20,7 +20,7 @@ pub struct Plan {
     /// The arguments whose values shaped the plan, in their order.
     pub pinned: Vec<Pin>,
     /// Worked out before anything else, only for their errors.
-    pub constants: Vec<Direct>,
+    pub constants: Vec<crate::folding::Fold>,
     /// The same, for the constraints of the domains that parameters are declared as.
     pub checks: Vec<Scalar>,
     pub command: Command,

@@ -105,7 +105,9 @@ impl<B: Backend> Session<'_, B> {
         let may_widen =
             (is_negated || schemas.compares_unknown) && (!is_confined || schemas.has_alternatives);
         let is_qualified = query.names.qualifier.is_some() || query.names.public;
-        if may_widen || (schemas.loses_name && !is_confined && !is_qualified) {
+        // A merchant's own table may hold the names of others.
+        let may_test_name = schemas.loses_name && (schemas.may_name_other || query.names.unqualified);
+        if may_widen || (may_test_name && !is_confined && !is_qualified) {
             return Err(SqlError::unsupported(
                 "searching the catalogs of all databases by this condition on a schema's name",
                 "Each database has its own. List them from pg_database, and compare the schema with one name.",

@@ -246,15 +246,26 @@ impl Binder<'_> {
             false if call.filter.is_some() => {
                 return refuse("FILTER on a window function that is no aggregate");
             }
-            // PostgreSQL evaluates the argument again each time that the function fetches a row.
-            false => match self.tracking(|binder| binder.window_function(&call.name, &arguments(call)?))? {
-                (_, volatility) if volatility.is_volatile() => {
-                    return Err(unrepeatable(&format!("in an argument of {}", call.name)));
-                }
-                (value, _) => value,
-            },
+            false => return self.window_call(&call.name, &arguments(call)?, &window),
         };
         Ok(Typed { nullable: true, ..value.moved_to(format!("{} {}", value.sql, window.sql())) })
+    }
+
+    fn window_call(&mut self, name: &str, arguments: &[&Expr], window: &Window) -> Result<Typed> {
+        let row_calls = self.row_calls;
+        let (value, volatility) = self.tracking(|binder| binder.window_function(name, arguments))?;
+        // PostgreSQL evaluates the argument again each time that the function fetches a row.
+        if volatility.is_volatile() {
+            return Err(unrepeatable(&format!("in an argument of {name}")));
+        }
+        let mut sql = format!("{} {}", value.sql, window.sql());
+        if self.row_calls > row_calls {
+            let offset = arguments.get(1).map(|offset| self.offset(offset, 0)).transpose()?;
+            let offset = offset.map(|offset| format!(", {offset}")).unwrap_or_default();
+            let call = [format!("{name}("), format!("{offset}) {}", window.sql())];
+            sql = self.unlisted(|binder| binder.reached(call, arguments[0], arguments.get(2).copied()))?.sql;
+        }
+        Ok(Typed { nullable: true, ..value.moved_to(sql) })
     }
 
     fn window_function(&mut self, name: &str, arguments: &[&Expr]) -> Result<Typed> {

@@ -184,8 +184,10 @@ impl Binder<'_> {
     pub(super) fn case_tests<'e>(
         &mut self,
         operand: &Expr,
-        candidates: impl Iterator<Item = &'e Expr>,
+        candidates: impl Iterator<Item = &'e Expr> + Clone,
     ) -> Result<(String, Vec<Typed>)> {
+        let (earlier_constants, references) = (self.constants.found.len(), self.references());
+        let written = (operand, candidates.clone());
         let operand = self.expression(operand).and_then(|operand| self.resolved(operand))?;
         let candidates = self.expressions(candidates)?;
         if operand.volatility.is_volatile() && candidates.len() > 1 {
@@ -194,7 +196,15 @@ impl Binder<'_> {
             return Ok((alike.remove(0).collated(), alike));
         }
         let tests = candidates.into_iter().map(|candidate| self.operator(operand.clone(), "=", candidate));
-        Ok((String::new(), tests.collect::<Result<_>>()?))
+        let tests = tests.collect::<Result<Vec<_>>>()?;
+        let again = |binder: &mut Self| binder.case_tests(written.0, written.1).map(|(_, tests)| tests);
+        let plain = if self.references() > references {
+            self.unmasked(earlier_constants, again)
+        } else {
+            Some(tests.clone())
+        };
+        self.constants.note_case_tests(earlier_constants, plain.unwrap_or_default());
+        Ok((String::new(), tests))
     }
 
     pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {

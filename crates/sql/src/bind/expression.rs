@@ -95,14 +95,20 @@ pub fn in_turn(conditions: Vec<Typed>, operator: &str) -> Typed {
 
 impl Binder<'_> {
     pub fn expression(&mut self, expr: &Expr) -> Result<Typed> {
+        match self.scope().reach.take() {
+            Some(reach) => self.part_reached(reach, expr),
+            None => self.expression_here(expr),
+        }
+    }
+
+    pub(super) fn expression_here(&mut self, expr: &Expr) -> Result<Typed> {
         crate::grammar::check_precedence(expr)?;
-        let ungrouped = self.scope().ungrouped.len();
-        let earlier_constants = self.constants.found.len();
-        let is_alive = self.constants.is_alive && self.constants.keeps_operands(expr);
-        let form = |binder: &mut Self| binder.alive_if(is_alive, |binder| binder.form(expr));
-        let (mut value, volatility) = self.tracking(|binder| binder.nested(1, form))?;
+        let (ungrouped, reached) = (self.scope().ungrouped.len(), self.scope().reached.len());
+        let (earlier_constants, references) = (self.constants.found.len(), self.references());
+        let (mut value, volatility) = self.tracking(|binder| binder.nested(1, |binder| binder.form(expr)))?;
         value.volatility = volatility;
-        self.constants.note(earlier_constants, &value);
+        self.reach_first(reached, expr, &mut value);
+        self.outline(expr, &value, [earlier_constants, references]);
         account::spend(value.sql.len() / SQL_BYTES_PER_STEP + self.scope().keys.len())?;
         if value.sql.len() > MAX_SQL_BYTES {
             return Err(syntax::too_deep());
@@ -290,6 +296,7 @@ impl Binder<'_> {
 
     fn exists(&mut self, query: &ast::Query, negated: bool) -> Result<Typed> {
         let (query, runs_once) = self.expression_subquery(query)?;
+        self.constants.note_exists(&query);
         Ok(negate(boolean(self.once(format!("(EXISTS ({}))", query.sql()), runs_once)), negated))
     }
 

@@ -1,7 +1,8 @@
 //! FROM: tables, views, subqueries, functions and joins.
 
 use sqlparser::ast::{
-    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
+    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableAlias, TableFactor,
+    TableWithJoins,
 };
 use values::{Result, SqlError, Type, fail};
 
@@ -169,6 +170,7 @@ impl Binder<'_> {
                 };
                 side.visible.retain(|field| field.name != name);
                 self.used.extend(field.origin);
+                self.constants.note_read(&field);
                 Ok(field)
             };
             let (mut field, other) = (take(&mut left, "left")?, take(&mut right, "right")?);
@@ -311,7 +313,9 @@ impl Binder<'_> {
             && let Some(member) = self.member_named(name)?
         {
             member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
-            let (fields, rows) = (member.fields.clone(), member.rows.clone());
+            let (fields, rows, outline) =
+                (member.fields.clone(), member.rows.clone(), member.outline.clone());
+            self.constants.found.extend(outline);
             let source = self.new_source();
             let named = |name, kind| Source {
                 sql: format!("{name} {source}"),
@@ -421,12 +425,30 @@ impl Binder<'_> {
         lateral: Namespace,
         joining: &mut Joining,
     ) -> Result<Source> {
-        let is_one_select = super::unread::is_one_select(&query.body)?;
-        let (mut query, scope) =
+        let (is_one_select, is_values) =
+            (super::unread::is_one_select(&query.body)?, matches!(*query.body, SetExpr::Values(_)));
+        let (query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
-        let is_lateral = scope.references > 0;
+        let behind = match is_one_select {
+            true => self.constants.take_outputs(&query),
+            false => Vec::from_iter(
+                query.outputs.iter().map(|it| it.behind.clone().filter(|_| is_values && !query.closed)),
+            ),
+        };
+        let mut source = self.marked_source(query, is_one_select, scope.references > 0, joining);
+        source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
+        Ok(source)
+    }
+
+    fn marked_source(
+        &mut self,
+        mut query: Query,
+        is_one_select: bool,
+        is_lateral: bool,
+        joining: &mut Joining,
+    ) -> Source {
         if !is_one_select || query.volatility.is_volatile() || (is_lateral && query.only_names_values()) {
-            return Ok(self.query_source(query, is_lateral, joining));
+            return self.query_source(query, is_lateral, joining);
         }
         let guard =
             query.guard.take().filter(|_| !is_lateral && query.kind == Kind::Stored && !query.is_limited);
@@ -437,7 +459,7 @@ impl Binder<'_> {
         query.mark_outputs(self.sources + 1);
         let mut source = self.query_source(query, is_lateral, joining);
         self.joins.guards.extend(source.fields.pop_if(|_| has_guard).map(|hidden| hidden.value));
-        Ok(source)
+        source
     }
 
     fn query_source(&mut self, mut query: Query, is_lateral: bool, joining: &mut Joining) -> Source {
@@ -724,7 +746,10 @@ fn make_nullable(side: &mut Namespace) -> Result<()> {
         let not_null = entry.fields.iter().find(|field| !field.value.nullable);
         entry.witness.get_or_insert(not_null.map(|field| field.value.sql.clone()));
     }
-    side.fields_mut().for_each(|field| field.value.nullable = true);
+    for field in side.fields_mut() {
+        field.value.nullable = true;
+        field.behind.iter_mut().for_each(|behind| behind.constant = None);
+    }
     for entry in &mut side.relations {
         match entry.kind {
             Kind::Recursion => return Err(misplaced_recursion(&entry.name, "within an outer join")),

@@ -159,7 +159,6 @@ impl<'a> Binder<'a> {
         } else if is_default(syntax::unparenthesized(expr)) {
             Ok(None)
         } else {
-            self.constants.stores_subquery = matches!(syntax::unparenthesized(expr), Expr::Subquery(_));
             self.expression(expr).map(Some)
         }
     }

@@ -25,6 +25,7 @@ mod order;
 mod pin;
 mod precheck;
 mod query;
+mod reach;
 mod record;
 mod scope;
 mod select;
@@ -514,7 +515,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     let plan = Plan {
         parameters,
         pinned,
-        constants: constants.found,
+        constants: constants.into_fallible(),
         checks: binder.checks,
         locked: binder.locked,
         command,

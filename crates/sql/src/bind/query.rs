@@ -6,6 +6,7 @@ use values::{Result, Type, Value, Volatility, fail};
 use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
     clauses::{Clauses, Limit, foreign},
+    constants::Behind,
     join,
     order::order_clause,
     scope::{Clause, Kind, Namespace, Scope},
@@ -148,7 +149,7 @@ impl Binder<'_> {
 
     /// A query whose outputs all have types.
     pub fn subquery(&mut self, query: &ast::Query) -> Result<Query> {
-        let query = self.as_subquery(|binder| binder.query(query))?;
+        let query = self.as_derived(|binder| binder.query(query))?;
         self.resolve_outputs(query)
     }
 
@@ -287,7 +288,11 @@ impl Binder<'_> {
         let source = self.new_source();
         let field = |(at, column): (usize, &Vec<Typed>)| {
             let name = format!("column{}", at + 1);
-            Field::new(&name, Typed { nullable: true, ..column[0].moved_to(format!("{source}.{name}")) })
+            let value = Typed { nullable: true, ..column[0].moved_to(format!("{source}.{name}")) };
+            Field {
+                behind: Behind::constant(&column[0]).filter(|_| rows.len() == 1),
+                ..Field::new(&name, value)
+            }
         };
         let rest = format!(" FROM (VALUES {}) {source}", join((0..rows.len()).map(row), ", "));
         Ok(Query {

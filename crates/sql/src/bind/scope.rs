@@ -35,6 +35,7 @@ pub struct Field {
     pub(super) is_barred: bool,
     /// For an output of a SELECT, what may take its place if it is [not read](super::unread).
     pub(super) stand_in: Option<&'static str>,
+    pub(super) behind: Option<Box<super::constants::Behind>>,
 }
 
 impl Field {
@@ -49,6 +50,7 @@ impl Field {
             whole: false,
             is_barred: false,
             stand_in: None,
+            behind: None,
         }
     }
 
@@ -59,7 +61,7 @@ impl Field {
 
     /// This column as USING shows it, in the type that it has in common with the other side's.
     pub(super) fn cast_to(self, value: Typed) -> Self {
-        Self { value, parts: [self.clone()].into(), ..self }
+        Self { value, parts: [self.clone()].into(), behind: None, ..self }
     }
 }
 
@@ -246,6 +248,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         whole: false,
         is_barred: false,
         stand_in: None,
+        behind: None,
     };
     table.live_columns().map(field).collect()
 }
@@ -319,6 +322,9 @@ pub struct Scope {
     pub windowed: bool,
     /// The SQL of each aggregate that has a volatile argument.
     pub volatile_aggregates: Vec<String>,
+    pub reach: Option<super::reach::Reach>,
+    /// The SQL of each window function so far whose argument is worked out only on the row that it reaches.
+    pub reached: Vec<String>,
     pub windows: Vec<(String, Window)>,
     /// The source that stands for the set-returning functions in the select list, and their calls.
     pub generators: Option<(String, Vec<String>)>,
@@ -336,6 +342,8 @@ impl Scope {
             aggregated: false,
             windowed: false,
             volatile_aggregates: Vec::new(),
+            reach: None,
+            reached: Vec::new(),
             windows: Vec::new(),
             generators: None,
         }
@@ -381,7 +389,7 @@ impl Binder<'_> {
         let (stored, undefined) = (self.stored, std::mem::take(&mut self.undefined));
         let is_in_function = std::mem::take(&mut self.is_in_function);
         self.stored.get_or_insert(true);
-        let bound = self.alive_if(false, bind);
+        let bound = self.as_form(crate::folding::Form::Doubtful, bind);
         self.is_in_function = is_in_function;
         (self.scopes, self.common_tables) = (scopes, common_tables);
         (self.stored, self.undefined) = (stored, undefined);
@@ -505,6 +513,12 @@ impl Binder<'_> {
                 field.name
             );
         }
+        if let Some(constant) =
+            field.behind.as_ref().filter(|_| self.constants.unmasks).and_then(|it| it.constant.as_ref())
+        {
+            return Ok(constant.clone());
+        }
+        self.constants.note_read(&field);
         let scope = &mut self.scopes[level];
         scope.references += 1;
         account::charge(STEPS_PER_FIELD);

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Table},
+    folding::Form,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
 };
@@ -317,7 +318,7 @@ impl Binder<'_> {
     fn fields(&mut self, items: Vec<(String, Item)>) -> Result<Vec<Field>> {
         let field = |(name, item)| {
             let before = self.copied_bytes;
-            let value = self.item(item)?;
+            let value = self.as_form(Form::Output, |binder| binder.item(item))?;
             Ok(Field { copied_bytes: self.copied_bytes - before, ..Field::new(name, value) })
         };
         items.into_iter().map(field).collect()

@@ -26,7 +26,7 @@ use super::{
     query::{Query, seen_as},
     string,
 };
-use crate::{sqlite::names, syntax};
+use crate::{folding::Form, sqlite::names, syntax};
 
 /// Keeps SQLite from merging a subquery into its parent, which would copy its outputs into each use.
 pub const FENCE: &str = " LIMIT -1 OFFSET 0";
@@ -62,6 +62,18 @@ pub fn mentioning<'t>(others: impl IntoIterator<Item = &'t Typed>, sql: &str) ->
 /// The same for a condition that is only asked whether it is true. It stays where SQLite tests it as one.
 pub fn mentioning_in_test<'t>(others: impl IntoIterator<Item = &'t Typed>, condition: &str) -> String {
     mentioning(others, &format!("(CASE WHEN {condition} THEN 1 ELSE 0 END)"))
+}
+
+/// The operands of an AND, and of any AND among them.
+fn conjuncts(expr: &Expr) -> Vec<&Expr> {
+    let (mut conjuncts, mut pending) = (Vec::new(), vec![expr]);
+    while let Some(written) = pending.pop() {
+        match syntax::unparenthesized(written) {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => pending.extend([&**right, left]),
+            _ => conjuncts.push(written),
+        }
+    }
+    conjuncts
 }
 
 impl Binder<'_> {
@@ -122,7 +134,9 @@ impl Binder<'_> {
     /// runs such a one only once, so the caller must pass it through [`Self::once`].
     pub(super) fn expression_subquery(&mut self, query: &ast::Query) -> Result<(Query, bool)> {
         let (references, outer, kept_rows) = (self.references(), self.volatility, self.kept_rows);
-        let query = self.subquery(query)?;
+        self.constants.has_subquery = true;
+        let query = self.as_form(Form::Subquery, |binder| binder.query(query))?;
+        let query = self.resolve_outputs(query)?;
         let is_correlated =
             self.references() > references || self.common_tables.iter().any(|member| member.is_correlated);
         let runs_once = query.volatility.is_volatile() && !is_correlated;
@@ -143,37 +157,18 @@ impl Binder<'_> {
         format!("{}(coalesce({}({key}), {}({key}, {sql})), 0)", names::CELL, names::KEPT, names::KEEP)
     }
 
-    /// The operands of an AND, and of any AND among them, each with whether its constants are sure to be alive.
-    fn conjuncts<'e>(&self, expr: &'e Expr) -> Vec<(&'e Expr, bool)> {
-        let (mut conjuncts, mut pending) = (Vec::new(), vec![(expr, true)]);
-        while let Some((written, is_alive)) = pending.pop() {
-            let mut chain = syntax::unparenthesized(written);
-            if !matches!(chain, Expr::BinaryOp { left: _, op: BinaryOperator::And, right: _ }) {
-                conjuncts.push((written, is_alive));
-                continue;
-            }
-            let is_alive = is_alive && self.constants.keeps_operands(chain);
-            while let Expr::BinaryOp { left, op: BinaryOperator::And, right } = chain {
-                pending.push((right, is_alive));
-                chain = left;
-            }
-            pending.push((chain, is_alive));
-        }
-        conjuncts
-    }
-
     /// The condition of a WHERE or an ON. PostgreSQL tests the cheaper conjuncts first, and queries rely on that to
     /// guard a cast or a division. So those that compute from a row come second here, and volatile ones last.
     pub(super) fn filter(&mut self, expr: &Expr, place: &str) -> Result<Typed> {
         let (mut steady, mut computing, mut volatile) = (Vec::new(), Vec::new(), Vec::new());
         let mut read = Vec::new();
-        let mut conjuncts = self.conjuncts(expr);
+        let (conjuncts, earlier_constants) = (conjuncts(expr), self.constants.found.len());
         let place = if conjuncts.len() > 1 { "AND" } else { place };
-        let implied = Vec::from_iter(conjuncts.iter().flat_map(|(conjunct, _)| keys_in_every_arm(conjunct)));
-        conjuncts.extend(implied.into_iter().map(|key| (key, false)));
-        for (conjunct, is_alive) in conjuncts {
+        let implied = Vec::from_iter(conjuncts.iter().flat_map(|conjunct| keys_in_every_arm(conjunct)));
+        for (at, conjunct) in conjuncts.iter().chain(&implied).enumerate() {
             let (references, row_calls, used) = (self.scope().references, self.row_calls, self.used.len());
-            let mut condition = self.alive_if(is_alive, |binder| binder.condition(conjunct, place))?.tested();
+            let bind = |binder: &mut Self| binder.condition(conjunct, place);
+            let mut condition = if at < conjuncts.len() { bind(self) } else { self.unlisted(bind) }?.tested();
             if !condition.volatility.is_volatile() {
                 self.note_condition(&mut condition);
                 if self.row_calls > row_calls {
@@ -192,6 +187,7 @@ impl Binder<'_> {
             let columns = relations.iter().filter_map(|entry| entry.fields.first());
             volatile.push(boolean(mentioning_in_test(columns.map(|field| &field.value), &condition.sql)));
         }
+        self.constants.gather(earlier_constants, Form::Filter);
         for (mut condition, own) in computing {
             self.keep_behind(&mut condition, &own, &read, &steady);
             read.extend(own);

@@ -12,7 +12,10 @@ use super::{
     scope::rename,
     unread::is_one_select,
 };
-use crate::syntax::{self, refuse};
+use crate::{
+    folding::Fold,
+    syntax::{self, refuse},
+};
 
 /// A member of a WITH, as it was written.
 pub struct Written<'e> {
@@ -47,6 +50,8 @@ pub struct CommonTable {
     pub references: usize,
     /// Whether it reads a row of an outer query.
     pub is_correlated: bool,
+    /// Its constants are alive only where it is read.
+    pub outline: Option<Fold>,
 }
 
 #[derive(Clone)]
@@ -131,7 +136,9 @@ impl Binder<'_> {
     /// Makes a member of a WITH known, and returns its definition. Its siblings start at `first`.
     pub(super) fn common_table(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
         let define = |binder: &mut Self| binder.define_member(member, recursive, first);
-        Ok(self.tracking(|binder| binder.as_subquery(define))?.0)
+        let (definition, _) = self.tracking(|binder| binder.as_derived(define))?;
+        self.common_tables.last_mut().expect("it has been declared").outline = self.constants.found.pop();
+        Ok(definition)
     }
 
     fn define_member(&mut self, member: &Written, recursive: bool, first: usize) -> Result<String> {
@@ -208,7 +215,14 @@ impl Binder<'_> {
             fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
         }
         rename(&mut fields, &name, &member.columns)?;
-        self.common_tables.push(CommonTable { name, fields, rows, references: 0, is_correlated: false });
+        self.common_tables.push(CommonTable {
+            name,
+            fields,
+            rows,
+            references: 0,
+            is_correlated: false,
+            outline: None,
+        });
         Ok(())
     }
 }

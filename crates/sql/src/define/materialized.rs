@@ -69,8 +69,9 @@ impl Definer<'_> {
         let Some(view) = table.query.as_ref().filter(|_| with_data) else { return Ok(0) };
         let mut binder = self.binder();
         binder.view_sources = &view.sources;
-        let query = binder.subquery(&*syntax::query(&view.query)?)?;
+        let (query, constants) = binder.filling_query(&*syntax::query(&view.query)?)?;
         binder.check_populated()?;
+        let refusal = self.runner.fold(&constants, true)?;
         self.run_without(
             is_new.then_some(id),
             &format!("INSERT INTO {} {}", layout::table(table), query.sql()),
@@ -83,6 +84,6 @@ impl Definer<'_> {
                 .take(1)
                 .fold(error, |error, index| duplicated(error, table, index))
         })?;
-        Ok(self.runner.connection.sqlite().changes())
+        refusal.map_or(Ok(self.runner.connection.sqlite().changes()), Err)
     }
 }

@@ -39,6 +39,7 @@ use crate::{
     Answer,
     bind::{Binder, STORED, finish},
     catalog::{Catalog, Expression, Id, Name, Part, Relation, Table},
+    folding::{Fold, Form},
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     run::{self, Inputs, Runner},
@@ -263,7 +264,9 @@ impl<'a> Definer<'a> {
     /// Checks an expression over one row of a table, and readies it for the catalog.
     fn row_expression(&self, expr: &Expr, table: Id, purpose: Purpose) -> Result<Expression> {
         let (mut binder, expr) = (self.binder(), &*self.qualified(expr)?);
-        let value = binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())?;
+        let (value, mut constants) = binder.with_constants(|binder| {
+            binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())
+        })?;
         refuse_subquery(expr, purpose.clause())?;
         if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
             if value.sql.contains("pg_row") {
@@ -274,6 +277,11 @@ impl<'a> Definer<'a> {
         if matches!(purpose, Purpose::Check | Purpose::Predicate) {
             binder.require(value, Type::Bool, if purpose == Purpose::Check { "CHECK" } else { "WHERE" })?;
         }
+        // PostgreSQL may take such a check, and then fails every write.
+        if purpose == Purpose::Check {
+            constants = vec![Fold::Of(Form::Doubtful, constants.into())];
+        }
+        self.runner.fold(&constants, true)?.map_or(Ok(()), Err)?;
         // In the order of their first use, which is how `pg_constraint` lists them.
         let mut columns = Vec::new();
         for column in binder.used.iter().filter_map(|part| part.column) {

@@ -90,9 +90,11 @@ impl Definer<'_> {
         }
         let old = STORED.value(table, position);
         using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
-        let value = using.map_or(Ok(old.clone()), |using| {
-            binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions")
+        let (value, constants) = binder.with_constants(|binder| match using {
+            Some(using) => binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions"),
+            None => Ok(old.clone()),
         })?;
+        self.runner.fold(&constants, true)?.map_or(Ok(()), Err)?;
         let value = binder.assign(value, column).map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH => SqlError::new(
                 error.state,

@@ -120,7 +120,7 @@ impl Definer<'_> {
         with_data: bool,
     ) -> Result<Option<Answer>> {
         let mut binder = self.binder();
-        let query = binder.subquery(&*self.qualified(query)?)?;
+        let (query, constants) = binder.filling_query(&*self.qualified(query)?)?;
         binder.check_populated().or_else(|error| if with_data { Err(error) } else { Ok(()) })?;
         let Some(id) = self.declare_table(table)? else { return Ok(None) };
         if names.len() > query.outputs.len() {
@@ -141,10 +141,12 @@ impl Definer<'_> {
         if !with_data {
             return Ok(None);
         }
+        let refusal = self.runner.fold(&constants, true)?;
         self.run_without(
             Some(id),
             &format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()),
         )?;
+        refusal.map_or(Ok(()), Err)?;
         Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())))
     }
 

@@ -13,7 +13,7 @@ use std::{collections::VecDeque, ops::ControlFlow};
 
 use account::Metered;
 use pages::heap::may_refuse;
-use values::{Result, Type, Value};
+use values::{Result, SqlError, Type, Value};
 
 pub use explain::explain;
 pub use foreign::{
@@ -23,7 +23,9 @@ pub use scan::scan;
 
 use self::{foreign::Unsettled, table::Changer};
 use crate::{
-    Answer, Format, Formats, Piece, Statement, oids,
+    Answer, Format, Formats, Piece, Statement,
+    folding::{self, Fold},
+    oids,
     plan::{Direct, Member, Plan, Scalar, Slot, Sql, Step},
     schema::Schema,
     sequence::Counters,
@@ -120,6 +122,11 @@ impl<'a> Runner<'a> {
                 Ok(self.first(sql, inputs, &[*ty])?.and_then(|mut row| row.pop()).unwrap_or_default())
             }
         }
+    }
+
+    /// See [`folding::fold`].
+    pub fn fold(self, constants: &[Fold], writes: bool) -> Result<Option<SqlError>> {
+        folding::fold(constants, writes, &|constant| self.value(constant, Inputs::default()).map(Some))
     }
 
     fn values(self, scalars: &[Scalar], inputs: Inputs<'a>) -> Result<Row> {
@@ -247,13 +254,7 @@ pub fn steps(
     statement: &Statement,
     carried: &mut Carried,
 ) -> Result<Answer> {
-    // A NULL may decide a test, and so make dead what the plan took for alive.
-    if !plan.constants.is_empty() && !runner.arguments.iter().any(Value::is_null) {
-        for constant in &plan.constants {
-            account::spend(STEPS_PER_ROW)?;
-            runner.direct(constant, Inputs::default())?;
-        }
-    }
+    let refusal = runner.fold(&plan.constants, plan.writes)?;
     plan.checks.iter().try_for_each(|check| runner.value(check, Inputs::default()).map(drop))?;
     let unsettled = std::mem::take(&mut carried.unsettled);
     let mut changer = Changer { statement: Some(statement), unsettled, ..Changer::new(runner, schema) };
@@ -279,6 +280,7 @@ pub fn steps(
         Piece::Early if carried.may_wait => carried.unsettled = changer.unsettled,
         _ => changer.keep_foreign_keys()?,
     }
+    refusal.map_or(Ok(()), Err)?;
     Ok(Answer {
         columns: plan.columns.clone(),
         rows: rows.into(),

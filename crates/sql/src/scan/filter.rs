@@ -25,6 +25,8 @@ pub enum Use {
     Path,
     /// It tests it in a way that only running the query would tell: against a subquery, say, or in a row.
     Compared,
+    /// A condition joins it to something else, as to a table's name.
+    Joined,
     /// A subquery hands it on under this name.
     Renamed(String),
     /// A subquery hands it on in some other way.
@@ -40,6 +42,8 @@ enum Form {
     Regex,
     /// It is compared with a relation's name, which may have a qualifier.
     Relation,
+    /// It is compared with the column, a dot and another column.
+    Qualified,
     /// It is joined to something else with `||`.
     Part,
     /// It, or the column, goes through a function first, or they are compared in some other way.
@@ -101,6 +105,10 @@ impl Filter {
                     [schema, _, ..] => unescape(schema, "%"),
                     _ => continue,
                 },
+                Form::Qualified => match text.split_once('.') {
+                    Some((schema, rest)) => Asked { name: schema.into(), is_exact: !rest.contains('.') },
+                    None => continue,
+                },
                 Form::Part => return Err(Asked { name: text.clone(), is_exact: false }.refusal()),
                 Form::Like => unescape(text, "%_"),
                 Form::Regex => {
@@ -128,7 +136,7 @@ impl Filter {
     }
 }
 
-fn is_of_system(pattern: &str) -> bool {
+pub(super) fn is_of_system(pattern: &str) -> bool {
     let start = pattern.trim_start_matches(['^', '(']);
     ["pg_", "pg\\_", "pg/_", "pg%", "information_schema"].iter().any(|own| start.starts_with(own))
 }
@@ -191,6 +199,16 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
         }
     }
     while cursor.eat(")") || eat_cast(&mut cursor) {}
+    let is_joined = { cursor }.eat("| |")
+        || says(previous, &["|"])
+        || enclosing_call(before)
+            .is_some_and(|it| says(it, &["format", "concat", "concat_ws", "quote_ident"]));
+    if is_joined && place == Place::Condition {
+        let stands_alone = says(previous, &["where", "on", "and", "or"]) && !under_not;
+        let compared =
+            compared_when_qualified(cursor).filter(|it| stands_alone && matches!(it, Use::Filters(_)));
+        return compared.or(Some(Use::Joined));
+    }
     let Some((form, is_negated)) = comparison(&mut cursor) else {
         let ends_in = |phrase: &str, count: usize| {
             Cursor::new(text, &before[before.len().saturating_sub(count)..]).eat(phrase)
@@ -212,6 +230,21 @@ pub(super) fn around(text: &str, tokens: &[Token], at: usize, place: Place, unde
     let is_negated = is_negated || under_not || says(previous, &["not"]);
     let found = other_side(cursor, if is_computed { Form::Computed } else { form }, is_negated);
     found.filter(|found| place == Place::Condition || (!is_negated && matches!(found, Use::Filters(_))))
+}
+
+/// The name before the bracket that is open at the end of `before`, if that is near.
+fn enclosing_call(before: &[Token]) -> Option<&Token> {
+    const NEAR: usize = 8;
+    let mut back = before.iter().rev().take(NEAR).take_while(|it| it.kind != Kind::Close);
+    back.find(|it| it.kind == Kind::Open).and_then(|_| back.next())
+}
+
+/// As in `schemaname || '.' || tablename = 'm1.t'`, from the first `||` on.
+fn compared_when_qualified(mut cursor: Cursor) -> Option<Use> {
+    (cursor.eat("| |") && cursor.string().ok()? == "." && cursor.eat("| |")).then_some(())?;
+    while cursor.name().is_ok() && cursor.eat_kind(Kind::Dot) {}
+    cursor.eat(")");
+    (comparison(&mut cursor)? == (Form::Name, false)).then(|| other_side(cursor, Form::Qualified, false))?
 }
 
 /// Whether a call on a schema's name is one by which tools pass over the system's schemas, or those that they may not use.

@@ -1,6 +1,6 @@
 //! Which schema a catalog query asks about, as far as its filters tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Operand, control,
@@ -10,6 +10,7 @@ use super::{
     lexer::{Kind, Token},
     names::is_system_table,
 };
+use crate::system::holds_oid;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Subject {
@@ -34,6 +35,8 @@ pub struct Schemas {
     pub compares_unknown: bool,
     /// It may test a schema's name where we cannot see.
     pub loses_name: bool,
+    /// It has something with which such a test could single out another database.
+    pub may_name_other: bool,
     /// It has an OR or a UNION, so one condition does not bound what another lets through.
     pub has_alternatives: bool,
 }
@@ -58,7 +61,7 @@ impl Schemas {
     pub(super) fn of(mut cursor: Cursor) -> Option<Box<Self>> {
         let (mut schemas, text, tokens) = (Self::default(), cursor.text, cursor.rest);
         let (negations, mut is_shown, mut compares_rows) = (negations(text, tokens), false, false);
-        let (places, mut renamed) = (places(text, tokens), Vec::new());
+        let (places, mut renamed, mut is_joined) = (places(text, tokens), Vec::new(), false);
         for (at, &place) in places.iter().enumerate() {
             cursor.rest = &tokens[at..];
             schemas.follows_path |= tokens[at].text(text).ends_with("_is_visible");
@@ -76,6 +79,7 @@ impl Schemas {
                 Some(Use::Path) => (schemas.follows_path, schemas.compares_path) = (true, true),
                 Some(Use::Shown) => is_shown = true,
                 Some(Use::Compared) => schemas.compares_unknown = true,
+                Some(Use::Joined) => is_joined = true,
                 Some(Use::Renamed(alias)) => renamed.push(alias),
                 Some(Use::Lost) => schemas.loses_name = true,
                 None => {}
@@ -84,22 +88,91 @@ impl Schemas {
         // Such a name stands once where it is given. Anywhere but in the result, it may be tested.
         let mut uses = BTreeMap::from_iter(renamed.iter().map(|alias| (alias.as_str(), 0)));
         for (token, _) in
-            tokens.iter().zip(places).filter(|(it, place)| it.is_name() && *place != Place::Other)
+            tokens.iter().zip(&places).filter(|(it, place)| it.is_name() && **place != Place::Other)
         {
             uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
         }
         schemas.loses_name |= uses.values().sum::<usize>() > renamed.len() || (is_shown && compares_rows);
-        // A driver looks types up by a list of oids, and those say which database it means.
-        let lists_oids = |at| {
-            let mut cursor = Cursor::new(text, &tokens[at..]);
-            cursor.eat("oid = any (") && cursor.take(|_, _| Some(())).is_some() && cursor.eat(":: oid [ ] )")
-        };
-        schemas.loses_name = schemas.loses_name && !(0..tokens.len()).any(lists_oids);
+        schemas.loses_name |= is_joined;
+        schemas.may_name_other = schemas.loses_name && may_name_other(text, tokens, &places);
+        schemas.compares_unknown |= is_joined && schemas.may_name_other;
         // What names only the system's schemas says nothing of the database.
         schemas.filters.retain(|it| !it.is_idle());
         let says_nothing = schemas.filters.is_empty() && !schemas.compares_unknown && !schemas.loses_name;
         (!says_nothing).then(|| Box::new(schemas))
     }
+}
+
+/// Whether it has a string or a parameter that may be a part of a database's name, or reads such names from somewhere.
+fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
+    const SOURCES: [&str; 12] = [
+        "datname",
+        "rolname",
+        "usename",
+        "user",
+        "current_user",
+        "current_role",
+        "session_user",
+        "current_schema",
+        "current_schemas",
+        "current_setting",
+        "setting",
+        "chr",
+    ];
+    const PRIVILEGES: [&str; 8] =
+        ["select", "insert", "update", "delete", "truncate", "references", "trigger", "usage"];
+    let is_at = |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at..]).eat_any(phrases);
+    let name = |at: usize| cursor::name(text, &tokens[at]);
+    // Under such a name may stand anything. An alias without AS follows an operand, and comes before a comma or FROM.
+    let is_alias = |&at: &usize| {
+        let is_bare =
+            || !is_at(at - 1, &[",", ".", "(", "select", "distinct", "|"]) && is_at(at + 1, &[",", "from"]);
+        tokens[at].is_name()
+            && (places[at] == Place::Aliases
+                || (matches!(places[at], Place::Outputs { .. }) && (is_at(at - 1, &["as"]) || is_bare())))
+    };
+    let aliases = BTreeSet::from_iter((1..tokens.len()).filter(is_alias).map(name));
+    // Whether the last name is a column of the catalogs, with nothing since but a comparison and its operands.
+    let mut follows_column = false;
+    for (at, token) in tokens.iter().enumerate() {
+        let mut rest = Cursor::new(text, &tokens[at..]);
+        if is_at(at, &SOURCES) {
+            return true;
+        } else if token.is_name() {
+            let is_column = || {
+                let is_alone = at > 0
+                    && is_at(first_part(tokens, at) - 1, &["where", "on", "and", "or", "not", "when", "("]);
+                is_alone
+                    && is_at(at + 1, &["=", "< >", "! =", "in", "not", "like", "~", "! ~"])
+                    && holds_oid(&name(at)).is_some()
+                    && !aliases.contains(&name(at))
+            };
+            follows_column =
+                (follows_column && is_at(at, &["not", "in", "like", "any", "all", "array"])) || is_column();
+        } else if let Some(operand) = control::operand(&mut rest).filter(|_| token.kind != Kind::Number) {
+            let says_nothing = |text: &str| {
+                !text.replace("%I", "").replace("%s", "").contains(char::is_alphanumeric)
+                    || filter::is_of_system(text)
+                    || PRIVILEGES.iter().any(|it| it.eq_ignore_ascii_case(text))
+            };
+            let is_label = at > 0 && places[at] == Place::Other && is_at(at - 1, &["then", "else"]);
+            if !(follows_column
+                || is_label
+                || rest.eat_any(&[":: oid", ":: regclass", ":: regtype"])
+                || matches!(&operand, Operand::Constant(text) if says_nothing(text)))
+            {
+                return true;
+            }
+        } else if token.kind == Kind::Close {
+            follows_column = false;
+        }
+    }
+    false
+}
+
+/// Where the name that ends at `at` begins, which is never at the statement's first word.
+fn first_part(tokens: &[Token], at: usize) -> usize {
+    if at > 2 && tokens[at - 1].kind == Kind::Dot { at - 2 } else { at }
 }
 
 /// For each token, whether it is in brackets that leave rows of the catalogs out, as after `NOT` or before `IS FALSE`.

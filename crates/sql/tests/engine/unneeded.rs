@@ -34,17 +34,24 @@ fn an_index_puts_no_cast_before_the_condition_of_a_view() {
 }
 
 #[test]
-#[should_panic(expected = "the answer is ERROR 22P02")]
-fn known_bug_lag_works_out_a_row_that_it_never_reaches() {
+fn lag_and_its_kin_work_out_no_row_that_they_never_reach() {
     assert_answered("SELECT lag(value::int) OVER (ORDER BY id) FROM fields");
+    assert_answered("SELECT coalesce(lead(value::int + id) OVER (ORDER BY id DESC), 0) FROM fields");
+    assert_answered("SELECT first_value(value::int) OVER (ORDER BY id) FROM fields");
+    assert_answered("SELECT lag(1 / (2 - sum(id))) OVER (ORDER BY id) FROM fields GROUP BY id");
 }
 
 /// The other way round: PostgreSQL works out every constant before it looks at a row.
 #[test]
-#[should_panic(expected = "the write went ahead")]
-fn known_bug_a_failing_constant_in_a_subquery_does_not_stop_a_write() {
+fn a_failing_constant_in_a_subquery_stops_a_write() {
     let mut database = Database::new();
     database.run("CREATE TABLE bills (id int); CREATE TABLE holds (id int); INSERT INTO bills VALUES (1)");
-    let answer = database.run("DELETE FROM bills WHERE id NOT IN (SELECT id + 1 / 0 FROM holds)");
-    assert!(answer.contains("22012"), "the write went ahead: {answer}");
+    for (condition, state) in [
+        ("id NOT IN (SELECT id + 1 / 0 FROM holds)", "22012"),
+        ("NOT EXISTS (SELECT FROM holds WHERE id = 1 / 0)", "22012"),
+        ("id NOT IN (SELECT id FROM (SELECT id + 1 / 0 AS id FROM holds) h)", "0A000"),
+    ] {
+        let answer = database.run(&format!("DELETE FROM bills WHERE {condition}"));
+        assert!(answer.contains(state), "the write went ahead: {answer}");
+    }
 }
