@@ -39,7 +39,6 @@ use crate::{
     Answer,
     bind::{Binder, STORED, finish},
     catalog::{Catalog, Expression, Id, Name, Part, Relation, Table},
-    folding::{Fold, Form},
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     run::{self, Inputs, Runner},
@@ -264,7 +263,7 @@ impl<'a> Definer<'a> {
     /// Checks an expression over one row of a table, and readies it for the catalog.
     fn row_expression(&self, expr: &Expr, table: Id, purpose: Purpose) -> Result<Expression> {
         let (mut binder, expr) = (self.binder(), &*self.qualified(expr)?);
-        let (value, mut constants) = binder.with_constants(|binder| {
+        let (value, constants) = binder.with_constants(|binder| {
             binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())
         })?;
         refuse_subquery(expr, purpose.clause())?;
@@ -276,10 +275,6 @@ impl<'a> Definer<'a> {
         }
         if matches!(purpose, Purpose::Check | Purpose::Predicate) {
             binder.require(value, Type::Bool, if purpose == Purpose::Check { "CHECK" } else { "WHERE" })?;
-        }
-        // PostgreSQL may take such a check, and then fails every write.
-        if purpose == Purpose::Check {
-            constants = vec![Fold::Of(Form::Doubtful, constants.into())];
         }
         self.runner.fold(&constants, true)?.map_or(Ok(()), Err)?;
         // In the order of their first use, which is how `pg_constraint` lists them.
