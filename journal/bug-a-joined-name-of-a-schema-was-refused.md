@@ -9,7 +9,8 @@
 own table. Accounted for are separators, the system's names, privileges, and whatever is compared with a plain column of the catalogs. `schemaname || '.' || tablename = 'mill.t'` now reads `mill`.
 
 **A second reading of [the exception for asyncpg](bug-a-drivers-lookup-of-types-was-refused.md)** found a hole. `oid = ANY (...::oid[])` anywhere in a query excused all of it, so with that as one arm of an `OR`, a test of a renamed schema for `'mill'`
-quietly found nothing. The exception is gone: asyncpg's lookup passes by the rule above.
+quietly found nothing. The exception is gone: asyncpg's lookup passes by the rule above. Four more forms quietly found nothing, and are refused: `'mill.t' = schemaname || ...`, a comparison before `IS FALSE` without brackets,
+a schema's name in a later arm of a `UNION`, and a renamed one that the select list tests.
 
 **What is left.** A statement with a string is still refused if it reads the catalogs through a view or a function. The session that picks the database cannot see the view, and the owner that can cannot tell which of the view's columns a string
 is meant for. `known_bug_a_view_of_the_catalogs_cannot_be_searched_for_a_string` shows it.

@@ -427,6 +427,13 @@ async fn a_schemas_name_may_be_joined_or_handed_on_if_nothing_could_name_another
         ("@ WHERE schemaname || '.' || tablename IN ('mine.t', 'theirs.t')", REFUSED),
         ("@ WHERE schemaname || '' <> current_schema()", REFUSED),
         ("@ WHERE quote_ident(schemaname) = 'theirs'", REFUSED),
+        ("@ WHERE 'theirs.t' = schemaname || '.' || tablename", REFUSED),
+        ("@ WHERE schemaname || '.' || tablename = 'theirs.t' OR tablename = 't'", REFUSED),
+        ("@ WHERE schemaname = 'mine' IS FALSE", REFUSED),
+        ("# WHERE s ~ 'pg_temp|theirs'", REFUSED),
+        ("# JOIN (TABLE pg_database) d (o, n) ON starts_with(s, n)", REFUSED),
+        ("SELECT 1 FROM (SELECT relname FROM pg_class UNION ALL @) l WHERE relname = 'theirs'", REFUSED),
+        ("SELECT bool_or(s = 'theirs') FROM (SELECT schemaname AS s FROM pg_tables) l", REFUSED),
     ] {
         check(&pool, &[(&query.replace('@', listed).replace('#', named), expected)]).await;
     }

@@ -73,6 +73,10 @@ impl Filter {
         self.is_negated
     }
 
+    pub(super) fn is_of_joined_name(&self) -> bool {
+        self.form == Form::Qualified
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         matches!(self.operand, Operand::Constant(_))
             && self.asked(&Arguments::default()).is_ok_and(|all| all.is_empty())
@@ -333,7 +337,12 @@ fn compared_to(mut cursor: Cursor) -> Option<Filter> {
     {
         cursor.rest = rest;
     }
-    eat_column(&mut cursor).then_some(Filter { operand, form: Form::Name, is_list: false, is_negated: false })
+    (eat_column(&mut cursor) && !cursor.eat("| |")).then_some(Filter {
+        operand,
+        form: Form::Name,
+        is_list: false,
+        is_negated: false,
+    })
 }
 
 /// Reads one expression. `None` if that is another column for schemas, as in a join.
@@ -393,6 +402,8 @@ fn other_side(mut cursor: Cursor, mut form: Form, is_negated: bool) -> Option<Us
     let filters =
         Vec::from_iter(operands.into_iter().map(|operand| Filter { operand, form, is_list, is_negated }));
     match () {
+        // As in `nspname = 'm1' IS FALSE`.
+        _ if cursor.eat("is") => Some(Use::Compared),
         _ if is_of_path && is_negated => Some(Use::Compared),
         _ if is_of_path && form == Form::Name => {
             Some(if filters.iter().all(Filter::is_idle) { Use::Path } else { Use::Compared })

@@ -43,6 +43,7 @@ pub struct Schemas {
 
 /// How far into a subquery its select list is followed. Brackets may be a thousand deep.
 const MAX_OUTPUT_TOKENS: usize = 1000;
+const COMPARISONS: [&str; 8] = ["=", "< >", "! =", "in", "not", "like", "~", "! ~"];
 
 impl Subject {
     pub(super) fn of(cursor: Cursor) -> Self {
@@ -85,14 +86,16 @@ impl Schemas {
                 None => {}
             }
         }
-        // Such a name stands once where it is given. Anywhere but in the result, it may be tested.
+        // Such a name stands once where it is given. Anywhere else it may be tested, unless the result just shows it.
         let mut uses = BTreeMap::from_iter(renamed.iter().map(|alias| (alias.as_str(), 0)));
-        for (token, _) in
-            tokens.iter().zip(&places).filter(|(it, place)| it.is_name() && **place != Place::Other)
+        let is_compared = |at: usize| Cursor::new(text, &tokens[at + 1..]).eat_any(&COMPARISONS);
+        for (_, token) in (tokens.iter().enumerate())
+            .filter(|&(at, it)| it.is_name() && (places[at] != Place::Other || is_compared(at)))
         {
             uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
         }
         schemas.loses_name |= uses.values().sum::<usize>() > renamed.len() || (is_shown && compares_rows);
+        is_joined |= schemas.filters.iter().any(Filter::is_of_joined_name);
         schemas.loses_name |= is_joined;
         schemas.may_name_other = schemas.loses_name && may_name_other(text, tokens, &places);
         schemas.compares_unknown |= is_joined && schemas.may_name_other;
@@ -105,28 +108,19 @@ impl Schemas {
 
 /// Whether it has a string or a parameter that may be a part of a database's name, or reads such names from somewhere.
 fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
-    const SOURCES: [&str; 12] = [
-        "datname",
-        "rolname",
-        "usename",
-        "user",
-        "current_user",
-        "current_role",
-        "session_user",
-        "current_schema",
-        "current_schemas",
-        "current_setting",
-        "setting",
-        "chr",
-    ];
+    const SOURCES: &str = "pg_database pg_roles pg_user pg_settings datname usename user current_user current_role \
+        session_user current_database current_catalog current_schema current_schemas current_setting chr";
     const PRIVILEGES: [&str; 8] =
         ["select", "insert", "update", "delete", "truncate", "references", "trigger", "usage"];
     let is_at = |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at..]).eat_any(phrases);
     let name = |at: usize| cursor::name(text, &tokens[at]);
-    // Under such a name may stand anything. An alias without AS follows an operand, and comes before a comma or FROM.
+    let has_union = (0..tokens.len()).any(|at| is_at(at, &["union"]));
+    // Under such a name may stand anything. An alias without AS follows an operand, and a UNION goes by its first arm's names.
     let is_alias = |&at: &usize| {
-        let is_bare =
-            || !is_at(at - 1, &[",", ".", "(", "select", "distinct", "|"]) && is_at(at + 1, &[",", "from"]);
+        let is_bare = || {
+            (has_union || !is_at(at - 1, &[",", ".", "(", "select", "distinct", "|"]))
+                && is_at(at + 1, &[",", "from"])
+        };
         tokens[at].is_name()
             && (places[at] == Place::Aliases
                 || (matches!(places[at], Place::Outputs { .. }) && (is_at(at - 1, &["as"]) || is_bare())))
@@ -136,14 +130,14 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
     let mut follows_column = false;
     for (at, token) in tokens.iter().enumerate() {
         let mut rest = Cursor::new(text, &tokens[at..]);
-        if is_at(at, &SOURCES) {
+        if token.is_name() && SOURCES.split(' ').any(|source| name(at) == source) {
             return true;
         } else if token.is_name() {
             let is_column = || {
                 let is_alone = at > 0
                     && is_at(first_part(tokens, at) - 1, &["where", "on", "and", "or", "not", "when", "("]);
                 is_alone
-                    && is_at(at + 1, &["=", "< >", "! =", "in", "not", "like", "~", "! ~"])
+                    && is_at(at + 1, &COMPARISONS)
                     && holds_oid(&name(at)).is_some()
                     && !aliases.contains(&name(at))
             };
@@ -152,7 +146,7 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
         } else if let Some(operand) = control::operand(&mut rest).filter(|_| token.kind != Kind::Number) {
             let says_nothing = |text: &str| {
                 !text.replace("%I", "").replace("%s", "").contains(char::is_alphanumeric)
-                    || filter::is_of_system(text)
+                    || text.split('|').all(filter::is_of_system)
                     || PRIVILEGES.iter().any(|it| it.eq_ignore_ascii_case(text))
             };
             let is_label = at > 0 && places[at] == Place::Other && is_at(at - 1, &["then", "else"]);
@@ -240,8 +234,9 @@ fn places(text: &str, tokens: &[Token]) -> Vec<Place> {
             let is_read = outer.last().is_some_and(|&(open, outside, is_in_from)| {
                 outside != Place::Other || is_in_from || is_compared(open)
             });
+            let is_handed_on = !(at.saturating_sub(2)..at).any(|before| is_at(before, &["union"]));
             (place, is_in_from) =
-                (if is_read { Place::Outputs { is_handed_on: true } } else { Place::Other }, false);
+                (if is_read { Place::Outputs { is_handed_on } } else { Place::Other }, false);
         } else if is_at(at, &["where", "having"]) || (is_in_from && is_at(at, &["on"])) {
             place = Place::Condition;
         } else if is_at(at, &["join", "with"])
