@@ -11,10 +11,12 @@ Plans and prepared statements keep the counted oid, so they are still shared, an
 in builtins' results, in descriptions, and in the header of a binary array. It is moved back in builtins' arguments and in a parameter's declared type, and the owner refuses another database's.
 The header of an array that comes in is checked only for the system's types, as in PostgreSQL 15. The session remembers the last 256 types that it has described, so a driver's lookup finds its database.
 
+`citext` has one oid everywhere, and was looked up where the path led, which may lack the extension. It is now looked up in the database that described it last.
+
 That leaves only the oids of defaults unmoved. They are refused unless the query names its schema, and the session's guessing is gone.
 
 **Cost.** A driver looks each merchant's enum up once on each connection, as it would for PostgreSQL's schemas. A parameter that is declared with one merchant's type is refused in another's database,
 where PostgreSQL would find a mismatch. Moved oids lie three times as wide, so a connection that has read 64 catalogs refuses the oids of about one database in 500 as too close to another's, where it was one in 1,600.
 An oid from another connection can still be mistaken if the two databases' numbers overlap, which with a hundred objects each is one pair in 700,000. No stored or peer format changes.
 
-**Tests.** `the_oid_of_a_type_means_one_merchants_wherever_it_was_learnt` and `a_driver_finds_each_merchants_own_type_and_its_statements_follow_the_path`. They replace a test which expected two merchants' enums to have one oid.
+**Tests.** `the_oid_of_a_type_means_one_merchants_wherever_it_was_learnt` and `a_driver_finds_each_merchants_own_type_and_its_statements_follow_the_path`. `a_driver_finds_the_type_of_an_extension_that_the_paths_database_lacks` is for `citext`. They replace a test which expected two merchants' enums to have one oid.

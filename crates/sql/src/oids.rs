@@ -35,6 +35,8 @@ pub enum Oid {
     /// That of `public`, which to a client of `postgres` is in that database.
     Public,
     Moved(Id),
+    /// That of an extension's type, which is the same in all the databases that have it.
+    Extension(Id),
     /// Any database may have it: a default's oid, or one from a merchant's own connection.
     Counted(Id),
 }
@@ -44,6 +46,9 @@ impl Oid {
         match Id::try_from(number).ok()? {
             PUBLIC_ID => Some(Self::Public),
             oid if MOVED.contains(&oid) => Some(Self::Moved(oid)),
+            oid if Type::from_oid(oid).is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Citext) => {
+                Some(Self::Extension(oid))
+            }
             oid if oid <= FIRST_ID || oid >= MOVED.end || OF_NAMES.contains(&oid) => None,
             oid => Some(Self::Counted(oid)),
         }

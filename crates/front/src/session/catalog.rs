@@ -92,6 +92,13 @@ impl<B: Backend> Session<'_, B> {
                     (oid, self.origins.of_moved(oid, found.as_ref().unwrap_or(&routed)))
                 }
                 Oid::Counted(oid) => (oid, found.as_ref()),
+                // The path's database may lack the extension.
+                Oid::Extension(oid) => match self.origins.givers(oid).next() {
+                    Some(giver) if !is_confined && query.reads_only_catalog() && !schemas.follows_path => {
+                        (oid, Some(giver))
+                    }
+                    _ => continue,
+                },
             };
             let name = name.cloned().ok_or_else(|| oids::homeless(number))?;
             if found.is_none() && self.is_visible(&name, &routed).await? {

@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use sql::{Column, Description, oids};
+use sql::{
+    Column, Description,
+    oids::{self, Oid},
+};
 
 /// A pooled connection may meet every merchant. Beyond these bounds, more oids are refused.
 const MAX_DATABASES: usize = 64;
@@ -35,16 +38,19 @@ impl Origins {
     }
 
     fn show_type(&mut self, database: &Arc<str>, oid: u32) -> Option<u32> {
-        oids::of_type(oid, database)
-            .inspect(|&moved| note(&mut self.types, (moved, database.clone()), MAX_TYPES))
+        let moved = oids::of_type(oid, database);
+        if moved.is_some() || Oid::of(oid.into()) == Some(Oid::Extension(oid)) {
+            note(&mut self.types, (moved.unwrap_or(oid), database.clone()), MAX_TYPES);
+        }
+        moved
     }
 
     /// Gives the types of a database's own the oids that the client knows them by.
     pub fn show_columns(&mut self, database: &Arc<str>, columns: &mut Option<Arc<[Column]>>) {
-        let is_own = |column: &Column| oids::of_type(column.oid, database).is_some();
-        if let Some(columns) = columns.as_mut().filter(|columns| columns.iter().any(is_own)) {
-            for column in Arc::make_mut(columns) {
-                column.moved_oid = self.show_type(database, column.oid);
+        let Some(columns) = columns else { return };
+        for at in 0..columns.len() {
+            if let Some(moved) = self.show_type(database, columns[at].oid) {
+                Arc::make_mut(columns)[at].moved_oid = Some(moved);
             }
         }
     }
@@ -56,11 +62,14 @@ impl Origins {
         }
     }
 
+    /// The databases that have described this type, the latest first. An array and its element count as one.
+    pub fn givers(&self, oid: u32) -> impl Iterator<Item = &Arc<str>> {
+        self.types.iter().rev().filter(move |it| it.0 / oids::STRIDE == oid / oids::STRIDE).map(|it| &it.1)
+    }
+
     /// The only database that it can be from, among those and the one `at_hand`. Its owner checks that it is.
     pub fn of_moved<'a>(&'a self, oid: u32, at_hand: &'a Arc<str>) -> Option<&'a Arc<str>> {
-        // A driver goes on from an array to its element, which is counted from the same id.
-        let mut givers =
-            self.types.iter().filter(|it| it.0 / oids::STRIDE == oid / oids::STRIDE).map(|it| &it.1);
+        let mut givers = self.givers(oid);
         if let Some(giver) = givers.next() {
             return givers.all(|other| other == giver).then_some(giver);
         }

@@ -358,6 +358,17 @@ async fn a_driver_finds_each_merchants_own_type_and_its_statements_follow_the_pa
     }
 }
 
+#[tokio::test]
+async fn a_driver_finds_the_type_of_an_extension_that_the_paths_database_lacks() {
+    let (_server, pool) = platform().await;
+    let set_up = "SET search_path = theirs; CREATE EXTENSION citext; CREATE TABLE names (n citext[]); RESET search_path";
+    check(&pool, &[(set_up, "")]).await;
+    let statement = pool.prepare("TABLE theirs.names").await.unwrap();
+    assert!(
+        matches!(statement.columns()[0].type_().kind(), Kind::Array(element) if element.name() == "citext")
+    );
+}
+
 /// A value of any type, in its binary form.
 #[derive(Debug)]
 struct Raw(Vec<u8>);
