@@ -428,13 +428,14 @@ async fn a_long_log_gets_its_share_of_a_link_that_small_reads_fill() {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_is_prompt_as_soon_as_a_stall_has_ended() {
-    let (_, bucket, _) = finite(Link { stragglers: Some((60..68, 2 * SECOND)), ..Link::default() });
+    let (_, bucket, link) = finite(Link { stragglers: Some((60..500, 2 * SECOND)), ..Link::default() });
     let log = bucket.with_resends(false).for_class(Class::Commit);
     for _ in 0..60 {
         log.put("key", Bytes::new()).await;
     }
     join_all((0..8).map(|_| log.put("key", Bytes::new()))).await;
     assert!(log.batch_gap() > 4 * LATENCY, "the stall has not slowed it: {:?}", log.batch_gap());
+    link.lock().stragglers = None;
     log.put("key", Bytes::new()).await;
     assert!(log.batch_gap() <= 2 * LATENCY, "{:?}", log.batch_gap());
 }
