@@ -355,7 +355,7 @@ pub async fn now_outlives_every_node(cluster: &Cluster) -> Step {
     check(cluster.until(secs(1), async || marks().len() == 1).await, || format!("{:?} are left", marks()))
 }
 
-/// The new node's first listing comes before the mark, and the old node dies before the two have spoken.
+/// The new node's first listing comes before the mark, and its next is slow. The old node dies before the two have spoken.
 pub async fn a_node_joins_as_the_time_is_marked(cluster: &Cluster) -> Step {
     cluster.create_counters().await?;
     cluster.sleep(cluster.dice.up_to(secs(2))).await;
@@ -367,12 +367,13 @@ pub async fn a_node_joins_as_the_time_is_marked(cluster: &Cluster) -> Step {
         cluster.start(1);
         cluster.sleep(millis(200)).await;
         drop(mark);
-        Ok(())
+        Ok(cluster.traps.stall(Point::before(Verb::List, "nodes/").by(1)))
     };
     let (told, joined) = join!(cluster.now_at(0), join);
     cluster.kill_unheard(0);
-    joined?;
+    let listings = joined?;
     cluster.commit_sql(1, &add(0, 1)).await?;
+    drop(listings);
     let Ok(moment) = told else { return Ok(()) };
     cluster.reread(1, &moment, 0, 0).await
 }
