@@ -10,7 +10,7 @@ connection, which is 13 to 25 s long. A takeover of over 4 s has its clients ref
 | Cause | Fix | Test, in `crates/sim/tests/restarts.rs` |
 |---|---|---|
 | A connection that gets a prompt answer soon asks for a closed database, so the whole pool ends up queueing for takeovers. Each then waits for the pool's size over the rate of takeovers, which was about 4 s | While the platform's transactions wait long, its prompt answers are held back. The bucket stays as busy, and the wait is spread over all | `a_pool_of_connections_does_not_all_queue_for_takeovers` |
-| The first nodes to start were recovery owners of every log, and each later node began on its share again. A hash also gave some nodes three logs | In a mass restart a node recovers its own last log. Others wait up to a second after the last node joined, to see whether it comes | `nodes_that_start_one_after_another_read_each_log_once` |
+| The first nodes to start were recovery owners of every log, and each later node began on its share again. A hash also gave some nodes three logs | In a mass restart a node recovers its own last log. Others wait up to a second after the last node joined, to see whether it comes | `nodes_that_start_one_after_another_seldom_read_a_log_twice` |
 | Each takeover began the wait for a snapshot afresh, so each round added to the logs. At a tenth of the size, a third restart read 180 MB where a first reads 55 | Changes keep their age. That restart then read 126 MB | `a_restart_does_not_put_a_snapshot_off` |
 | A takeover that began before its log was sealed read 64 KiB of a manifest whose head is 7. That was half of all manifests' bytes, and it went before the logs that everyone was waiting for | The log comes first, and says where the head ends | `a_takeover_that_lists_its_manifest_reads_only_the_head` |
 | Each earlier epoch cost a read of its lease and one of its witness | The witness counts where they differ, so the lease is read only if there is none | `a_takeover_reads_no_lease_of_the_epochs_that_it_replays` |
@@ -21,6 +21,7 @@ If every node comes back under a new id, recovery begins up to a second later. A
 
 ## What is left
 
+- **Holding answers back only halves the refusals** in its test: 9 to 417 of 900 over 30 seeds, where there were 341 to 571 over ten. A takeover whose client has been refused stays in the queue, but no longer counts as a wait, which may be why.
 - **`twice`.** The queue was 20 s long, and 276 tries were refused, all within 12 s of the first kill. The nodes that we looked at had a queue of 4 s, two of them behind 19 and 29 MB of a busy node's log. Two databases had no other transaction until after 30 s.
 - **The busiest databases get no snapshot while the load catches up,** or none that ends. In the third round one node read over 130 MB of log, and its takeovers waited for up to 11 s. Letting the small ones pass would not shorten the longest wait, since the node has the same bytes to read.
 - **`slow`.** The slow server's link was full for the first 45 s, and the queue was 25 s long. A transaction that is refused even once then passes 30 s, and some 4,300 were, in the first 20 s. Only fewer bytes would cure that: of that server's first 30 s, logs took 190 MB, pages 180 and manifests 80.
