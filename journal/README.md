@@ -167,6 +167,7 @@ How the fixes were checked, and what they cost:
 
 - [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md)
 - [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
+- [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
 - [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md)
 - [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md)

@@ -19,3 +19,7 @@ and heartbeats, so the original's nodes answered for it.
 
 **Tests.** `a_copy_of_the_bucket_is_not_taken_for_its_running_original` and
 `a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped`, in `operations`.
+
+**It came back, in the log.** Once [recovery sealed every term that it could not ask](bug-a-lost-object-still-halved-a-payment.md), the seals in memory hid a live term's
+last decisions on most tries. The result was rightly thrown away, but the resolver had by then logged that the term was corrupt. A node's seals are real and hide nothing.
+`export` and `verify` now leave that line out, and name damage only in their own verdict. The second test now has payments too, and failed three times of three without this.

@@ -116,7 +116,8 @@ fn main() -> ExitCode {
     if let Command::Node(args) = &command {
         allocator::prepare_for_node(args.memory);
     }
-    let code = match process.run(command.run()) {
+    let rehearses = matches!(command, Command::Export(_) | Command::Verify(_));
+    let code = match process.run(rehearses, command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<migrate::OnlyBehind>() => migrate::OnlyBehind::EXIT_CODE.into(),
         Err(error) => {

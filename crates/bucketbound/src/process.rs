@@ -45,9 +45,14 @@ enum LogFormat {
 }
 
 impl Args {
-    pub fn run(self, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    /// A command that `rehearses` recovers databases with seals that it keeps in memory.
+    pub fn run(
+        self,
+        rehearses: bool,
+        command: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
         logging::start().context("cannot start the log")?;
-        self.subscribe()?;
+        self.subscribe(rehearses)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
         // default a busy thread looks there so rarely that those tasks become the slowest 1%.
@@ -74,9 +79,12 @@ impl Args {
         outcome
     }
 
-    fn subscribe(&self) -> anyhow::Result<()> {
+    fn subscribe(&self, rehearses: bool) -> anyhow::Result<()> {
+        // Such seals hide a live term's decisions. The command reports damage itself, once it knows that the bucket stood still.
+        let unsure = if rehearses { "protocol::commit::resolver=off," } else { "" };
         // The local bucket's S3 library logs every 404 as an error.
-        let filter = EnvFilter::try_new(format!("s3s=off,{}", self.log)).context("bad --log filter")?;
+        let filter =
+            EnvFilter::try_new(format!("s3s=off,{unsure}{}", self.log)).context("bad --log filter")?;
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(logging::Logs);
         match self.log_format {
             LogFormat::Text => logger.with_ansi(stderr().is_terminal()).init(),

@@ -570,6 +570,51 @@ fn a_lost_or_damaged_segment_stops_only_the_databases_that_need_it() {
     harm_one_of_three(async |cluster, key| _ = cluster.bucket.lose(key), "/segment/");
 }
 
+/// Each batch of the payer's log is damaged in turn, but for the last. The third payment is decided or not, and the payee lives on or not.
+#[test]
+fn a_damaged_batch_of_prepares_halves_no_payment_once_it_is_restored() {
+    let cases = [(true, true), (true, false), (false, true), (false, false)];
+    for (back, (is_decided, all_die)) in (1..6).flat_map(|back| cases.map(|case| (back, case))) {
+        on_the_first_of(2, 3600 * SECOND, async |cluster| {
+            let (names, logs, compaction) = pay_across_nodes(cluster).await;
+            assert_eq!(pay(cluster, &names).await, "");
+            let mut traps = vec![compaction];
+            traps.extend(
+                (!is_decided).then(|| cluster.traps.stall(Point::before(Verb::Create, "/decision/"))),
+            );
+            select(pin!(pay(cluster, &names)), pin!(cluster.sleep(SECOND / 4))).await;
+            let mut others = (0..10).map(|number| format!("other{number}"));
+            let bystander = others.find(|it| *it != names[0] && cluster.owner_of(it) == Some(0)).unwrap();
+            for _ in 0..2 {
+                assert_eq!(
+                    ask(cluster, &format!("UPDATE {bystander}.balance SET cents = cents + 1")).await,
+                    ""
+                );
+            }
+            if all_die {
+                crash(cluster, traps).await;
+            } else {
+                cluster.kill(0);
+                drop(traps);
+            }
+            let (whole, keys) = (cluster.bucket.content(), cluster.bucket.keys(&logs[0]));
+            let batch = &keys[keys.len() - 1 - back];
+            cluster.bucket.plant(batch);
+            cluster.join(0).await;
+            is_named_or_whole(cluster, &names, batch).await;
+            let payee = balance(cluster, &names[1]).await;
+            assert!(payee == "190" || (!is_decided && payee == "160"), "{payee}");
+
+            // Long enough for a sound log to be collected.
+            cluster.sleep(700 * SECOND).await;
+            put_back(cluster, batch, &whole);
+            cluster.sleep(15 * SECOND).await;
+            assert!(!is_named_or_whole(cluster, &names, batch).await);
+            assert_eq!(balance(cluster, &names[1]).await, payee);
+        });
+    }
+}
+
 /// It is the log's last, so only that batch said whose commits it held.
 #[test]
 #[should_panic(expected = "a bystander is refused")]

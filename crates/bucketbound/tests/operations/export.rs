@@ -177,24 +177,28 @@ async fn a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped() 
     let cluster = Cluster::start(options).await?;
     let connection = &mut connect(&cluster, 0).await?;
     insist(connection, "CREATE DATABASE shop; CREATE TABLE shop.t AS SELECT 1 AS n").await?;
+    insist(connection, "CREATE DATABASE mill; CREATE TABLE mill.t AS SELECT 1 AS n").await?;
 
     // From so far away, no pause of the writers is long enough for a recovery.
     cluster
         .control()?
         .set_faults_on("operator", "", Faults { delay: SECOND / 4, ..Faults::default() })
         .await?;
-    let write = async |_| -> Result<()> {
-        let connection = &mut connect(&cluster, 0).await?;
-        loop {
-            insist(connection, "UPDATE shop.t SET n = n + 1").await?;
-        }
-    };
-    let refusal = tokio::select! {
-        failed = futures::future::try_join_all((0..8).map(write)) => return failed.map(drop),
-        refusal = complaint(&cluster, &["export", "shop"]) => refusal?,
-    };
-    assert!(refusal.contains("out of reach"), "{refusal}");
-    assert!(!cluster.dir().join("shop.sqlite").exists());
+    // The export's own seals hide the decisions of payments, which must not be taken for a loss.
+    for sql in ["UPDATE shop.t SET n = n + 1", "UPDATE shop.t SET n = n - 1; UPDATE mill.t SET n = n + 1"] {
+        let write = async |_| -> Result<()> {
+            let connection = &mut connect(&cluster, 0).await?;
+            loop {
+                insist(connection, sql).await?;
+            }
+        };
+        let refusal = tokio::select! {
+            failed = futures::future::try_join_all((0..8).map(write)) => return failed.map(drop),
+            refusal = complaint(&cluster, &["export", "shop"]) => refusal?,
+        };
+        assert!(refusal.contains("out of reach") && !refusal.contains("corrupt"), "{refusal}");
+        assert!(!cluster.dir().join("shop.sqlite").exists());
+    }
 
     cluster.clear_faults().await?;
 
