@@ -46,6 +46,7 @@ Counts are from before each fix.
 | The same | 7 of 26 | A process answered after SIGSTOP was sent. A small program did so 38 times in 200 | Pausing waits until it has stopped |
 | `it_passes_a_crashed_cluster_...` | 1 of 36 | **`verify` passed a damaged roll-up.** Flipping each bit of one in turn showed that a frame's length went unchecked. That run's bucket is gone, so that it was such a bit is an inference | The length is checked |
 | The same | 2 of 73 | The hash gave a node no database, and so no log. With three databases it failed 8 runs of 14, each with such a node | It starts again until every node has one |
+| The same | 4 of 57 | Its nodes were killed between payments, so no prepare was in doubt. `verify` was right | Such a crash must pass too, and it then makes another, up to five |
 | `a_dead_owners_...`, `an_owner_whose_clock_stops_...`, `a_killed_node_and_then_...`, `a_new_node_takes_its_share_...` | 2, 1, 1 and 1 | **`status` missed running nodes.** Seeding its random generator takes about 40 ms of CPU, which fell within the 2 s that a node has to answer. Beside 90 busy loops on one core it missed them 6 times of 6, and after the fix never. That this was the cause in those five runs is an inference | It seeds first. The last test also waits until it knows every owner |
 | `a_node_cut_from_the_bucket_...` | 1 of 111 | It read the log after the first second's takeovers, which were only one | It waits for them all |
 | `restarting_every_node_in_turn_...` | 1 of 136 | A proxy's port was in use. A child that another thread is starting holds a copy of the listener: a small program met that 270 times in 2,000. Again an inference | The rig waits for the port |

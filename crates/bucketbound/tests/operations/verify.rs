@@ -68,21 +68,30 @@ async fn blamed(cluster: &Cluster) -> Result<Vec<String>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let cluster = wreck(dir.path()).await?;
-    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
-    bucket.put("00/probe/0/in-turn", "first".into()).await;
-    bucket.put("00/holiday.jpg", "not ours".into()).await;
-    let before = bucket.list("", None).await;
+    // About one crash in fifteen falls between payments. It must pass too, but the rest needs one that leaves a prepare in doubt.
+    let mut crashes = 0;
+    let (_dir, cluster, bucket, before) = loop {
+        let dir = tempfile::tempdir()?;
+        let cluster = wreck(dir.path()).await?;
+        let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+        bucket.put("00/probe/0/in-turn", "first".into()).await;
+        bucket.put("00/holiday.jpg", "not ours".into()).await;
+        let before = bucket.list("", None).await;
 
-    let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
-    assert_eq!(
-        (&report["databases"], &report["strays"]),
-        (&10.into(), &["00/holiday.jpg"].into()),
-        "{report}"
-    );
-    assert!(report["prepares_decided_by_terms"].as_u64() > Some(0), "nothing was in doubt: {report}");
-    assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
+        let report: Value = serde_json::from_str(&printed(&cluster, &["verify", "--json"]).await?)?;
+        assert_eq!(
+            (&report["databases"], &report["strays"]),
+            (&10.into(), &["00/holiday.jpg"].into()),
+            "{report}"
+        );
+        assert_eq!(bucket.list("", None).await, before, "it wrote to the bucket");
+        if report["prepares_decided_by_terms"].as_u64() > Some(0) {
+            break (dir, cluster, bucket, before);
+        }
+        crashes += 1;
+        assert!(crashes < 5, "nothing was in doubt: {report}");
+        cluster.stop().await;
+    };
 
     // A node that was killed while it timed a peer's stalled request leaves a probe, named after that request's key.
     let stored = before.iter().map(|it| &it.key).filter(|key| !key.contains("/probe/"));
