@@ -408,22 +408,25 @@ async fn a_log_is_read_without_queueing_in_a_narrow_link() {
 /// So it is in a mass restart, whose busiest databases have the longest logs.
 #[tokio::test(start_paused = true)]
 async fn a_long_log_gets_its_share_of_a_link_that_small_reads_fill() {
-    let (host, bucket, _) = finite(Link { bytes_a_second: Some(2_000_000), ..Link::default() });
-    let read_pages = |_| async {
-        loop {
-            bucket.get_range("key", 0..4096).await;
-        }
-    };
-    let read_log = async {
-        host.sleep(10 * SECOND).await;
-        let bucket = bucket.for_task(Class::Takeover);
-        timed(&host, join_all((0..64).map(|_| bucket.get_range("key", 0..64 << 10)))).await
-    };
-    let took = tokio::select! {
-        took = read_log => took,
-        _ = join_all((0..500).map(read_pages)) => unreachable!("they never end"),
-    };
-    assert!(took < 6 * SECOND, "{took:?}");
+    // The narrower link needs 8.4 s for the log alone. Without its share, the log takes 11 s.
+    for (rate, readers, limit) in [(2_000_000, 500, 6 * SECOND), (500_000, 100, 10 * SECOND)] {
+        let (host, bucket, _) = finite(Link { bytes_a_second: Some(rate), ..Link::default() });
+        let read_pages = |_| async {
+            loop {
+                bucket.get_range("key", 0..4096).await;
+            }
+        };
+        let read_log = async {
+            host.sleep(10 * SECOND).await;
+            let bucket = bucket.for_task(Class::Takeover);
+            timed(&host, join_all((0..64).map(|_| bucket.get_range("key", 0..64 << 10)))).await
+        };
+        let took = tokio::select! {
+            took = read_log => took,
+            _ = join_all((0..readers).map(read_pages)) => unreachable!("they never end"),
+        };
+        assert!(took < limit, "{took:?} at {rate} bytes a second");
+    }
 }
 
 #[tokio::test(start_paused = true)]
