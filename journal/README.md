@@ -178,6 +178,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
 - [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
+- [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md)
 - [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
@@ -232,6 +233,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md)
 - [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md)
 - [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
+- [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md)
 - [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md)
 - [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
 - [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md)
@@ -341,6 +343,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md)
 - [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md)
 - [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md)
+- [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md)
 - [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md)
 - [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
 - [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md)

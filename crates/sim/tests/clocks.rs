@@ -1,0 +1,60 @@
+//! Open bugs in how nodes keep and compare time. Each test is expected to fail.
+
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use sim::{Cluster, Halt, Harm, Point, Story, Verb};
+
+type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Plays it on the cluster of another story, with enough seeds for a bug that needs some luck.
+fn holds(cluster_of: &str, play: Play) {
+    let story = Story { name: "a_clock_bug", play, ..Story::named(cluster_of).unwrap() };
+    for seed in 0..10 {
+        story.run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+/// Each listing of the heartbeats has to read them all.
+#[test]
+#[should_panic(expected = "time marks have piled up")]
+fn known_bug_time_marks_pile_up_while_nothing_can_be_deleted() {
+    holds("now_outlives_every_node", |cluster| {
+        Box::pin(async move {
+            let _deletes = cluster.traps.stall(Point::before(Verb::Delete, "nodes/time-"));
+            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+            for _ in 0..200 {
+                let _ = client.query("SELECT now()").await;
+            }
+            let marks = cluster.bucket.keys("nodes/time-").len();
+            (marks < 100).then_some(()).ok_or(Halt::Wrong(format!("{marks} time marks have piled up")))
+        })
+    });
+}
+
+/// The bucket's clock stands still and then catches up, which seems to bear the racing clock out.
+#[test]
+#[should_panic(expected = "a healthy node was replaced")]
+fn known_bug_a_racing_clock_is_believed_when_the_buckets_leaps() {
+    holds("a_racing_clock_takes_no_slow_link_for_a_freeze", |cluster| {
+        Box::pin(async move {
+            cluster.bucket.stop_clock();
+            cluster.sleep(40 * SECOND).await;
+            let healthy = || [1, 2].map(|node| cluster.status(node).map(|it| it.incarnation));
+            let (before, _harm) = (healthy(), cluster.harm(Harm::Node(0)));
+            cluster.wires.set_lag(0, Duration::from_millis(35));
+            cluster.process(0, |process| process.set_clock_speed(450));
+            cluster.sleep(3 * SECOND).await;
+            for _ in 0..300 {
+                // Stopping it afresh sets it right.
+                cluster.bucket.stop_clock();
+                cluster.sleep(SECOND / 10).await;
+            }
+            cluster.process(0, |process| process.set_clock_speed(100));
+            cluster.wires.set_lag(0, Duration::ZERO);
+            (healthy() == before).then_some(()).ok_or(Halt::Wrong("a healthy node was replaced".into()))
+        })
+    });
+}
