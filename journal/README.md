@@ -170,6 +170,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
 - [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md)
+- [A second reading of moved tables, seats, guests and the timed tests](second-reading-moves-and-timed-tests.md)
 - [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md)
 - [A second reading of the fixes to names](second-reading-names.md)
 - [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md)
@@ -250,6 +251,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md)
 - [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
 - [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
+- [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md)
 - [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md)
 - [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
 - [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md)

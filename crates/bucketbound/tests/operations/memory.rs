@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use lab::{
     client::{Connection, Login},
-    cluster::Cluster,
+    cluster::{Cluster, Options},
 };
 
 use crate::support::*;
@@ -136,7 +136,7 @@ async fn an_open_transaction_pays_for_its_pages_as_the_allocator_rounds_them() -
 }
 
 fn assert_within_a_quarter_more(cluster: &Cluster, mebibytes: u64) -> Result<()> {
-    let peak = cluster.node(0).peak_resident_bytes()? >> 20;
+    let peak = cluster.node(0).peak_resident_bytes()?.div_ceil(1 << 20);
     assert!(peak <= mebibytes / 4 * 5, "a small node took over its memory and a quarter: {peak} MiB");
     Ok(())
 }
@@ -193,4 +193,41 @@ async fn bulk_loads_do_not_outgrow_a_small_node() -> Result<()> {
     };
     assert_eq!(try_join_all(["a", "b", "c", "d"].map(load)).await?, [Some(100_000); 4]);
     assert_within_a_quarter_more(&cluster, 256)
+}
+
+/// Keys that land all over an index make SQLite write many of its pages again just as they were.
+async fn load_scattered_keys(mut options: Options) -> Result<()> {
+    options.nodes[0].args.push("--memory=256MiB".into());
+    let cluster = Cluster::start(options).await?;
+    let key = "text GENERATED ALWAYS AS (repeat(md5(id::text), 22)) STORED UNIQUE";
+    let create = format!("CREATE DATABASE m; CREATE TABLE m.t (id int, key {key})");
+    insist(&mut connect(&cluster, 0).await?, &create).await?;
+    let login = Login { database: "m".into(), ..Login::default() };
+    let mut client = Connection::connect(&cluster.node(0).sql.to_string(), &login).await?;
+    for load in 0..6 {
+        let rows = String::from_iter((40_000 * load..40_000 * (load + 1)).map(|id| format!("{id}\n")));
+        let copied = loop {
+            match client.copy_in("COPY t (id) FROM STDIN", rows.as_bytes()).await {
+                Err(failure) if matches!(failure.code(), Some("40001" | "53200")) => {}
+                copied => break copied?,
+            }
+        };
+        assert_eq!(copied[0].count(), Some(40_000));
+    }
+    assert_within_a_quarter_more(&cluster, 256)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes a minute"]
+async fn a_copy_that_spills_lets_go_of_the_pages_that_it_left_unchanged() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    load_scattered_keys(without_latency(dir.path(), 1)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes two minutes"]
+#[should_panic(expected = "a small node took over its memory and a quarter")]
+async fn known_bug_loads_of_scattered_keys_outgrow_a_small_node() {
+    let dir = tempfile::tempdir().unwrap();
+    load_scattered_keys(options(dir.path(), 1, &[])).await.unwrap();
 }

@@ -360,6 +360,8 @@ impl Attachment {
         (draft.version, draft.has_spilled) = (version.successor(), true);
         (self.image, self.cursor) = (version.into(), Cursor::default());
         (self.written, self.spill_at) = (kept, Some(kept + batch_pages));
+        // Only a draft that has not spilled needs them, and they could come to all the pages of an index.
+        self.writes.rewritten.clear();
         Ok(())
     }
 
