@@ -166,6 +166,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 How the fixes were checked, and what they cost:
 
 - [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md)
+- [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md)
 - [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
 - [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
@@ -357,3 +358,4 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md)
 - [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md)
 - [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)
+- [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md)

@@ -161,6 +161,10 @@ impl<'a> Folder<'a> {
             (Form::Output, _) => Known::Open,
             (Form::Last, [.., Known::Value(value)]) => Known::Value(value.clone()),
             (Form::Not, [Known::Value(Value::Bool(truth))]) => Known::Value((!truth).into()),
+            // One of the comparisons may decide it, whatever the others read.
+            (Form::Tests, [Known::Value(_), others @ ..]) if others.iter().any(|it| *it != Known::Open) => {
+                Known::Unsure
+            }
             (Form::Strict | Form::Not, _) if all.contains(&NULL) => NULL,
             _ if all.contains(&NULL) || all.contains(&Known::Unsure) => Known::Unsure,
             _ if all.is_empty() || all.contains(&Known::Open) => Known::Open,

@@ -262,6 +262,10 @@ impl<'e> Call<'e> {
         })
     }
 
+    pub fn is_aggregate(&self) -> bool {
+        self.within_group || values::is_aggregate(&self.name)
+    }
+
     pub fn is_keyword(&self, keyword: &str) -> bool {
         self.may_be_keyword && self.name == keyword
     }

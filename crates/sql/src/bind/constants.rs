@@ -45,9 +45,8 @@ fn constant(value: &Typed) -> Fold {
 
 /// Whether it calls an aggregate, a window function or one that makes rows, each of which leaves its mark on the query.
 fn gathers_rows(expr: &Expr) -> bool {
-    let gathers = |call: Call| {
-        call.over.is_some() || values::is_aggregate(&call.name) || values::is_set_function(&call.name)
-    };
+    let gathers =
+        |call: Call| call.over.is_some() || call.is_aggregate() || values::is_set_function(&call.name);
     matches!(expr, Expr::Function(function) if Call::of(function).is_ok_and(gathers))
 }
 
@@ -149,6 +148,13 @@ impl Constants {
             BinaryOp { op: BinaryOperator::StringConcat, .. } => Form::Call,
             UnaryOp { op: UnaryOperator::Not, .. } => Form::Not,
             BinaryOp { .. } | UnaryOp { .. } | Cast { .. } => Form::Strict,
+            Between { negated, .. } if operands.len() == 1 => {
+                if *negated {
+                    Form::Not
+                } else {
+                    Form::Last
+                }
+            }
             In { .. } | Between { .. } => Form::Tests,
             Case { conditions, else_result, .. }
                 if operands.len() == 2 * conditions.len() + usize::from(else_result.is_some()) =>
@@ -165,11 +171,25 @@ impl Constants {
     /// Puts the tests of a CASE in place of its operand and of what that is compared with, which come after `earlier`.
     /// There are no `tests` if they name a column.
     pub fn note_case_tests(&mut self, earlier: usize, tests: Vec<Typed>) {
+        self.note_tests(earlier, |at| tests.get(at));
+    }
+
+    /// The same for BETWEEN, where one bound may decide it though the other is no constant.
+    pub fn note_bounds(&mut self, earlier: usize, tests: [Option<&Typed>; 2]) {
+        if let [Fold::Constant(_), low, high] = &self.found[earlier..]
+            && is_fold_constant(low) != is_fold_constant(high)
+        {
+            self.note_tests(earlier, |at| tests[at]);
+            self.gather(earlier, Form::And);
+        }
+    }
+
+    fn note_tests<'t>(&mut self, earlier: usize, test: impl Fn(usize) -> Option<&'t Typed>) {
         let mut parts = self.found.split_off(earlier).into_iter();
         let Some(operand) = parts.next() else { return };
         self.found.extend(parts.enumerate().map(|(at, other)| {
             let both = [operand.clone(), other];
-            match tests.get(at).filter(|test| test.volatility == Volatility::Immutable) {
+            match test(at).filter(|test| test.volatility == Volatility::Immutable) {
                 Some(test) if both.iter().all(is_fold_constant) => constant(test),
                 _ => Fold::Of(Form::Strict, both.into()),
             }

@@ -43,7 +43,7 @@ impl Binder<'_> {
         let mut value = whole.moved_to(reach.call.join(&whole.sql));
         value.nullable = true;
         let is_aggregate = matches!(expr, Expr::Function(function)
-            if Call::of(function).is_ok_and(|call| values::is_aggregate(&call.name)));
+            if Call::of(function).is_ok_and(|call| call.is_aggregate()));
         if whole.direct.is_some() {
             value = whole;
         } else if whole.sql.contains(names::PREFIX)

@@ -106,10 +106,11 @@ impl Schemas {
     }
 }
 
-/// Whether it has a string or a parameter that may be a part of a database's name, or reads such names from somewhere.
+/// Whether it has a string, a number or a parameter that may be a part of a database's name, or reads such names from somewhere.
 fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
     const SOURCES: &str = "pg_database pg_roles pg_user pg_settings datname usename user current_user current_role \
         session_user current_database current_catalog current_schema current_schemas current_setting chr";
+    const OID_CASTS: [&str; 3] = [":: oid", ":: regclass", ":: regtype"];
     const PRIVILEGES: [&str; 8] =
         ["select", "insert", "update", "delete", "truncate", "references", "trigger", "usage"];
     let is_at = |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at..]).eat_any(phrases);
@@ -143,7 +144,18 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
             };
             follows_column =
                 (follows_column && is_at(at, &["not", "in", "like", "any", "all", "array"])) || is_column();
-        } else if let Some(operand) = control::operand(&mut rest).filter(|_| token.kind != Kind::Number) {
+        } else if token.kind == Kind::Number {
+            // A cast may make a name of it, and a function may make a number of a name.
+            let is_after = |back: usize, phrases: &[&str]| at >= back && is_at(at - back, phrases);
+            let is_cast = is_after(2, &["cast ("]) || (is_at(at + 1, &["::"]) && !is_at(at + 1, &OID_CASTS));
+            let is_sought = (is_after(1, &["="])
+                && !is_after(2, &["<", ">", "!"])
+                && tokens[at.saturating_sub(2)].kind != Kind::Number)
+                || is_after(2, &["in ("]);
+            if !follows_column && places[at] != Place::Other && (is_cast || is_sought) {
+                return true;
+            }
+        } else if let Some(operand) = control::operand(&mut rest) {
             let says_nothing = |text: &str| {
                 !text.replace("%I", "").replace("%s", "").contains(char::is_alphanumeric)
                     || text.split('|').all(filter::is_of_system)
@@ -152,7 +164,7 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
             let is_label = at > 0 && places[at] == Place::Other && is_at(at - 1, &["then", "else"]);
             if !(follows_column
                 || is_label
-                || rest.eat_any(&[":: oid", ":: regclass", ":: regtype"])
+                || rest.eat_any(&OID_CASTS)
                 || matches!(&operand, Operand::Constant(text) if says_nothing(text)))
             {
                 return true;

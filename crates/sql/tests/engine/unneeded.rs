@@ -41,6 +41,34 @@ fn lag_and_its_kin_work_out_no_row_that_they_never_reach() {
     assert_answered("SELECT lag(1 / (2 - sum(id))) OVER (ORDER BY id) FROM fields GROUP BY id");
 }
 
+#[test]
+fn lag_takes_an_ordered_aggregate_in_one_piece() {
+    assert_answered(
+        "SELECT lag(1 + percentile_disc(0.5) WITHIN GROUP (ORDER BY id)) OVER (ORDER BY kind) FROM fields GROUP BY kind",
+    );
+}
+
+#[test]
+fn one_comparison_of_between_or_in_may_guard_a_constant() {
+    assert_answered("UPDATE fields SET bill = CASE WHEN 0 BETWEEN 1 AND id THEN 1 / 0 END");
+    assert_answered("UPDATE fields SET bill = CASE WHEN 0 NOT BETWEEN id AND -1 THEN 1 ELSE 1 / 0 END");
+    assert_answered("SELECT CASE WHEN 0 IN (0, id) THEN 1 ELSE 1 / 0 END FROM fields");
+}
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_bug_a_guarded_constant_can_stop_a_write() {
+    assert_answered(
+        "WITH p AS (SELECT 0 AS d) UPDATE fields SET bill = CASE WHEN d <> 0 THEN 1 / 0 END FROM p",
+    );
+}
+
+#[test]
+#[should_panic(expected = "22P02")]
+fn known_bug_a_value_that_no_row_needs_can_fail_a_query() {
+    assert_answered("SELECT CASE WHEN 0 = 0 THEN 0 ELSE sum(value::int) END FROM fields");
+}
+
 /// The other way round: PostgreSQL works out every constant before it looks at a row.
 #[test]
 fn a_failing_constant_in_a_subquery_stops_a_write() {

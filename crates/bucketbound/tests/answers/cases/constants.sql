@@ -95,6 +95,7 @@ UPDATE t SET v = CASE WHEN $1::int IS NULL OR $1::int IN (0, -1) THEN v + 1 ELSE
 UPDATE t SET v = CASE WHEN v > 0 AND NOT ($1::int = 0) THEN 10 / $1::int ELSE v + 1 END \bind 0
 UPDATE t SET v = CASE WHEN $1::text ~ '^\d+$' THEN v + $1::text::int ELSE v + 1 END \bind x
 UPDATE t SET v = CASE WHEN 'sad'::mood = 'glad' THEN 1 / 0 ELSE v + 1 END
+UPDATE t SET v = CASE WHEN $1::int BETWEEN 1 AND v THEN 10 / $1::int ELSE v + 1 END \bind 0
 UPDATE t SET v = v + 1 WHERE $1::int = 0 OR v > 10 / $1::int \bind 0
 UPDATE t SET v = v + 1 + share(1, 0) + share(v, 0) + coalesce(10 / nullif(0, 0), 1)
 UPDATE t SET v = v + s.n FROM (SELECT CASE WHEN 0 = 0 THEN 1 ELSE 1 / 0 END AS n) s
