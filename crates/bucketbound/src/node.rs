@@ -178,9 +178,7 @@ where
 async fn node_id(cache_dir: Option<PathBuf>, address: &str) -> NodeId {
     let by_address = NodeId::of_address(address);
     let Some(dir) = cache_dir else { return by_address };
-    let (found, kept) = tokio::sync::oneshot::channel();
-    // Not one of the runtime's threads: it waits for those when the node stops, and this one may never end.
-    std::thread::spawn(move || found.send(keep_id(&dir, by_address)));
+    let kept = tokio::task::spawn_blocking(move || keep_id(&dir, by_address));
     let Ok(Ok(id)) = tokio::time::timeout(DISK_PATIENCE, kept).await else {
         tracing::warn!("the cache disk does not answer, so the node takes its id from its address");
         return by_address;
