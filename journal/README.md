@@ -192,6 +192,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A bulk load outgrew a small node](bug-a-bulk-load-outgrew-a-small-node.md)
 - [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md)
 - [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md)
+- [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md)
 - [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
 - [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md)
 - [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md)

@@ -75,7 +75,8 @@ impl Args {
         }
         let outcome = runtime.block_on(command);
         // The command has finished all that matters: a stray blocking task must not delay the exit.
-        runtime.shutdown_background();
+        // Yet no thread may be detached, since the C library can crash if that thread ends at the same instant.
+        std::mem::forget(std::thread::Builder::new().spawn(move || drop(runtime)));
         outcome
     }
 

@@ -5,7 +5,7 @@ use std::{
     io::{PipeWriter, Write},
     net::SocketAddr,
     os::{fd::OwnedFd, unix::net::UnixStream},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Arc,
 };
@@ -200,13 +200,28 @@ async fn stocked(dir: &Path) -> Result<Cluster> {
     Ok(cluster)
 }
 
+/// Builds one of the C files beside this one as a library for `LD_PRELOAD`.
+fn shim(name: &str, dir: &Path) -> Result<PathBuf> {
+    let source = format!("{}/tests/operations/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = dir.join(name).with_extension("so");
+    ensure!(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status()?.success());
+    Ok(library)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_exits_cleanly_although_its_threads_end_first() -> Result<()> {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let cluster = Cluster::start(without_latency(&dir.path().join("cluster"), 1)).await?;
+    let prelude = format!("export LD_PRELOAD='{}'", shim("slow_detach", dir.path())?.display());
+    Guest::start(&cluster, &prelude, &[], Stdio::null()).await?.stops_in_good_order().await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_cache_disk_hangs_and_fails_and_is_used_again_once_it_is_well() -> Result<()> {
     // Not in /tmp, which may be a file system without a device.
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let [library, sickness, cache] = ["sick_disk.so", "sickness", "cache"].map(|name| dir.path().join(name));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/sick_disk.c");
-    ensure!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status()?.success());
+    let [sickness, cache] = ["sickness", "cache"].map(|name| dir.path().join(name));
+    let library = shim("sick_disk", dir.path())?;
     let cluster = stocked(&dir.path().join("cluster")).await?;
     let prelude = format!("export LD_PRELOAD='{}' SICK_DISK='{}'", library.display(), sickness.display());
     // With so little memory, each scan needs the disk.
