@@ -360,3 +360,4 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md)
 - [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)
 - [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md)
+- [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md)

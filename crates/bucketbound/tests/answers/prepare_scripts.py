@@ -20,5 +20,8 @@ for script in sorted((source / "sql").glob("*.sql")):
         lambda load: f"{load[2]} stdin;\n{(source / load[1]).read_text('latin-1')}\\.\n",
         script.read_text("latin-1"),
     )
+    if script.stem.startswith("collate."):
+        # Scripts run at once, and a role belongs to the whole server. Three of them would share this one.
+        text = text.replace("regress_test_role", "regress_" + script.stem.replace(".", "_"))
     place = folder if script.stem == "test_setup" else folder / "sql"
     (place / script.name).write_text(text, "latin-1")
