@@ -184,6 +184,7 @@ How the fixes were checked, and what they cost:
 - [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
+- [The check after format 11](the-check-after-format-11.md)
 - [The fixes at the edges cost the month-end run 14% more processor time](what-the-edge-fixes-cost.md)
 
 One entry for each bug: how it showed, its cause, the fix and its test.
