@@ -269,6 +269,8 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md)
 - [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
 - [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md)
+- [Nobody removed a dead node's mark](bug-nobody-removed-a-dead-nodes-mark.md)
+- [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md)
 - [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md)
 - [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md)
 - [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)

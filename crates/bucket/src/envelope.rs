@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any that it does not [know](is_known).
@@ -54,12 +54,17 @@ fn serialize<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 fn seal(packed: &[u8]) -> Bytes {
-    [&MAGIC[..], &[FORMAT], &xxh3_64(packed).to_le_bytes(), packed].concat().into()
+    [&MAGIC[..], &[FORMAT], &checksum(FORMAT, packed), packed].concat().into()
+}
+
+/// It covers the format too, or one wrong bit could turn that into another that we know. Before 11 it did not.
+pub fn checksum(format: u8, packed: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(packed, if format < 11 { 0 } else { format.into() }).to_le_bytes()
 }
 
 /// Whether the checksum holds.
 pub fn is_intact(bytes: &[u8]) -> bool {
-    bytes.len() >= HEADER && xxh3_64(&bytes[HEADER..]).to_le_bytes() == bytes[4..HEADER]
+    bytes.len() >= HEADER && checksum(bytes[3], &bytes[HEADER..]) == bytes[4..HEADER]
 }
 
 /// `key` only names the object in an error.
@@ -109,6 +114,8 @@ pub fn inflate(key: &str, bytes: &[u8]) -> Result<Vec<u8>, Corrupt> {
 
 #[cfg(test)]
 mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
     use super::*;
 
     #[test]
@@ -127,6 +134,9 @@ mod tests {
         let mut old = wrap(&7u64).to_vec();
         assert!(unwrap::<(u64, Vec<u8>)>("key", &old).is_err());
         old[3] = OLDEST_FORMAT;
+        assert_eq!(inflate("key", &old), Err(Corrupt::new("key", "its checksum is wrong")));
+        let sum = xxh3_64(&old[HEADER..]).to_le_bytes();
+        old[4..HEADER].copy_from_slice(&sum);
         assert_eq!(unwrap("key", &old), Ok((7u64, Vec::<u8>::new())));
     }
 

@@ -9,7 +9,7 @@ use node::{Inspector, Tuning};
 use protocol::Audit;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     fuzz, mutate, nudge,
@@ -41,8 +41,8 @@ async fn wreck(world: &Arc<World>) -> Result<Objects, String> {
 }
 
 fn reseal(envelope: &mut [u8]) {
-    let checksum = xxh3_64(&envelope[ENVELOPE_HEADER..]);
-    envelope[4..ENVELOPE_HEADER].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = bucket::envelope::checksum(envelope[3], &envelope[ENVELOPE_HEADER..]);
+    envelope[4..ENVELOPE_HEADER].copy_from_slice(&checksum);
 }
 
 /// A segment's index and frames, each an envelope after the length of the next.

@@ -66,8 +66,15 @@ async fn round(world: &Arc<World>, mutations: &Arc<AtomicU64>) -> Result<(), Str
     *world.tamper.lock() = None;
 
     // The old databases may hold what forged statements and decisions put there.
+    let mended_at = host.now();
     for (number, node) in nodes.iter().enumerate() {
-        node.create(&format!("after{number}")).await?;
+        // A silence takes two seconds to notice, so a node may take itself for cut off just after the faults have ended.
+        while let Err(failure) = node.create(&format!("after{number}")).await {
+            if !failure.contains("57P03") || host.now() - mended_at > 3 * SECOND {
+                return Err(failure);
+            }
+            sleep(SECOND / 2).await;
+        }
         for database in 0..DATABASES {
             let _ = node.insist(&[format!("UPDATE m{database}.t SET cents = 0 WHERE id = 1")]).await?;
         }

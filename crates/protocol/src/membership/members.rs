@@ -353,8 +353,10 @@ impl Members {
         state.date = our_date;
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
+            let id = location.node;
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
-            watched.announced = marks.gone;
+            // All must agree on a dead node's successor, so we forget whose it was when its heartbeat is deleted.
+            (watched.member.node, watched.announced) = (id, marks.gone);
             if since_last > FORGET_BEATS_AFTER && node != me {
                 (watched.stored, watched.newest, watched.member.cordoned) = (None, beat, beat.cordoned);
             }
@@ -427,4 +429,31 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
     // gone, so that it is removed again.
     seen.values_mut().for_each(|marks| marks.gone |= marks.beat.is_none());
     seen
+}
+
+#[cfg(test)]
+mod tests {
+    use stores::{Latency, MemoryStore};
+
+    use super::*;
+    use crate::{Clock, Decisions, Tuning, names::NodeId};
+
+    #[tokio::test]
+    async fn all_agree_on_the_successor_of_a_node_whose_mark_has_come_back() {
+        let host = Host::real();
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        let join = async |me, node| {
+            let (clock, decisions) = (Clock::new(&host), Decisions::new(&host, &bucket));
+            let log = Log::start(&host, &bucket, &clock, &decisions, IncarnationId(me), &Tuning::default());
+            Members::join(&host, &bucket, &log, Location { node: NodeId(node), address: "a".into() }, false)
+                .await
+        };
+        let (removed, witness) = (join(1, 10).await, join(2, 20).await);
+        witness.remove(IncarnationId(1)).await;
+        removed.announce_gone(IncarnationId(1)).await;
+        let successor = join(3, 10).await;
+        witness.refresh().await;
+        assert_eq!(witness.roster().gone, [IncarnationId(1)]);
+        assert_eq!(witness.roster().successors, successor.roster().successors);
+    }
 }
