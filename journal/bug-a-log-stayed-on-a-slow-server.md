@@ -11,6 +11,9 @@ cordoned, until eight writes in a row beside its log are prompt. It keeps its le
 
 **The test.** `databases_leave_a_log_that_is_on_a_slow_server`, which was expected to fail before.
 
+**What we got wrong.** At first, a silent outage of the whole bucket for 7.5 s made every node give its databases away: it swallowed the trial of the log, and had ended by the trial elsewhere.
+The log is now tried once more after that. `an_outage_of_the_whole_bucket_is_not_taken_for_a_slow_server` shows it.
+
 **What it costs.** A snapshot and two moves for each of the node's databases, even if the server recovers just after the 10 s that it takes to decide.
 
 **What it does not cover.** A server that never answers, since an entry that may still land cannot be given up without a seal. One that takes much over 11 s, since the last entries may need two writes in a row.

@@ -231,3 +231,20 @@ fn databases_leave_a_log_that_is_on_a_slow_server() {
         })
     });
 }
+
+/// The trial of each node's own log is lost in the outage, and that of another prefix comes after it.
+#[test]
+fn an_outage_of_the_whole_bucket_is_not_taken_for_a_slow_server() {
+    holds(Story::named("one_nodes_bucket_is_slow").unwrap().prepare, 20, |cluster| {
+        Box::pin(async move {
+            cluster.workload.start();
+            cluster.sleep(5 * SECOND).await;
+            let leases = cluster.bucket.keys("/lease");
+            let outage = cluster.bucket.impairments.add(Requests::default(), Effect::Lose);
+            cluster.sleep(SECOND * 15 / 2).await;
+            drop(outage);
+            cluster.sleep(10 * SECOND).await;
+            expect(cluster.bucket.keys("/lease") == leases, "a database has changed owner".into())
+        })
+    });
+}

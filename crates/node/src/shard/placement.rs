@@ -174,7 +174,9 @@ impl Placement {
             // Small trials, since a large batch on a narrow link lags too, and would on any server.
             let is_slow = self.log.lag() > LONGEST_WAIT
                 && !trial(self.me, LONGEST_WAIT).await
-                && trial(IncarnationId(self.host.random()), PROMPT_WRITE).await;
+                && trial(IncarnationId(self.host.random()), PROMPT_WRITE).await
+                // An outage of the whole bucket may have ended between those two.
+                && !trial(self.me, PROMPT_WRITE).await;
             let roster = self.members.roster();
             let cordoned = roster.live.values().filter(|member| member.cordoned).count();
             if !is_slow || roster.is_cordoned(self.me) || 2 * (cordoned + 1) > roster.live.len() {
