@@ -178,6 +178,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of the fixes for sessions](second-reading-sessions.md)
 - [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md)
 - [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
+- [A second reading of the last changes after format 11](second-reading-the-last-test-changes.md)
 - [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md)
@@ -185,7 +186,7 @@ How the fixes were checked, and what they cost:
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
 - [The check after format 11](the-check-after-format-11.md)
-- [The fixes at the edges cost the month-end run 14% more processor time](what-the-edge-fixes-cost.md)
+- [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md)
 
 One entry for each bug: how it showed, its cause, the fix and its test.
 

@@ -5,6 +5,6 @@
 **The cause.** The fault was in `pthread_detach`, which reads a thread's descriptor after it has let the thread go. On exit we told the runtime's threads to stop, and detached them.
 One that ended at that instant unmapped its stack, where the descriptor lies. The C library keeps small stacks mapped, so this came with the large stacks that deep statements need.
 
-**The fix.** A thread of its own stops the runtime and joins its threads, and nobody waits for that one (`bucketbound/src/process.rs`). Nothing is detached. It costs nothing.
+**The fix.** A thread of its own stops the runtime and joins its threads, and nobody waits for that one (`bucketbound/src/process.rs`). None of them is detached. It costs nothing.
 
 **The test.** `a_node_exits_cleanly_although_its_threads_end_first`, in `operations/surroundings.rs`, widens that instant to 200 ms.

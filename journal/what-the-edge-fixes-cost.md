@@ -1,4 +1,6 @@
-# The fixes at the edges cost the month-end run 14% more processor time
+# What the fixes at the edges cost the month-end run
+
+At first it seemed to be 14 to 16% more processor time. Most of that was a stale profile, and [it is about 2%](#with-a-new-profile).
 
 We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:
 
@@ -41,3 +43,14 @@ The same comparison with `6d2203e`, which has format 10, reruns, purges and the 
 | `6d2203e` | 207, 204, 208 | **284**, 237, **262** | 7.9, 8.0, 7.9 | 9, 3, 11 |
 
 **All the fixes together cost 16% more processor time, and two runs of three again missed 250 ms.** No transaction was given up, no database waited for over half a second, and every answer was right.
+
+## With a new profile
+
+`./optimize` found that the old profile overlapped a new one by only 46%. `eec2e9b6` has the new one, and the code of `014a0f47`, before format 11.
+
+| Build | Processor time per transaction (us) | Worst p99 (ms) | PUTs per thousand | Waited for the host's processors (s) |
+|---|---|---|---|---|
+| `a89d946` | 180, 177, 176 | 191, 168, 167 | 8.0, 8.1, 8.1 | 13, 1, 3 |
+| `eec2e9b6` | 180, 181, 183 | 176, 178, 178 | 8.1, 8.1, 8.1 | 1, 1, 1 |
+
+**Those fixes cost 2% more processor time, and about 10 ms at p99.** No transaction was given up, and every answer was right. The profile was recorded once more after the fixes that came with format 11.

@@ -83,3 +83,13 @@ fn a_failing_constant_in_a_subquery_stops_a_write() {
         assert!(answer.contains(state), "the write went ahead: {answer}");
     }
 }
+
+/// PostgreSQL does not fold such a comparison, so it works the constant out, and fails.
+#[test]
+#[should_panic(expected = "the write went ahead")]
+fn known_bug_a_comparison_of_rows_guards_a_failing_constant() {
+    let mut database = Database::new();
+    database.run("CREATE TABLE bills (id int); INSERT INTO bills VALUES (1)");
+    let answer = database.run("UPDATE bills SET id = CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 ELSE 2 END");
+    assert!(answer.contains("ERROR"), "the write went ahead: {answer}");
+}
