@@ -59,6 +59,12 @@ async fn await_erasure(cluster: &Cluster) -> Step {
     }
 }
 
+/// An heir begins its snapshot after a tenth of this, and no expiry runs beside a snapshot. So one can come first.
+pub fn with_unhurried_snapshots(setup: &mut Setup) {
+    trio(setup);
+    setup.node.snapshot_after = secs(4);
+}
+
 /// Two owners in turn begin a snapshot from the same one, and are deposed. The third stands on the first's, which the
 /// horizon has passed. The second's then lands above that, and the third dies without one of its own. So the past is
 /// read from the snapshot that both began with.
@@ -77,7 +83,7 @@ pub async fn two_deposed_owners_publish_rival_snapshots(cluster: &Cluster) -> St
     cluster.reach(&firsts).await?;
     // Another database's snapshot moves the horizon, and there it stays for a while.
     cluster.expect(async || cluster.serves(one, 1).await).await?;
-    cluster.sleep(millis(1200)).await;
+    cluster.sleep(millis(6500)).await;
     let mut connection = cluster.log_in(one).await.map_err(|_| Halt::Astray)?;
     connection.query("ALTER SYSTEM SET bucketbound.retention = '20 s'").await.map_err(|_| Halt::Astray)?;
     let now = connection.query("SELECT now()").await.map_err(|_| Halt::Astray)?;

@@ -174,7 +174,7 @@ pub const STORIES: &[Story] = &stories![
     collection::the_owner_dies_before_its_next_truncation in trio,
     collection::a_deposed_owner_publishes_a_snapshot in trio,
     collection::a_deposed_owner_collects_under_its_successor in trio,
-    expiry::two_deposed_owners_publish_rival_snapshots in trio,
+    expiry::two_deposed_owners_publish_rival_snapshots in expiry::with_unhurried_snapshots,
     expiry::a_dropped_database_is_erased in expiry::keep_for_a_while,
     expiry::a_dropped_database_is_erased_without_an_owner in expiry::keep_for_a_while,
     reads::storm_with_leased_reads in |setup| setup.reads = front::Reads::Leased,

@@ -199,12 +199,20 @@ pub async fn a_split_heals_except_around_the_last_owner(cluster: &Cluster) -> St
 pub async fn one_of_two_nodes_cannot_dial_the_other(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     let callee = cluster.owner(0).ok_or(Halt::Astray)?;
+    let incarnations = || [0, 1].map(|node| cluster.status(node).map(|it| it.incarnation));
+    let before = incarnations();
     cluster.wires.set_filtered(callee, true);
     // The connections that are open time out.
     cluster.set_isolated(callee, true);
     cluster.sleep(secs(3)).await;
     cluster.set_isolated(callee, false);
-    cluster.sleep(secs(12)).await;
+    let ends = cluster.world.now() + secs(12);
+    // Later the watchdog would part the pair too, as if their link were slow.
+    let has_given_way = async || incarnations() != before || cluster.log_in(1 - callee).await.is_err();
+    if !cluster.until(secs(6), has_given_way).await {
+        return Err(Halt::Wrong("neither node has given way".into()));
+    }
+    cluster.world.sleep_until(ends).await;
     let mut served = Vec::new();
     for node in cluster.machines() {
         if cluster.log_in(node).await.is_ok() {
