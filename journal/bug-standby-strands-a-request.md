@@ -13,4 +13,4 @@ without it and 205 with it. At saturation no worker was spare, so the ceiling do
 
 **Test.** `a_task_that_has_used_up_its_turn_runs_again_while_most_workers_are_spare`, in `host`.
 
-With all the other fixes, the month-end run takes [about 2% more processor time](what-the-edge-fixes-cost.md).
+With all the other fixes, the month-end run takes [7% more processor time](what-the-edge-fixes-cost.md).

@@ -8,3 +8,10 @@ Its seeds are the same, and both nodes must still serve. The reader accepted tha
 
 **The other changed tests are as strict, or stricter:** the envelope's test of old formats, the fuzzer's `reseal`, `assert_within_a_quarter_more`, the test of a long log's share of a link, the roles of the regression scripts,
 and the tests of `export` and `verify`. The last now crashes another cluster if a crash has left nothing in doubt, and every crash must still pass.
+
+## Two stories that no longer caught their mistakes
+
+- **`ids-settle-a-one-way-cut`.** The new rule for a pair's slow link parts the two nodes as well, only later. So its story now also demands that one gives way within 6 s.
+- **`inherited-snapshot`.** An heir's snapshot is now due at once, and kept the story's expiry from running. The story now has snapshots wait 4 s, and waits for them. Its checks are the same. Only 2 seeds in 300 catch the mistake, but so does a test of `pages`.
+
+Another reader found both at least as strict as before. In the second, a read that is refused as too old still counts as a pass, as it always did, and some seeds come within 2 s of that.

@@ -1,6 +1,6 @@
 # What the fixes at the edges cost the month-end run
 
-At first it seemed to be 14 to 16% more processor time. Most of that was a stale profile, and [it is about 2%](#with-a-new-profile).
+At first it seemed to be 14 to 16% more processor time. Most of that was a stale profile. With a new one and every later fix, [it is 7%](#with-format-11).
 
 We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:
 
@@ -53,4 +53,15 @@ The same comparison with `6d2203e`, which has format 10, reruns, purges and the 
 | `a89d946` | 180, 177, 176 | 191, 168, 167 | 8.0, 8.1, 8.1 | 13, 1, 3 |
 | `eec2e9b6` | 180, 181, 183 | 176, 178, 178 | 8.1, 8.1, 8.1 | 1, 1, 1 |
 
-**Those fixes cost 2% more processor time, and about 10 ms at p99.** No transaction was given up, and every answer was right. The profile was recorded once more after the fixes that came with format 11.
+**Those fixes cost 2% more processor time, and about 10 ms at p99.** No transaction was given up, and every answer was right.
+
+## With format 11
+
+`a19941e6` has the fixes that came with format 11, and a profile that was recorded on them.
+
+| Build | Processor time per transaction (us) | Worst p99 (ms) | PUTs per thousand | Waited for the host's processors (s) |
+|---|---|---|---|---|
+| `a89d946` | 175, 173, 173 | 171, 167, 167 | 8.1, 8.1, 8.1 | 22, 9, 2 |
+| `a19941e6` | 186, 185, 183 | 185, 192, 181 | 8.1, 8.0, 8.1 | 7, 14, 1 |
+
+**All the fixes together cost 7% more processor time, and about 18 ms at p99.** No transaction was given up, no database waited for over 0.3 s, and every answer was right.
