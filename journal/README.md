@@ -362,6 +362,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md)
 - [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md)
 - [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md)
+- [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md)
 - [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)
 - [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md)
 - [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md)

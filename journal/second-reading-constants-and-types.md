@@ -12,4 +12,4 @@ that all were of that kind. Others remain, such as `CASE WHEN 0 = 0 THEN 0 ELSE 
 **The cost of folding is a known issue too.** Some writes that PostgreSQL takes, and that we took, now get 0A000. In each, a constant fails behind a guard that we do not fold: a column of a `WITH`, a strict function of the user's,
 the `WHERE` of a function's body, or an `IN` or `BETWEEN` that mixes constants with columns. Nothing is stored, where the old bug deleted rows, so the fix stays. `known_bug_a_guarded_constant_can_stop_a_write` shows it.
 The reverse is left in a few writes whose guard we fold and PostgreSQL does not, such as `($1, 1) > (0, 1)`. There it fails, and we do what the statement says.
-`known_bug_a_comparison_of_rows_guards_a_failing_constant` shows it.
+That has [since been fixed](bug-a-comparison-of-rows-guarded-a-constant.md), and so have most of those refusals.

@@ -46,6 +46,8 @@ pub enum Form {
     Coalesce,
     /// It is planned only if it is still there once the expression around it has been folded.
     Subquery,
+    /// Stands among the operands of something that PostgreSQL works out only while it runs, even from constants.
+    Deferred,
     /// Only PostgreSQL's plan could tell.
     Doubtful,
 }
@@ -148,6 +150,7 @@ impl<'a> Folder<'a> {
                 self.subqueries.push((operands, is_sure));
                 return Ok(Known::Open);
             }
+            Form::Deferred => return Ok(Known::Open),
             Form::Doubtful => is_sure = false,
             Form::Call | Form::Strict | Form::Not | Form::Last | Form::Tests | Form::Output => {}
         }

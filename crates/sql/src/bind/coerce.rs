@@ -149,7 +149,17 @@ impl Binder<'_> {
                 let cast = self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value);
                 self.checked_as_defined(cast)
             }
-            _ => Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value)),
+            _ => {
+                // For PostgreSQL, the text of an array or of a label may change from one statement to the next.
+                let is_text_of = |text: Type, other: Type| {
+                    text.category() == Category::String
+                        && (other.is_array() || matches!(other, Type::Enum(_)))
+                };
+                if is_text_of(value.ty, ty) || is_text_of(ty, value.ty) {
+                    self.constants.defer();
+                }
+                Ok(self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value))
+            }
         }
     }
 

@@ -88,6 +88,9 @@ impl Binder<'_> {
             return self.operator(left.remove(0), name, right.remove(0));
         }
         let (left, right) = self.comparable(left, name, right)?;
+        if ORDERS.contains(&name) {
+            self.constants.defer();
+        }
         let members = [&left[..], &right].concat();
         self.check_single(&members, "a row comparison")?;
         let sql = format!("({} {name} {})", collated_row(&left), collated_row(&right));
@@ -154,17 +157,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Typed> {
-        let (earlier_constants, references) = (self.constants.found.len(), self.references());
-        let mut bound = |expr| self.row(expr).map(|row| (row, self.references()));
-        let ((operand, after_operand), (low, after_low), (high, after_high)) =
-            (bound(operand)?, bound(low)?, bound(high)?);
+        let (earlier_constants, written) = (self.constants.found.len(), (operand, [low, high]));
+        let (operand, low, high) = (self.row(operand)?, self.row(low)?, self.row(high)?);
         let above = self.compare(operand.clone(), ">=", low)?;
         let both = [above, self.compare(self.again(&operand), "<=", high)?];
         self.check_single(&both, "AND")?;
-        if after_operand == references {
-            let is_plain = [after_low == after_operand, after_high == after_low];
-            self.constants.note_bounds(earlier_constants, [0, 1].map(|at| is_plain[at].then_some(&both[at])));
-        }
+        self.outline_bounds(earlier_constants, written.0, written.1);
         Ok(in_turn(both.into(), "AND"))
     }
 

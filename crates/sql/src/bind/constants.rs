@@ -1,9 +1,11 @@
 //! The outline of each expression, from which a run [folds](crate::folding) its constants.
 
-use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
+use std::ops::Range;
+
+use sqlparser::ast::{self, BinaryOperator, Expr, SetExpr, UnaryOperator};
 use values::{Env, Result, Value, Volatility};
 
-use super::{Binder, Field, Typed, clauses::Call, query::Query, scope::Kind};
+use super::{Binder, Field, Typed, clauses::Call, query::Query, scope::Kind, unread::is_one_select};
 use crate::{
     folding::{self, Fold, Form},
     plan::{Direct, Scalar, Slot},
@@ -31,12 +33,57 @@ pub struct Behind {
     pub constant: Option<Typed>,
 }
 
+/// Whether PostgreSQL works out a call of a function in SQL while it plans, if the arguments are constants.
+#[derive(Clone, Copy)]
+pub enum Folded {
+    Always,
+    /// The function's expression takes the call's place, and is folded there if it can be.
+    InPlace,
+    Perhaps,
+}
+
 impl Behind {
     pub fn constant(value: &Typed) -> Option<Box<Self>> {
-        let outline = Fold::Of(Form::Doubtful, [].into());
-        let is_constant = value.direct.as_ref().is_some_and(is_constant);
-        is_constant.then(|| Box::new(Self { outline, constant: Some(value.clone()) }))
+        is_plain_constant(value).then(|| Self::of(Some(value.clone())))
     }
+
+    /// With no constant, it may or may not be one.
+    pub fn of(constant: Option<Typed>) -> Box<Self> {
+        Box::new(Self { outline: Fold::Of(Form::Doubtful, [].into()), constant })
+    }
+
+    /// For each output of a query in FROM, its constant if PostgreSQL is sure to put that in the column's place.
+    pub fn constants_of(query: &Query, body: &SetExpr) -> Result<Vec<Option<Box<Self>>>> {
+        let is_plain =
+            matches!(body, SetExpr::Values(_)) || (is_one_select(body)? && query.kind == Kind::Stored);
+        let is_merged = is_plain && !query.closed && !query.locks && !query.volatility.is_volatile();
+        let of_output = |field: &Field| match &field.behind {
+            // A literal may have got its type since.
+            Some(behind) if behind.constant.as_ref().is_some_and(|it| it.ty != field.value.ty) => {
+                Self::constant(&field.value)
+            }
+            behind => behind.clone(),
+        };
+        Ok(query.outputs.iter().map(|field| of_output(field).filter(|_| is_merged)).collect())
+    }
+}
+
+pub fn is_plain_constant(value: &Typed) -> bool {
+    value.volatility == Volatility::Immutable && value.direct.as_ref().is_some_and(is_constant)
+}
+
+fn is_row(expr: &Expr) -> bool {
+    match unparenthesized(expr) {
+        Expr::Function(function) => Call::of(function).is_ok_and(|call| call.is_keyword("row")),
+        other => matches!(other, Expr::Tuple(_)),
+    }
+}
+
+fn has_any(folds: &[Fold], forms: &[Form]) -> bool {
+    account::charge(folds.len());
+    folds.iter().any(
+        |fold| matches!(fold, Fold::Of(form, operands) if forms.contains(form) || has_any(operands, forms)),
+    )
 }
 
 fn constant(value: &Typed) -> Fold {
@@ -45,8 +92,12 @@ fn constant(value: &Typed) -> Fold {
 
 /// Whether it calls an aggregate, a window function or one that makes rows, each of which leaves its mark on the query.
 fn gathers_rows(expr: &Expr) -> bool {
-    let gathers =
-        |call: Call| call.over.is_some() || call.is_aggregate() || values::is_set_function(&call.name);
+    let gathers = |call: Call| {
+        call.over.is_some()
+            || call.is_aggregate()
+            || call.is_keyword("grouping")
+            || values::is_set_function(&call.name)
+    };
     matches!(expr, Expr::Function(function) if Call::of(function).is_ok_and(gathers))
 }
 
@@ -74,9 +125,48 @@ impl Constants {
 
     /// Lists a value if it is a constant, in place of those after the first `earlier`, which are its parts.
     pub fn note(&mut self, earlier: usize, value: &Typed) {
-        if self.is_listing && value.direct.as_ref().is_some_and(is_constant) {
+        if self.is_listing && is_plain_constant(value) && !has_any(&self.found[earlier..], &[Form::Deferred])
+        {
             self.found.truncate(earlier);
             self.found.push(constant(value));
+        }
+    }
+
+    /// Forgets the outlines of values that are about to be worked out, unless that may pass over a constant.
+    pub fn forget(&mut self, outlines: Range<usize>) {
+        use Form::*;
+        if !self.has_subquery
+            && !has_any(&self.found[outlines.clone()], &[Case, Coalesce, And, Or, Tests, Deferred])
+        {
+            self.found.drain(outlines);
+        }
+    }
+
+    fn are_constant(&self, earlier: usize) -> bool {
+        self.found[earlier..].iter().all(is_fold_constant)
+    }
+
+    /// Keeps the expression at hand from being a constant, as it is none for PostgreSQL.
+    pub fn defer(&mut self) {
+        self.gather(self.found.len(), Form::Deferred);
+    }
+
+    /// For a call of a function in SQL, whose arguments come after the first `earlier`, and its query after the first
+    /// `given`. If PostgreSQL works the call out while it plans, it is left to be a constant like any other call.
+    pub fn note_call(&mut self, [earlier, given]: [usize; 2], folded: Folded, has_every_argument: bool) {
+        let (arguments, query) = self.found[earlier..].split_at(given - earlier);
+        let is_folded = match folded {
+            Folded::Always => true,
+            Folded::InPlace => !has_any(query, &[Form::Deferred, Form::Subquery]),
+            Folded::Perhaps => false,
+        };
+        // PostgreSQL works out an argument that the function has no use for.
+        if is_folded
+            && arguments.iter().all(|it| is_fold_constant(it) && (has_every_argument || !it.may_fail()))
+        {
+            self.found.truncate(given);
+        } else {
+            self.defer();
         }
     }
 
@@ -86,26 +176,21 @@ impl Constants {
         self.found.extend(field.behind.as_deref().filter(|_| self.is_listing).map(read));
     }
 
-    /// Takes its outputs from the last subquery, which is one SELECT, for the columns that they become.
-    pub fn take_outputs(&mut self, query: &Query) -> Vec<Option<Box<Behind>>> {
-        let Some(Fold::Of(_, parts)) = self.found.last_mut() else { return Vec::new() };
+    /// Takes its outputs from the last subquery, which is one SELECT, and puts them behind the `columns` that they become.
+    pub fn take_outputs(&mut self, query: &Query, columns: &mut [Option<Box<Behind>>]) {
+        let Some(Fold::Of(_, parts)) = self.found.last_mut() else { return };
         let (outputs, mut kept): (Vec<_>, Vec<_>) =
             parts.iter().cloned().partition(|part| matches!(part, Fold::Of(Form::Output, _)));
         if outputs.len() != query.outputs.len() {
-            return Vec::new();
+            return columns.fill(None);
         }
-        let is_merged = query.kind == Kind::Stored && !query.closed && !query.locks;
-        let behind = outputs.into_iter().zip(&query.outputs).map(|(output, field)| {
+        for ((output, field), column) in outputs.into_iter().zip(&query.outputs).zip(columns) {
             // The query itself may need it, as to sort by.
             kept.extend(field.stand_in.is_none().then(|| output.clone()));
-            let constant =
-                Behind::constant(&field.value).filter(|_| is_merged && !query.volatility.is_volatile());
-            let outline = Fold::Of(Form::Doubtful, [output].into());
-            Some(Box::new(Behind { outline, constant: constant.and_then(|it| it.constant) }))
-        });
-        let behind = behind.collect();
+            column.get_or_insert_with(|| Behind::of(None)).outline =
+                Fold::Of(Form::Doubtful, [output].into());
+        }
         *parts = kept.into();
-        behind
     }
 
     /// For an expression that has just been bound, whose operands come after the first `earlier`.
@@ -113,23 +198,19 @@ impl Constants {
         use Expr::*;
         if !self.is_listing || matches!(expr, Nested(_)) {
             return;
-        } else if value.direct.as_ref().is_some_and(is_constant) {
+        } else if is_plain_constant(value) && self.are_constant(earlier) {
             return self.note(earlier, value);
         }
         let operands = &self.found[earlier..];
-        let is_keyword = |names: &[&str]| {
-            matches!(expr, Function(function)
-                if Call::of(function).is_ok_and(|call| names.iter().any(|name| call.is_keyword(name))))
-        };
-        // Any other call that is no constant may be an aggregate, or make rows.
-        if (!matches!(expr, Function(_)) || is_keyword(&["coalesce", "nullif", "greatest", "least"]))
+        if !gathers_rows(expr)
             && !names_column
             && value.volatility == Volatility::Immutable
             && !operands.is_empty()
-            && operands.iter().all(is_fold_constant)
+            && self.are_constant(earlier)
         {
             // SQLite stops at the member that matches, and PostgreSQL works out the whole list.
-            if !matches!(expr, In { .. }) {
+            if !matches!(expr, In { expr: left, .. } if !is_row(left) && operands.iter().skip(1).any(Fold::may_fail))
+            {
                 self.found.truncate(earlier);
                 return self.found.push(constant(value));
             }
@@ -140,9 +221,19 @@ impl Constants {
         let form = match expr {
             Identifier(_) | CompoundIdentifier(_) if operands.len() == 1 => return,
             Identifier(_) | CompoundIdentifier(_) if self.has_derived => Form::Doubtful,
-            BinaryOp { left, .. } | In { expr: left, .. } if matches!(unparenthesized(left), Tuple(_)) => {
+            // Rows are compared member by member, so one pair may decide it. But their order is one test, of them all.
+            BinaryOp { left, op: BinaryOperator::Eq | BinaryOperator::NotEq, .. }
+            | In { expr: left, .. }
+            | IsDistinctFrom(left, _)
+            | IsNotDistinctFrom(left, _)
+            | IsNull(left)
+            | IsNotNull(left)
+                if is_row(left) =>
+            {
                 Form::Doubtful
             }
+            BinaryOp { left, .. } | Between { expr: left, .. } if is_row(left) => Form::Call,
+            Cast { .. } if operands.len() > 1 => Form::Call,
             BinaryOp { op: BinaryOperator::And, .. } => Form::And,
             BinaryOp { op: BinaryOperator::Or, .. } => Form::Or,
             BinaryOp { op: BinaryOperator::StringConcat, .. } => Form::Call,
@@ -162,7 +253,9 @@ impl Constants {
                 Form::Case
             }
             Case { .. } => Form::Doubtful,
-            _ if is_keyword(&["coalesce"]) => Form::Coalesce,
+            Function(function) if Call::of(function).is_ok_and(|call| call.is_keyword("coalesce")) => {
+                Form::Coalesce
+            }
             _ => Form::Call,
         };
         self.gather(earlier, form);
@@ -171,25 +264,11 @@ impl Constants {
     /// Puts the tests of a CASE in place of its operand and of what that is compared with, which come after `earlier`.
     /// There are no `tests` if they name a column.
     pub fn note_case_tests(&mut self, earlier: usize, tests: Vec<Typed>) {
-        self.note_tests(earlier, |at| tests.get(at));
-    }
-
-    /// The same for BETWEEN, where one bound may decide it though the other is no constant.
-    pub fn note_bounds(&mut self, earlier: usize, tests: [Option<&Typed>; 2]) {
-        if let [Fold::Constant(_), low, high] = &self.found[earlier..]
-            && is_fold_constant(low) != is_fold_constant(high)
-        {
-            self.note_tests(earlier, |at| tests[at]);
-            self.gather(earlier, Form::And);
-        }
-    }
-
-    fn note_tests<'t>(&mut self, earlier: usize, test: impl Fn(usize) -> Option<&'t Typed>) {
         let mut parts = self.found.split_off(earlier).into_iter();
         let Some(operand) = parts.next() else { return };
         self.found.extend(parts.enumerate().map(|(at, other)| {
             let both = [operand.clone(), other];
-            match test(at).filter(|test| test.volatility == Volatility::Immutable) {
+            match tests.get(at).filter(|test| test.volatility == Volatility::Immutable) {
                 Some(test) if both.iter().all(is_fold_constant) => constant(test),
                 _ => Fold::Of(Form::Strict, both.into()),
             }
@@ -265,6 +344,36 @@ impl Binder<'_> {
         self.constants.note_expression(earlier, expr, unmasked.as_ref().unwrap_or(value), names_column);
     }
 
+    /// Outlines BETWEEN as its two comparisons, if one of them may decide it though the other is no constant.
+    pub(super) fn outline_bounds(&mut self, earlier: usize, operand: &Expr, [low, high]: [&Expr; 2]) {
+        let [Fold::Constant(_), first, second] = &self.constants.found[earlier..] else { return };
+        let (name, bound) = match (is_fold_constant(first), is_fold_constant(second)) {
+            (true, false) => (">=", low),
+            (false, true) => ("<=", high),
+            _ => return,
+        };
+        let test = self.bound_unmasked(|binder| binder.infix(operand, name, bound));
+        // Only the comparison of two constants takes its test.
+        self.constants.note_case_tests(earlier, test.map_or_else(Vec::new, |test| vec![test; 2]));
+        self.constants.gather(earlier, Form::And);
+    }
+
+    /// Binds an entry of a select list, and says what is behind it if it is a constant.
+    pub(super) fn as_output(
+        &mut self,
+        bind: impl Fn(&mut Self) -> Result<Typed>,
+    ) -> Result<(Typed, Option<Box<Behind>>)> {
+        let (earlier, references) = (self.constants.found.len(), self.references());
+        let value = bind(self)?;
+        let constant = match &self.constants.found[earlier..] {
+            [Fold::Constant(_)] if self.references() > references => self.unmasked(earlier, bind),
+            [Fold::Constant(_)] => Some(value.clone()),
+            _ => None,
+        };
+        self.constants.gather(earlier, Form::Output);
+        Ok((value, constant.map(|constant| Behind::of(Some(constant)))))
+    }
+
     /// Binds something again with constants in place of its columns, if its operands after `earlier` are all such.
     pub(super) fn unmasked<T>(
         &mut self,
@@ -272,7 +381,14 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Option<T> {
         let operands = &self.constants.found[earlier..];
-        if self.constants.unmasks || operands.is_empty() || !operands.iter().all(is_fold_constant) {
+        if operands.is_empty() || !operands.iter().all(is_fold_constant) {
+            return None;
+        }
+        self.bound_unmasked(bind)
+    }
+
+    fn bound_unmasked<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Option<T> {
+        if self.constants.unmasks {
             return None;
         }
         let references = self.references();

@@ -1,8 +1,7 @@
 //! FROM: tables, views, subqueries, functions and joins.
 
 use sqlparser::ast::{
-    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SetExpr, TableAlias, TableFactor,
-    TableWithJoins,
+    self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableAlias, TableFactor, TableWithJoins,
 };
 use values::{Result, SqlError, Type, fail};
 
@@ -10,6 +9,7 @@ use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
     clauses::{Named, foreign, plain_arguments},
     coerce::call_arguments,
+    constants::Behind,
     expression::{boolean, connect},
     inline::Callee,
     join,
@@ -316,13 +316,14 @@ impl Binder<'_> {
             let (fields, rows, outline) =
                 (member.fields.clone(), member.rows.clone(), member.outline.clone());
             self.constants.found.extend(outline);
+            let behind = Vec::from_iter(fields.iter().map(|field| field.behind.clone()));
             let source = self.new_source();
             let named = |name, kind| Source {
                 sql: format!("{name} {source}"),
                 kind,
                 fields: seen_as(&source, &fields),
             };
-            let source = match rows {
+            let mut source = match rows {
                 Rows::Named(name, bytes) => {
                     self.copied_bytes += bytes;
                     Ok(named(name, Kind::Computed))
@@ -333,8 +334,9 @@ impl Binder<'_> {
                     Ok(self.shelved(&format!("{}({index})", names::MEMBER), fields, false))
                 }
                 Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
-            };
-            return Ok((source?, None));
+            }?;
+            source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
+            return Ok((source, None));
         }
         let known = self.view_sources.iter().find(|source| source.written == *written);
         if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
@@ -425,16 +427,13 @@ impl Binder<'_> {
         lateral: Namespace,
         joining: &mut Joining,
     ) -> Result<Source> {
-        let (is_one_select, is_values) =
-            (super::unread::is_one_select(&query.body)?, matches!(*query.body, SetExpr::Values(_)));
+        let (body, is_one_select) = (&query.body, super::unread::is_one_select(&query.body)?);
         let (query, scope) =
             self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
-        let behind = match is_one_select {
-            true => self.constants.take_outputs(&query),
-            false => Vec::from_iter(
-                query.outputs.iter().map(|it| it.behind.clone().filter(|_| is_values && !query.closed)),
-            ),
-        };
+        let mut behind = Behind::constants_of(&query, body)?;
+        if is_one_select {
+            self.constants.take_outputs(&query, &mut behind);
+        }
         let mut source = self.marked_source(query, is_one_select, scope.references > 0, joining);
         source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
         Ok(source)

@@ -78,6 +78,7 @@ impl Binder<'_> {
         let name = &*call.name;
         let is_special =
             call.distinct || !call.order.is_empty() || call.filter.is_some() || call.over.is_some();
+        let earlier_constants = self.constants.found.len();
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
             Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
@@ -110,7 +111,9 @@ impl Binder<'_> {
             true => self.keyword_call(name, arguments)?,
             false => {
                 match self.callee(&Name { schema: call.schema.clone(), name: name.into() }, &arguments)? {
-                    Some(Callee::Own(object, function)) => self.inline(object, function, arguments)?,
+                    Some(Callee::Own(object, function)) => {
+                        self.own_call(object, function, arguments, earlier_constants)?
+                    }
                     Some(Callee::Builtin) => self.function_or_cast(name, arguments)?,
                     None => self.named_call(name, arguments)?,
                 }
@@ -177,6 +180,7 @@ impl Binder<'_> {
         }
         match (name, &arguments[..]) {
             ("pg_typeof", [value]) => {
+                self.constants.defer();
                 let oid = self.regtype(value.alias.and_then(Alias::oid).unwrap_or(value.declared().oid()))?;
                 // It is worked out all the same, for its errors, and for the rows that it groups or makes.
                 let sql = format!("iif({} IS NULL, {1}, {1})", value.sql, oid.sql);

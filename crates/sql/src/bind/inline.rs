@@ -8,6 +8,7 @@ use values::{Coercion, Result, SqlError, SqlState, Type, Value, Volatility, fail
 use super::{
     Binder, Field, QUERY_DEPTH, Typed,
     clauses::{Clauses, Select},
+    constants::{Behind, Folded, is_plain_constant},
     join,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope},
@@ -43,6 +44,11 @@ fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
         } => Some(expr),
         _ => None,
     }
+}
+
+/// PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
+fn is_opaque(function: &Function, query: &ast::Query) -> bool {
+    only_expression(query).is_none() || function.is_security_definer || function.path.is_some()
 }
 
 fn mismatch(function: &Defined) -> SqlError {
@@ -146,17 +152,21 @@ impl<'a> Binder<'a> {
         if self.calling.contains(&object.id) {
             return refuse("a function that calls itself");
         }
-        let fields = function
-            .parameters
-            .iter()
-            .zip(arguments)
-            .map(|(own, value)| Field::new(&own.name, value.clone()));
+        let query = syntax::query(&function.query)?;
+        let is_opaque = is_opaque(function, &query);
+        // PostgreSQL plans such a query without its arguments, so nothing that is computed from them is a constant.
+        let hides_arguments = is_opaque
+            && matches!(function.returns, Returns::One(_))
+            && !(function.volatility == 'i' && arguments.iter().all(is_plain_constant));
+        let fields = function.parameters.iter().zip(arguments).map(|(own, value)| Field {
+            behind: hides_arguments.then(|| Behind::of(None)),
+            ..Field::new(&own.name, value.clone())
+        });
         let scope = Scope::new(
             Namespace::of(object.name.clone(), Kind::Computed, fields.collect()),
             Clause::Plain("a function"),
         );
-        let (query, used, named, reads) =
-            (syntax::query(&function.query)?, self.used.len(), self.named.len(), self.reads.len());
+        let (used, named, reads) = (self.used.len(), self.named.len(), self.reads.len());
         let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
         self.path = function.path.as_deref().unwrap_or(path);
         self.calling.push(object.id);
@@ -175,9 +185,6 @@ impl<'a> Binder<'a> {
         self.used.truncate(used);
         self.used.push(Part { relation: object.id, column: None });
         self.reads_afresh.extend(self.reads[reads..].iter().filter(|_| function.volatility == 'v'));
-        // PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
-        let is_opaque =
-            only_expression(&query).is_none() || function.is_security_definer || function.path.is_some();
         self.note(if function.volatility != 'i' && is_opaque {
             Volatility::Stable
         } else {
@@ -206,12 +213,37 @@ impl<'a> Binder<'a> {
         self.conform(value, to, Coercion::Assignment)
     }
 
-    pub(super) fn inline(
+    /// A call in an expression. The outlines of its arguments come after the first `earlier`.
+    #[inline(never)]
+    pub(super) fn own_call(
         &mut self,
         object: &Defined,
         function: &'a Function,
         given: Vec<Typed>,
+        earlier: usize,
     ) -> Result<Typed> {
+        let (outlines, reads) =
+            ([earlier, self.constants.found.len()], self.reads.len() + self.catalog_reads);
+        let value = self.inline(object, function, given.clone())?;
+        let folded = match function.volatility {
+            _ if value.volatility != Volatility::Immutable
+                || self.reads.len() + self.catalog_reads > reads
+                || (given.is_empty() && value.direct.is_none()) =>
+            {
+                Folded::Perhaps
+            }
+            'i' => Folded::Always,
+            _ if function.is_strict || is_opaque(function, &*syntax::query(&function.query)?) => {
+                Folded::Perhaps
+            }
+            _ => Folded::InPlace,
+        };
+        let has_every_argument = value.direct.is_some() && given.iter().all(|it| value.sql.contains(&it.sql));
+        self.constants.note_call(outlines, folded, has_every_argument);
+        Ok(value)
+    }
+
+    fn inline(&mut self, object: &Defined, function: &'a Function, given: Vec<Typed>) -> Result<Typed> {
         let Returns::One(result) = function.returns else {
             return refuse("a set-returning function in SQL outside FROM");
         };

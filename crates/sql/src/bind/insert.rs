@@ -42,12 +42,11 @@ impl<'a> Binder<'a> {
         let returning = self.returning(insert.returning, names)?;
         let on_conflict =
             on_conflict.transpose().or_else(|unmatched| self.try_constants().and(Err(unmatched)))?;
-        // Each of these rows is worked out anyway, but for a subquery, and only a draw for an earlier one could tell when.
+        // Each of these rows is worked out anyway, and only a draw for an earlier one could tell when.
         if let NewRows::Values(rows, _) = &source
             && !rows[..rows.len() - 1].iter().flatten().any(Scalar::draws)
-            && !self.constants.has_subquery
         {
-            self.constants.found.drain(own_constants);
+            self.constants.forget(own_constants);
         }
         // Conflicts are settled row by row, so a subquery would see the rows before, as it must not.
         let is_one_row = matches!(&source, NewRows::Values(rows, _) if rows.len() == 1);

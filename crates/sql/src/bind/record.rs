@@ -87,6 +87,7 @@ impl Binder<'_> {
     #[inline(never)]
     pub(super) fn members_null_test(&mut self, expr: &Expr, test: &str) -> Result<Option<Box<Typed>>> {
         let Some(row) = self.record(expr)? else { return Ok(None) };
+        self.constants.defer();
         let tests = row.fields.iter().map(|Field { value, .. }| Typed {
             volatility: value.volatility,
             ..boolean(format!("({} {test} NULL)", value.sql))

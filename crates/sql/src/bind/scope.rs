@@ -505,13 +505,17 @@ impl Binder<'_> {
         has_key
     }
 
-    pub(super) fn refer(&mut self, level: usize, field: Field) -> Result<Typed> {
+    pub(super) fn refer(&mut self, level: usize, mut field: Field) -> Result<Typed> {
         if field.is_barred {
             fail!(
                 INVALID_COLUMN_REFERENCE,
                 "column \"{}\" cannot be read from this part of the query",
                 field.name
             );
+        }
+        // A grouping set may make it NULL.
+        if !self.scopes[level].absent_keys.is_empty() {
+            field.behind.iter_mut().for_each(|behind| behind.constant = None);
         }
         if let Some(constant) =
             field.behind.as_ref().filter(|_| self.constants.unmasks).and_then(|it| it.constant.as_ref())

@@ -17,7 +17,6 @@ use super::{
 };
 use crate::{
     catalog::{Id, Table},
-    folding::Form,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
 };
@@ -307,19 +306,19 @@ impl Binder<'_> {
         Ok(items)
     }
 
-    fn item(&mut self, item: Item) -> Result<Typed> {
+    fn item(&mut self, item: &Item) -> Result<Typed> {
         match item {
             Item::Written(expr) => self.expression(expr),
-            Item::Starred(level, field) => self.refer(level, field),
-            Item::Key(value) => Ok(value),
+            Item::Starred(level, field) => self.refer(*level, field.clone()),
+            Item::Key(value) => Ok(value.clone()),
         }
     }
 
     fn fields(&mut self, items: Vec<(String, Item)>) -> Result<Vec<Field>> {
         let field = |(name, item)| {
             let before = self.copied_bytes;
-            let value = self.as_form(Form::Output, |binder| binder.item(item))?;
-            Ok(Field { copied_bytes: self.copied_bytes - before, ..Field::new(name, value) })
+            let (value, behind) = self.as_output(|binder| binder.item(&item))?;
+            Ok(Field { copied_bytes: self.copied_bytes - before, behind, ..Field::new(name, value) })
         };
         items.into_iter().map(field).collect()
     }
@@ -347,7 +346,7 @@ impl Binder<'_> {
                 }
                 _ => self.position(key, items.len(), "GROUP BY")?,
             };
-            let value = self.item(named.map_or(Item::Written(key), |at| items[at].1.clone()))?;
+            let value = self.item(&named.map_or(Item::Written(key), |at| items[at].1.clone()))?;
             let value = self.resolved(value)?;
             if value.volatility.is_volatile() {
                 return Err(unrepeatable("in GROUP BY"));

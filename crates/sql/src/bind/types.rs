@@ -7,7 +7,9 @@ use sqlparser::ast::{DataType, Expr};
 use values::{Coercion, Result, Type, Value};
 
 use super::{
-    Binder, Field, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed, join,
+    Binder, Field, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed,
+    constants::Behind,
+    join,
     scope::{Clause, Kind, Namespace, Scope},
     string,
 };
@@ -158,7 +160,9 @@ impl<'a> Binder<'a> {
 
     /// A domain's check, on this value.
     pub fn domain_check(&mut self, condition: &Expr, value: &Typed) -> Result<Typed> {
-        let names = Namespace::of(String::new(), Kind::Computed, vec![Field::new("value", value.clone())]);
+        // PostgreSQL plans the check without its value, so nothing that is computed from that is a constant.
+        let field = Field { behind: Some(Behind::of(None)), ..Field::new("value", value.clone()) };
+        let names = Namespace::of(String::new(), Kind::Computed, vec![field]);
         self.apart(Scope::new(names, Clause::Plain("check constraints")), |binder| {
             let holds = binder.expression(condition)?;
             binder.require(holds, Type::Bool, "CHECK").map(Typed::tested)
@@ -202,6 +206,7 @@ impl<'a> Binder<'a> {
         let checked = if arms.len() == unchecked {
             value
         } else {
+            self.constants.defer();
             value.within(format!("(CASE {arms}ELSE {} END)", steady.sql))
         };
         Ok(Typed { domain, ..checked })

@@ -3,12 +3,13 @@
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement, Visit};
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement, Visit, Visitor};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Binder, Field,
     clauses::{self, Clauses, foreign},
+    constants::Behind,
     scope::rename,
     unread::is_one_select,
 };
@@ -114,7 +115,16 @@ impl Binder<'_> {
                 let is_union = as_union(member.query.body).is_some();
                 self.undefined[outer + at].is_mistake = !is_union || member.query.is_bare();
             }
-            bind(self, member)
+            let bound = bind(self, member)?;
+            // PostgreSQL plans a member apart if it has several readers, unless it is told otherwise.
+            let fields = &mut self.common_tables.last_mut().expect("it has been declared").fields;
+            if fields.iter().any(|field| field.behind.is_some())
+                && query.members[at].materialized != Some(CteAsMaterialized::NotMaterialized)
+                && readers(query, at, &member.name) > 1
+            {
+                fields.iter_mut().for_each(|field| field.behind = None);
+            }
+            Ok(bound)
         });
         let bound = bound.collect();
         self.undefined.truncate(outer);
@@ -182,6 +192,11 @@ impl Binder<'_> {
             None => {
                 let mut query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
                 self.declare(member, query.outputs.clone(), Rows::None, first)?;
+                if !member.is_materialized {
+                    let behind = Behind::constants_of(&query, member.query.body)?;
+                    let fields = &mut self.common_tables.last_mut().expect("it was declared above").fields;
+                    fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
+                }
                 if is_one_select(member.query.body)?
                     && !member.is_materialized
                     && !query.volatility.is_volatile()
@@ -215,6 +230,7 @@ impl Binder<'_> {
             fail!(DUPLICATE_ALIAS, "WITH query name \"{name}\" specified more than once");
         }
         rename(&mut fields, &name, &member.columns)?;
+        fields.iter_mut().for_each(|field| field.behind = None);
         self.common_tables.push(CommonTable {
             name,
             fields,
@@ -250,4 +266,52 @@ fn mentions(tree: &impl Visit, name: &str) -> usize {
         ControlFlow::Continue(())
     });
     count
+}
+
+/// How often the rest of a query has the name of its member `at`, in a FROM or after TABLE.
+fn readers(query: &Clauses, at: usize, name: &str) -> usize {
+    struct Readers<'n>(&'n str, usize);
+    impl Readers<'_> {
+        fn count_tables(&mut self, body: &SetExpr) {
+            let mut rest = vec![body];
+            while let Some(body) = rest.pop() {
+                match body {
+                    SetExpr::SetOperation { left, right, op: _, set_quantifier: _ } => {
+                        rest.extend([&**left, right])
+                    }
+                    SetExpr::Table(table) => {
+                        let is_named = |own| syntax::name(own) == self.0;
+                        self.1 += usize::from(table.table_name.as_ref().is_some_and(is_named));
+                    }
+                    _ => {}
+                }
+            }
+        }
+
+        fn count(&mut self, tree: &impl Visit) {
+            self.1 += mentions(tree, self.0);
+            let _ = tree.visit(self);
+        }
+    }
+    impl Visitor for Readers<'_> {
+        type Break = ();
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+            self.count_tables(&query.body);
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+            account::spend(1).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        }
+    }
+    let mut readers = Readers(name, 0);
+    readers.count_tables(query.body);
+    readers.count(query.body);
+    query.members[at + 1..].iter().for_each(|member| readers.count(member));
+    query.order.iter().for_each(|key| readers.count(key));
+    query.offset.into_iter().for_each(|offset| readers.count(offset));
+    if let Some(clauses::Limit::Count(limit)) = query.limit {
+        readers.count(limit);
+    }
+    readers.1
 }

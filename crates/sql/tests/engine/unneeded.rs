@@ -56,11 +56,16 @@ fn one_comparison_of_between_or_in_may_guard_a_constant() {
 }
 
 #[test]
-#[should_panic(expected = "0A000")]
-fn known_bug_a_guarded_constant_can_stop_a_write() {
+fn a_column_of_a_with_may_guard_a_constant() {
     assert_answered(
         "WITH p AS (SELECT 0 AS d) UPDATE fields SET bill = CASE WHEN d <> 0 THEN 1 / 0 END FROM p",
     );
+}
+
+#[test]
+#[should_panic(expected = "0A000")]
+fn known_bug_a_guarded_constant_can_stop_a_write() {
+    assert_answered("UPDATE fields SET bill = CASE WHEN 0 IN (0, id) THEN 1 ELSE 1 / 0 END");
 }
 
 #[test]
@@ -86,10 +91,9 @@ fn a_failing_constant_in_a_subquery_stops_a_write() {
 
 /// PostgreSQL does not fold such a comparison, so it works the constant out, and fails.
 #[test]
-#[should_panic(expected = "the write went ahead")]
-fn known_bug_a_comparison_of_rows_guards_a_failing_constant() {
+fn a_comparison_of_rows_guards_no_failing_constant() {
     let mut database = Database::new();
     database.run("CREATE TABLE bills (id int); INSERT INTO bills VALUES (1)");
     let answer = database.run("UPDATE bills SET id = CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 ELSE 2 END");
-    assert!(answer.contains("ERROR"), "the write went ahead: {answer}");
+    assert!(answer.contains("22012"), "the write went ahead: {answer}");
 }

@@ -108,6 +108,65 @@ UPDATE t SET v = CASE WHEN false THEN (SELECT 1 / 0) ELSE v + 1 END
 SELECT NULL + (SELECT 1 / 0 FROM t WHERE id < 0)
 TABLE t ORDER BY id
 
+## What PostgreSQL leaves until it runs guards no constant
+CREATE TABLE t (id int PRIMARY KEY, v int)
+INSERT INTO t VALUES (1, 1)
+CREATE TYPE mood AS ENUM ('sad', 'glad')
+CREATE DOMAIN given AS int NOT NULL
+CREATE FUNCTION later(a int) RETURNS bool LANGUAGE sql AS 'SELECT (a, 1) > (0, 1)'
+CREATE FUNCTION guarded(a int) RETURNS bool LANGUAGE sql SECURITY DEFINER AS 'SELECT a > 0'
+CREATE FUNCTION former(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a'
+UPDATE t SET v = CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 ELSE 2 END
+UPDATE t SET v = CASE WHEN ($1::int, 1) > (0, 1) THEN 10 / $1::int ELSE 2 END \bind 0
+UPDATE t SET v = CASE WHEN NOT ROW(0, 1) < ROW(0, 2) THEN 1 / 0 ELSE 2 END
+UPDATE t SET v = CASE WHEN (0, 1) BETWEEN (0, 0) AND (1, 1) THEN 2 ELSE 1 / 0 END
+UPDATE t SET v = ((0, 1) < (1, 1 / 0))::int
+DELETE FROM t WHERE (0, 1) >= (0, 1) OR v = 1 / 0
+SELECT CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 END FROM t
+INSERT INTO t VALUES (2, CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 END)
+INSERT INTO t VALUES (3, 3), (4, CASE WHEN now() IS NULL THEN 1 / 0 END)
+UPDATE t SET v = CASE WHEN 1::given = 1 THEN 2 ELSE 1 / 0 END
+UPDATE t SET v = CASE WHEN 'sad'::mood::text = 'sad' THEN 2 ELSE 1 / 0 END
+UPDATE t SET v = CASE WHEN ARRAY[1]::text = 'x' THEN 1 / 0 ELSE 2 END
+UPDATE t SET v = CASE WHEN id < 0 THEN 1 / abs(coalesce(0, 1)) ELSE 2 END
+UPDATE t SET v = former(2, 1 / 0)
+? WITH p AS (SELECT 0 AS d) UPDATE t SET v = CASE WHEN id < 0 THEN 1 / d ELSE 2 END FROM p
+? UPDATE t SET v = CASE WHEN id < 0 THEN 1 / d ELSE 2 END FROM (SELECT * FROM (SELECT 0 AS d) o) p
+? UPDATE t SET v = CASE WHEN ROW(NULL::int, id) > ROW(1, 1) THEN 1 / 0 ELSE 2 END
+? UPDATE t SET v = CASE WHEN ROW(id, v) = ROW(1, NULL::int) THEN 1 / 0 ELSE 2 END
+? UPDATE t SET v = CASE WHEN (0, 1) IS NULL THEN 1 / 0 ELSE 2 END
+? UPDATE t SET v = CASE WHEN enum_first(NULL::mood) = 'sad' THEN 2 ELSE 1 / 0 END
+? UPDATE t SET v = CASE WHEN pg_typeof(1) IS NULL THEN 1 / 0 ELSE 2 END
+? UPDATE t SET v = CASE WHEN later(0) THEN 1 / 0 ELSE 2 END
+? UPDATE t SET v = CASE WHEN guarded(0) THEN 1 / 0 ELSE 2 END
+? WITH p AS MATERIALIZED (SELECT 0 AS d) UPDATE t SET v = CASE WHEN d <> 0 THEN 1 / 0 END FROM p
+? WITH p AS (SELECT 0 AS d) UPDATE t SET v = CASE WHEN p.d <> 0 THEN 1 / 0 END FROM p, p q
+? WITH p AS (SELECT 0 AS d), q AS (TABLE p) UPDATE t SET v = CASE WHEN d <> 0 THEN 1 / 0 END FROM p
+? WITH p AS (SELECT 0 AS d) INSERT INTO t SELECT 5, CASE WHEN d <> 0 THEN 1 / 0 END FROM p GROUP BY ROLLUP (d) LIMIT 1
+UPDATE t SET v = v + CASE WHEN (0, 1) = (1, 1) THEN 1 / 0 WHEN (0, 1) IN ((0, 1), (1, 1 / 0)) THEN 1 END
+UPDATE t SET v = v + CASE WHEN id < 0 THEN 1 / ((0, 1) > (0, 1))::int + NULL::given ELSE 1 END
+SELECT CASE WHEN ROW(0, id) = ROW(1, 1) THEN 1 / 0 END FROM t
+TABLE t ORDER BY id
+
+## A column of a WITH, or a function in SQL, may guard a constant
+CREATE TABLE t (id int PRIMARY KEY, v int)
+INSERT INTO t VALUES (1, 1)
+CREATE FUNCTION is_usable(a int) RETURNS bool LANGUAGE sql AS 'SELECT a IS NOT NULL AND a <> 0'
+CREATE FUNCTION is_positive(a int) RETURNS bool LANGUAGE sql IMMUTABLE STRICT AS 'SELECT a > 0'
+CREATE FUNCTION share(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a / b WHERE b <> 0'
+WITH p AS (SELECT $1::int AS d) UPDATE t SET v = v + CASE WHEN d <> 0 THEN 10 / $1::int ELSE 1 END FROM p \bind 0
+WITH p (d) AS (VALUES (0)) UPDATE t SET v = v + CASE WHEN d BETWEEN 1 AND v THEN 10 / d ELSE 1 END FROM p
+WITH o AS (SELECT coalesce(0, 1) AS d), p AS (SELECT * FROM o) UPDATE t SET v = v + CASE d WHEN 0 THEN 1 ELSE 1 / 0 END FROM p
+WITH p AS (SELECT 0 AS d) UPDATE t SET v = v + CASE WHEN is_usable(d) THEN 10 / d ELSE 1 END FROM p
+WITH p AS (SELECT 0 AS d) UPDATE t SET v = v + CASE WHEN id < 0 THEN 10 / p.d ELSE 1 END FROM p, p q
+INSERT INTO t WITH p AS (SELECT 0 AS d) SELECT 2, CASE WHEN d <> 0 THEN 1 / 0 END FROM p
+UPDATE t SET v = v + CASE WHEN is_usable($1) THEN 10 / $1 ELSE 1 END \bind 0
+UPDATE t SET v = v + CASE WHEN NOT is_positive($1) THEN 1 ELSE 10 / $1 END \bind 0
+UPDATE t SET v = v + coalesce(share(10, $1), 1) \bind 0
+UPDATE t SET v = v + CASE WHEN abs(coalesce($1, 0)) > 0 THEN 10 / $1 ELSE 1 END \bind 0
+INSERT INTO t VALUES (3, CASE WHEN is_usable($1) THEN 10 / $1 ELSE share(10, $1) END) \bind 0
+TABLE t ORDER BY id
+
 ## A window function works its argument out only on the rows that it reaches
 CREATE TABLE t (id int PRIMARY KEY, g int, w text, n numeric)
 INSERT INTO t VALUES (1, 1, '7', 1.50), (2, 1, NULL, 10), (3, 2, '9', 9), (4, 2, 'x', 0)
