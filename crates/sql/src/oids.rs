@@ -85,8 +85,9 @@ fn counted_from(oid: Id) -> Option<(Id, Id)> {
     (id > FIRST_ID).then_some((id, place))
 }
 
+/// No database counts far enough to saturate this, but a column's type is taken from a peer unchecked.
 fn moved_to(database: &str, (id, place): (Id, Id)) -> Id {
-    origin(database) + (id - FIRST_ID) * STRIDE + place
+    (origin(database) + place).saturating_add((id - FIRST_ID).saturating_mul(STRIDE))
 }
 
 /// What a client of `postgres` is shown for the type of a column or a parameter. `None` if all databases have that type.
@@ -220,5 +221,13 @@ impl Context {
     pub fn check_asked_oids(&self) -> Result<()> {
         let mut asked = self.naming.session.iter().flat_map(|session| &session.oids);
         asked.find(|&&oid| self.moved_from(oid).is_none()).map_or(Ok(()), |&oid| Err(homeless(oid)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_largest_oid_is_moved_without_an_overflow() {
+        assert_eq!(super::of_type(u32::MAX, "shop"), Some(u32::MAX));
     }
 }

@@ -148,7 +148,7 @@ impl Overlays {
         pin.used_at = self.host.now();
         if let Some(after) = ran.image {
             let before = if footing == Footing::Overlay { pin.depth } else { part.depth };
-            (pin.overlay, pin.depth) = (after, before + part.statements.len());
+            (pin.overlay, pin.depth) = (after, before.saturating_add(part.statements.len()));
         }
         match footing {
             Footing::Tip => self.pins.insert(token, pin),
