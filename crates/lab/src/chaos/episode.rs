@@ -86,11 +86,8 @@ impl Episode {
         };
         let (blows, later) = tokio::join!(try_join_all(blows), look_again);
         let blows = blows?;
-        // A database may have been on its way to the victim. If that is silent by now, nobody says that they own it.
-        for (owner, later) in owners.iter_mut().flatten().zip(later.into_iter().flatten()) {
-            if later.is_none() || later == blows[0].victim {
-                *owner = blows[0].victim;
-            }
+        if let (Some(owners), Some(later), Some(victim)) = (&mut owners, later, blows[0].victim) {
+            follow_handovers(owners, &later, victim);
         }
         rig.revive_all(Cache::Kept).await?;
         rig.await_service().await;
@@ -131,6 +128,17 @@ impl Episode {
     }
 }
 
+/// A database may have been on its way to the victim. If that is silent by now, nobody says that they own it.
+/// Nor does anybody if a healthy owner was too slow to answer, which must not excuse its databases.
+fn follow_handovers(owners: &mut [Option<usize>], later: &[Option<usize>], victim: usize) {
+    for (owner, claim) in owners.iter_mut().zip(later) {
+        let has_answered = later.contains(owner);
+        if claim.map_or(has_answered, |claim| claim == victim) {
+            *owner = Some(victim);
+        }
+    }
+}
+
 impl Blow {
     pub fn title(&self) -> String {
         self.victim.map_or_else(|| self.fault.to_string(), |victim| format!("{} {victim}", self.fault))
@@ -146,5 +154,17 @@ impl Timing {
             ("answer", self.answer, ANSWER_BAR),
             ("rerun", self.rerun, ANSWER_BAR),
         ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_healthy_owner_that_gave_no_status_keeps_its_databases() {
+        let mut owners = [Some(0), Some(1), Some(1), Some(1), Some(2), None];
+        follow_handovers(&mut owners, &[None, Some(1), None, Some(0), None, None], 0);
+        assert_eq!(owners, [Some(0), Some(1), Some(0), Some(0), Some(2), Some(0)]);
     }
 }
