@@ -154,6 +154,21 @@ async fn a_node_that_dies_beside_a_log_that_takes_nothing_loses_no_audit_line() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a login went unrecorded")]
+async fn known_bug_an_audit_line_is_lost_if_neither_the_log_nor_the_bucket_takes_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
+    let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
+    cluster.control().unwrap().set_faults_on("guest", "audit/", silence).await.unwrap();
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut guest = Guest::start(&cluster, "", &[], full).await.unwrap();
+    let got_in = guest.ask("SELECT 1").await.is_ok();
+    guest.process.kill().await.unwrap();
+    let lines = audit_lines_in_bucket(&cluster).await.unwrap();
+    assert!(!got_in || lines.contains("event=\"login\""), "a login went unrecorded");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_is_in_the_audit_log_before_it_can_commit() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
