@@ -182,6 +182,7 @@ How the fixes were checked, and what they cost:
 - [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
 - [A second reading of the translator's fixes](second-reading-the-translator.md)
 - [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md)
+- [A second reading of every old test that was changed, and of the promises](second-reading-every-changed-test.md)
 - [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md)
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
@@ -365,4 +366,5 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md)
 - [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)
 - [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md)
+- [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md)
 - [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md)

@@ -36,7 +36,7 @@ which we ran with the fix taken out to see it fail.
 
 | Bug | Found by | Fix | Story |
 |---|---|---|---|
-| **A handover lost acknowledged commits.** Two payments had different coordinators, and the giver heard of the later one first. That settled the tip, but the settled version only advanced over verdicts that the giver had heard itself. Its last snapshot stopped short of both, and a handed-over epoch's log is never read | Seed 127, the only one of the first 5,000. It takes only a handover and one late message | A snapshot advances to the last version known to be settled, and a handover is called off unless its snapshot covers the tip | `verdicts_arrive_out_of_order_at_a_handover` |
+| **A handover lost acknowledged commits.** Two payments had different coordinators, and the giver heard of the later one first. That settled the tip, but the settled version only advanced over verdicts that the giver had heard itself. Its last snapshot stopped short of both, and a handed-over epoch's log is never read | Seed 127, the only one of the first 5,000. It takes only a handover and one late message | A snapshot advances to the last version known to be settled, and a handover is called off unless its snapshot covers the tip | `decisions_arrive_out_of_order_at_a_handover` |
 | **A database was out for ever for one node's clients.** That node had given the owner up, but only the owner's executor announced deaths, and the executor saw nothing wrong | The calm: 8 of the first 5,000 seeds, such as 1588 | Whoever gives a node up announces it, if the next listing shows that nobody has | `only_one_peer_gives_a_node_up` |
 | A whole transaction with a savepoint was told "1 row" by a write that was later lost, and then "duplicate key". It is the first bug in the table above, seen from another side | Seeds 6122 and 6805 of 15,000, as a cycle | As above | `a_savepoint_comes_between_a_count_and_an_error` |
 | A late copy of a node's "aside" mark outlived the node, and stayed in every listing for ever. On a living node it would have kept shards away for good | The check that a calm cluster leaves no marks: seed 4968 of 10,000 in `storm_with_chores` | A node repairs its own mark, and a mark without a heartbeat is struck off | `a_mark_lands_after_it_was_taken_back` |
@@ -46,7 +46,7 @@ which we ran with the fix taken out to see it fail.
 
 | Bug | Fix | Test |
 |---|---|---|
-| A floor's key could be freed between our LIST and our GET, and taken by a stale sealer's last floor with a void seal. We would then have claimed shards from a log that was still being written | List again after reading a last floor | The variant `no-second-listing`, caught by `a_void_floor_takes_a_freed_key` |
+| A floor's key could be freed between our LIST and our GET, and taken by a stale sealer's last floor with a void seal. We would then have claimed shards from a log that was still being written | List again after reading a last floor | The variant `no-second-listing`, caught by `a_void_truncation_point_takes_a_freed_key` |
 | Two threads can announce two log positions as durable out of order. A handover that heard of the later one could snapshot without an entry in the earlier, whose client was about to be told that it had committed | The same check on a handover's snapshot | None: the simulation has one thread |
 | An interactive transaction's pin outlived its epoch. If the shard was handed away and back meanwhile, the pin's pages could be gone, and its client would hear that the database was corrupt | A pin ends with its epoch, and the client retries | None: no simulated client thinks for that long |
 | A transaction could see a database both created and absent. "It does not exist" comes from a listing if the name has never had a lease, and nothing tied that to the moment of the other answers: those before it in a whole transaction, or those after a ROLLBACK TO | The whole transaction lists again after its answers, and starts over if a lease has appeared. Under a savepoint the name is claimed, so that the error is replayed like any other | Both stories in `births.rs`. Without the fix they fail under 39 and 60 of 60 seeds |
@@ -57,7 +57,7 @@ which we ran with the fix taken out to see it fail.
 | The parts of an `ALTER TABLE` ran as written, and PostgreSQL's run kind by kind, drops first. `ADD b int, DROP b` succeeded, and `ADD CONSTRAINT c ..., DROP CONSTRAINT IF EXISTS c` silently left no constraint | PostgreSQL's order | The same |
 | **`nextval` and `setval` were not called** for rows that `OFFSET` skips, or for a subquery's output that nothing reads. `SELECT count(*) FROM (SELECT setval(...)) s` did nothing, and a block of numbers taken with `OFFSET` would have been given out again | Such a query becomes a WITH member, whose outputs SQLite works out in full | The end of `answers/writes.txt`, recorded from PostgreSQL |
 | `statement_timestamp()` and `clock_timestamp()` gave the transaction's time, so the rows of one transaction tied | A statement carries the time at which it came. `clock_timestamp()` is refused | The end of `cases/transactions.sql`, put to PostgreSQL too |
-| **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `a_result_that_is_too_large_is_refused` |
+| **One statement could exhaust a node's memory.** Rows that it held were measured without the digits of their NUMERICs, so the limit of 256 MiB let through millions of copies of `1e131071`, of 54 KB each. `sql` had its own copy of `Value::size`, which lacked that case | The copy is gone | `rows_that_are_held_count_as_memory` |
 | `?\|`, `?&` and `-` on a long JSON array and a long list of keys took the product of their lengths, and nothing can cancel a function | At first the bound that `@>` already had. Now they count their steps | `an_endless_search_ends_with_its_budget` |
 | A sequence value could be granted twice. The owner looked for a settled ceiling after it had let go of the lock. Had that thread stalled for a bucket round trip, its reservation could have been rewound, and the ceiling found been that of a later reservation of the same value | The settled version is noted under the lock | `a_rewound_reservation_finds_a_later_ceiling`, written later. The simulation has one thread, so a setting stands in for the stall. Without the fix it fails under 48 of 100 seeds |
 
@@ -241,8 +241,8 @@ Each was first put to PostgreSQL 15. The tests are in `front/tests/front/cancels
 
 | Test | What happened | Replacement |
 |---|---|---|
-| `a_coordinator_killed_before_its_record_leaves_payments_absent`, once, at `ba52c81` | Its set-up asked who owned the busiest database three seconds after a node rejoined. That is just when databases are handed back to it, and in mid-handover nobody owns one | It asks again for up to two seconds. Its faults, workload and checks are the same |
-| `a_coordinator_killed_after_its_record_leaves_payments_whole` and its twin, in 3 and 6 of 30 runs at `34e8c1e` | They left it to the workload to have a suitable payment in flight at a kill, and sometimes it had none | They send payments of their own, watch the bucket for the prepares and the record, and demand the outcome of each: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) |
+| `a_coordinator_killed_before_its_decision_leaves_payments_absent`, once, at `ba52c81` | Its set-up asked who owned the busiest database three seconds after a node rejoined. That is just when databases are handed back to it, and in mid-handover nobody owns one | It asks again for up to two seconds. Its faults, workload and checks are the same |
+| `a_coordinator_killed_after_its_decision_leaves_payments_whole` and its twin, in 3 and 6 of 30 runs at `34e8c1e` | They left it to the workload to have a suitable payment in flight at a kill, and sometimes it had none | They send payments of their own, watch the bucket for the prepares and the record, and demand the outcome of each: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) |
 | `every_acknowledged_row_of_a_load_outlives_its_nodes_and_their_caches`: "loader 0 never got through" | It killed nodes after any twelve commits. On that link a loader of two databases commits a quarter as often as the others, and the first twelve come as soon as its first | Every loader must commit before each of the three kills. That took 5 to 18 s in nine rounds, on a busy machine |
 | `a_few_sick_keys_do_not_stop_the_others` | It had no heartbeat, which no node lacks, so nothing showed that the keys were sick and not the bucket. Its first replacement beat twenty times a second | It beats every 4 s, as a node does. On an otherwise idle node, 100 hung keys do stall their class until the next beat |
 | `a_successor_collects_what_it_replayed`, in every seed | It took 100 kB to fit in a manifest, which held until manifests were made small | It sets the old size |

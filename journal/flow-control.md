@@ -63,7 +63,7 @@ Reads cost the link almost nothing, which is how the share can pass a tenth.
   with a cache too small to read ahead. Such a transaction now keeps the whole frame, and 700 seeds pass.
 - **Every transfer in flight was called lost at the same moment,** after a cut (seeds 3 and 15). A node now repeats one, and waits twice as long for the next.
 - **Reads that hung stopped writes.** A class had one reserve for both, so a node that could not read also stopped writing records, and others stalled for 2.4 s
-  (`a_coordinator_cannot_read`, seeds 13 and 14 at `5f3345d`). The bound that we had deleted kept the two apart for this very reason.
+  (the story that is now `a_sequencer_cannot_read`, seeds 13 and 14 at `5f3345d`). The bound that we had deleted kept the two apart for this very reason.
 - **A lost upload was waited for six times as long as its neighbours took,** with all its database's writes behind it (seeds 30 and 70, later on). Once a later one has ended, twice is enough.
 - **One slow upload set the pace for the next,** and a lost one then held its database for 36 and 49 s, which breaks promise 5 (`storm`, seeds 34478 and 30970 of 44,800, at `e3bc8bc`).
   The wait now has a cap: 4 s, and what a link of 512 KB/s would explain.

@@ -3,7 +3,7 @@
 We compared about 1,400 statements with PostgreSQL 15 and with the build before the fixes, and used two merchants' enums from `postgres` with psycopg and asyncpg.
 No row was wrong, nothing volatile ran more often than before, and no type was taken for another merchant's. The fixes had caused [three smaller bugs](bug-three-slips-in-the-fixes-for-answers.md).
 
-**The changed tests are as strict.** `the_oid_of_a_type_is_read_in_the_database_that_gave_it` required two merchants' enums to share an oid, which was the bug. Its successors require that they differ, for five kinds of type,
+**The changed tests are as strict.** The old test of a type's oid required two merchants' enums to share an oid, which was the bug. Its successors require that they differ, for five kinds of type,
 and that an oid from another connection is refused or read in its own database. `schemaname || '.' || tablename = 'theirs.t'` now expects `theirs` while the path leads to `mine`, which is PostgreSQL's answer. Reading the wrong merchant would still fail it.
 
 **The README's row on errors that only one plan meets should have stayed.** Its example, `lag`, was fixed. But [18 generated queries failed only here](bug-the-comparisons-passed-differences.md#what-new-seeds-still-show), and nobody showed

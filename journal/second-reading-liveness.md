@@ -35,13 +35,13 @@ Nothing was found in the new code.
 | Nine nodes each run for about a sixth of the time, with pauses of up to 1.6 s | No lease is lost |
 | A clock at twenty times the rate; one at five times, on a node that is cut off | Only that node loses its lease |
 | Two of three vanish while the bucket's clock stands | **Over 30 s. The fix for racing clocks had caused that, and [it is mended](bug-a-stopped-bucket-clock-kept-dead-nodes.md)** |
-| Two of four stutter | **They are not replaced.** `known_bug_half_of_the_nodes_stutter_and_none_is_replaced` |
-| A node stutters while it leaves | **37 s in two seeds.** `known_bug_a_node_that_stutters_while_it_leaves_is_not_replaced` |
+| Two of four stutter | **They are not replaced.** Since fixed: `half_of_the_nodes_stutter` |
+| A node stutters while it leaves | **37 s in two seeds.** Since fixed: `a_node_stutters_while_it_leaves` |
 | A payment works for 6 s, and then its vote is late | **40001 after 6.4 s, of 5 allowed.** [Since fixed](bug-slow-payments-were-refused-late.md) |
-| A node leaves just as the sequencer is paused | **Bystanders stall for 1.3 and 3.4 s in two seeds.** `known_bug_a_handover_adds_to_the_stall_for_a_lost_sequencer` |
+| A node leaves just as the sequencer is paused | **Bystanders stall for 1.3 and 3.4 s in two seeds.** [Since fixed](bug-a-handover-added-to-a-stall.md) |
 | A `setval` is rolled back while the log is stuck | **It lands after its 40001.** [Since fixed](bug-a-setval-landed-after-its-refusal.md) |
 
-The last five are older than these fixes, or are cases that they did not reach. No cure for them has been tried.
+The last five are older than these fixes, or are cases that they did not reach.
 
 Two open bugs still have no test, since each needs real processors to be saturated: a drain that pauses a database for over 2 s, and one role's flood of brief transactions.
 

@@ -7,9 +7,8 @@ Someone who had written neither [the purge](bug-an-erased-merchant-stays.md) nor
 - [A backup replaced its last good copy of a damaged database with a stand-in.](bug-a-backup-took-a-stand-in-for-a-database.md) Fixed.
 - [A purge published a snapshot after the one that a handover's lease named.](bug-a-purge-outran-a-handover.md) Fixed.
 - [The recovery of a log did not say that it had heard of a commit,](bug-a-recovered-log-did-not-speak-of-its-decisions.md) so losing the decision halved that payment. Fixed.
-- The README had ceased to say that a lost last object can halve a payment, though the journal admitted four ways, and no test showed any. One now does:
-  `known_bug_a_lost_last_prepare_halves_a_payment_whose_decision_is_late`. It is open, and no fix was tried. Recovery would have to seal every term that a dead log names, or hear from
-  its sequencer what is on its way, and so every crash would hold up or abort other nodes' payments.
+- The README had ceased to say that a lost last object can halve a payment, though the journal admitted four ways, and no test showed any. This reading added one, which [now passes](bug-a-lost-object-still-halved-a-payment.md):
+  `a_lost_last_prepare_halves_no_payment_whose_decision_is_late`.
 
 ## What held
 

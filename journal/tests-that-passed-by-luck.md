@@ -1,6 +1,6 @@
 # Tests that passed by luck
 
-`a_coordinator_killed_after_its_record_leaves_payments_whole` failed on another machine, with a history that passed the checker.
+`a_coordinator_killed_after_its_decision_leaves_payments_whole` failed on another machine, with a history that passed the checker.
 All figures here are measured.
 
 ## Why
