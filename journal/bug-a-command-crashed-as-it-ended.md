@@ -8,3 +8,6 @@ One that ended at that instant unmapped its stack, where the descriptor lies. Th
 **The fix.** A thread of its own stops the runtime and joins its threads, and nobody waits for that one (`bucketbound/src/process.rs`). None of them is detached. It costs nothing.
 
 **The test.** `a_node_exits_cleanly_although_its_threads_end_first`, in `operations/surroundings.rs`, widens that instant to 200 ms.
+
+**The attack.** We widened that instant, and held each process up for 300 ms more as it exited. None crashed or panicked in about 400 runs of `export`, `verify`, `status`, `query`, `migrate` and `backup`, or in 144 stops of a node
+that was starting or had statements running. The commands detached one thread each, at their start: the log's, which never ends.

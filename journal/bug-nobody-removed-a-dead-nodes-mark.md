@@ -8,3 +8,6 @@ They had listed nothing in between, so they still knew whose it was, and left it
 **The fix.** Whose a dead incarnation was is taken from each listing, and forgotten with its heartbeat (`membership/members.rs`). It costs nothing.
 
 **The test.** `all_agree_on_the_successor_of_a_node_whose_mark_has_come_back`, in the same file.
+
+**The attack.** In 200 seeds on three or five nodes, we restarted all of them, some with a shared id or an id of 0, or had several given up at once. Meanwhile we put back most of the marks that were removed, and some heartbeats.
+Every mark was removed in the end, and every promise held.

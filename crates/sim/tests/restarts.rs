@@ -236,15 +236,27 @@ fn databases_leave_a_log_that_is_on_a_slow_server() {
 #[test]
 fn an_outage_of_the_whole_bucket_is_not_taken_for_a_slow_server() {
     holds(Story::named("one_nodes_bucket_is_slow").unwrap().prepare, 20, |cluster| {
-        Box::pin(async move {
-            cluster.workload.start();
-            cluster.sleep(5 * SECOND).await;
-            let leases = cluster.bucket.keys("/lease");
-            let outage = cluster.bucket.impairments.add(Requests::default(), Effect::Lose);
-            cluster.sleep(SECOND * 15 / 2).await;
-            drop(outage);
-            cluster.sleep(10 * SECOND).await;
-            expect(cluster.bucket.keys("/lease") == leases, "a database has changed owner".into())
-        })
+        Box::pin(nothing_moves_after_an_outage(cluster, None))
     });
+}
+
+/// Writes then take about as long as a prompt one may, so one trial can pass and the next fail.
+#[test]
+fn nor_is_a_bucket_that_is_sluggish_after_its_outage() {
+    holds(Story::named("one_nodes_bucket_is_slow").unwrap().prepare, 20, |cluster| {
+        Box::pin(nothing_moves_after_an_outage(cluster, Some(Effect::Delay(SECOND * 9 / 20))))
+    });
+}
+
+async fn nothing_moves_after_an_outage(cluster: &Cluster, afterwards: Option<Effect>) -> Result<(), Halt> {
+    let impair = |effect| cluster.bucket.impairments.add(Requests::default(), effect);
+    cluster.workload.start();
+    cluster.sleep(5 * SECOND).await;
+    let leases = cluster.bucket.keys("/lease");
+    let outage = impair(Effect::Lose);
+    cluster.sleep(SECOND * 15 / 2).await;
+    drop(outage);
+    let _aftermath = afterwards.map(impair);
+    cluster.sleep(10 * SECOND).await;
+    expect(cluster.bucket.keys("/lease") == leases, "a database has changed owner".into())
 }

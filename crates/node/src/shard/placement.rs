@@ -175,8 +175,8 @@ impl Placement {
             let is_slow = self.log.lag() > LONGEST_WAIT
                 && !trial(self.me, LONGEST_WAIT).await
                 && trial(IncarnationId(self.host.random()), PROMPT_WRITE).await
-                // An outage of the whole bucket may have ended between those two.
-                && !trial(self.me, PROMPT_WRITE).await;
+                // An outage of the whole bucket may have ended between those two, and left all of it sluggish.
+                && !trial(self.me, 4 * PROMPT_WRITE).await;
             let roster = self.members.roster();
             let cordoned = roster.live.values().filter(|member| member.cordoned).count();
             if !is_slow || roster.is_cordoned(self.me) || 2 * (cordoned + 1) > roster.live.len() {
