@@ -214,6 +214,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md)
 - [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md)
 - [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md)
+- [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md)
 - [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md)
 - [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md)
 - [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md)
@@ -357,6 +358,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
 - [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md)
 - [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md)
+- [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md)
 - [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md)
 - [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)
 - [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md)

@@ -23,7 +23,7 @@ Later a database was handed to the victim just after `chaos` had asked who owns 
 | Cuts | 39 | 10.6 s, of 20 | **2.2 s** before the rerun's fix. **3.1 s** once since, and otherwise 1.3 s | **5.3 s** once, and otherwise 4.6 s | `./test long` |
 
 Those are the worst of each, at load averages of 40 to 200. A cut from the bucket is answered by a deadline at about 4.3 s, which leaves too little room for `./test`. The one miss was sent a second before the cut.
-**The stall of 3.1 s is unexplained.** It was a partition in `cut_off_owners_are_replaced_within_their_bars`, about when the last fault's victim takes its databases back. The test did not keep its record, and two more runs gave 1.0 and 0.7 s.
+**The stall of 3.1 s is unexplained.** It was a partition in `cut_off_owners_are_replaced_within_their_bars`, about when the last fault's victim takes its databases back. The test did not keep its record, and two more runs gave 1.0 and 0.7 s. We have since found [a likely cause](bug-a-gateway-waits-for-the-last-owner.md).
 Reruns are held to the same 5 s in a column of their own, which is the one figure that these tests let pass.
 
 ## Hostile tenants

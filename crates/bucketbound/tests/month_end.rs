@@ -2,7 +2,9 @@
 
 mod common;
 
-use common::{bucketbound, options};
+use std::process::Command;
+
+use common::{BINARY, bucketbound, options};
 use lab::{
     bench::{Kind, report::Report},
     cluster::Cluster,
@@ -78,4 +80,18 @@ async fn two_generators_and_a_recorder_share_a_running_cluster() -> anyhow::Resu
     let [light, heavy, merged] = [light, heavy, merged].map(|stage| stage.latency[&Kind::Read]);
     assert_eq!((merged.count, merged.max_ms), (light.count + heavy.count, light.max_ms.max(heavy.max_ms)));
     Ok(())
+}
+
+/// The whole cluster and its load share one processor. With enough of them, the same run gives up nothing.
+#[test]
+#[ignore = "it needs taskset, and a processor that is slow enough"]
+#[should_panic(expected = "transactions were given up")]
+fn known_bug_a_shortage_of_processors_makes_transactions_wait_for_seconds() {
+    let load = "--nodes 2 --merchants 200 --rate 12000 --warm-up 1s --duration 8s --patience 2s --threads 2";
+    let mut bench = Command::new("taskset");
+    let run = bench.args(["-c", "0", BINARY, "bench", "--json"]).args(load.split(' ')).output().unwrap();
+    let report: Report = serde_json::from_slice(&run.stdout).unwrap();
+    assert_eq!(report.violations.count, 0, "{report:?}");
+    let failed = report.stages[0].counts.failed;
+    assert!(failed == 0, "{failed} transactions were given up");
 }

@@ -1,0 +1,161 @@
+//! Open bugs in which clients wait for longer than promise 5 allows, most of them on a host that is short of processors.
+//! Each test is expected to fail.
+
+use std::time::Duration;
+
+use futures::future::{LocalBoxFuture, join_all, try_join_all};
+use node::NodeId;
+use sim::{Cluster, Halt, Setup, Story};
+
+type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Four nodes with default settings and twelve databases.
+fn prepare(setup: &mut Setup) {
+    (Story::named("an_owner_is_killed").unwrap().prepare)(setup);
+    (setup.running, setup.shape.nodes, setup.shape.databases) = (4, 4, 12);
+}
+
+fn holds(prepare: fn(&mut Setup), play: Play) {
+    for seed in 0..10 {
+        let report = Story { name: "a_stall", prepare, play }.run(seed);
+        report.result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+/// Fails if `work` takes longer than `limit`.
+async fn within(cluster: &Cluster, limit: Duration, what: &str, work: impl Future) -> Result<(), Halt> {
+    let began = cluster.world.now();
+    work.await;
+    let took = cluster.world.now() - began;
+    (took <= limit).then_some(()).ok_or(Halt::Wrong(format!("{what} took over {limit:?}: {took:?}")))
+}
+
+/// Tries a write until it commits.
+async fn write(cluster: &Cluster, node: usize, database: u32) {
+    cluster.until(60 * SECOND, async || cluster.serves(node, database).await).await;
+}
+
+/// Until `work` ends, these nodes run for up to 100 ms at a time, and then wait up to `wait` for a processor.
+async fn starved<T>(cluster: &Cluster, nodes: &[usize], wait: Duration, work: impl Future<Output = T>) -> T {
+    let starve = async |&node: &usize| {
+        loop {
+            cluster.sleep(cluster.dice.up_to(SECOND / 10)).await;
+            cluster.pause(node);
+            cluster.sleep(cluster.dice.up_to(wait)).await;
+            cluster.wake(node);
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        _ = join_all(nodes.iter().map(starve)) => unreachable!("they starve for ever"),
+    }
+}
+
+/// The gateway has not heard of the handover. It sends the write to the last owner, and waits 2.5 s before it hangs up.
+#[test]
+#[should_panic(expected = "a write to a healthy owner took over 2s")]
+fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
+    holds(prepare, |cluster| {
+        Box::pin(async move {
+            let home = cluster.owner(0).ok_or(Halt::Astray)?;
+            let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
+            cluster.kill(home);
+            write(cluster, (home + 1) % 4, 0).await;
+            let stand_in = cluster.owner(0).ok_or(Halt::Astray)?;
+            let gateway = cluster.machines().find(|it| ![home, stand_in].contains(it)).ok_or(Halt::Astray)?;
+            cluster.start_as(home, id);
+            cluster.sleep(2 * SECOND).await;
+            write(cluster, gateway, 0).await;
+            let is_home = cluster.until(10 * SECOND, async || cluster.owner(0) == Some(home)).await;
+            is_home.then_some(()).ok_or(Halt::Astray)?;
+            cluster.sleep(SECOND).await;
+            cluster.set_isolated(stand_in, true);
+            within(cluster, 2 * SECOND, "a write to a healthy owner", write(cluster, gateway, 0)).await
+        })
+    });
+}
+
+/// A new term takes about 0.8 s with processors to spare. Starved as here, but with no fault, a payment takes under 0.7 s.
+#[test]
+#[should_panic(expected = "a bystander's payment took over 1s")]
+fn known_bug_a_stall_follows_a_pause_of_the_sequencer_on_a_busy_host() {
+    holds(prepare, |cluster| {
+        Box::pin(async move {
+            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+            let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
+            client.query(&String::from_iter(tables)).await.map_err(|_| Halt::Astray)?;
+            let statuses = Vec::from_iter(cluster.machines().filter_map(|node| cluster.status(node)));
+            let (_, life) = statuses.iter().filter_map(|it| it.term.as_ref()).max().ok_or(Halt::Astray)?;
+            let sequencer = statuses.iter().position(|it| it.incarnation == *life).ok_or(Halt::Astray)?;
+            let others = Vec::from_iter(cluster.machines().filter(|&node| node != sequencer));
+            let spared =
+                Vec::from_iter(cluster.databases().filter(|&it| cluster.owner(it) != Some(sequencer)));
+
+            let ends = cluster.world.now() + 5 * SECOND;
+            let payer = async |pair: &[u32]| {
+                let mut client =
+                    cluster.log_in(cluster.dice.pick(&others)).await.map_err(|_| Halt::Astray)?;
+                let sql =
+                    String::from_iter(pair.iter().map(|it| format!("INSERT INTO d{it}.paid VALUES (1);")));
+                while cluster.world.now() < ends {
+                    let pay = cluster.until(30 * SECOND, async || client.query(&sql).await.is_ok());
+                    within(cluster, SECOND, "a bystander's payment", pay).await?;
+                }
+                Ok(())
+            };
+            let pause = async {
+                cluster.sleep(2 * SECOND).await;
+                cluster.pause(sequencer);
+            };
+            let payments = starved(cluster, &others, SECOND / 10, try_join_all(spared.windows(2).map(payer)));
+            futures::join!(payments, pause).0.map(drop)
+        })
+    });
+}
+
+/// The owner gives the bucket 4.25 s from its last answer, however long the write had waited before that.
+#[test]
+#[should_panic(expected = "an answer took over 5s")]
+fn known_bug_a_stall_before_a_cut_from_the_bucket_adds_to_the_wait_for_an_answer() {
+    holds(prepare, |cluster| {
+        Box::pin(async move {
+            let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+            cluster.pause(owner);
+            let cut = async {
+                cluster.sleep(SECOND).await;
+                cluster.bucket.set_reachable(owner, false);
+                cluster.wake(owner);
+            };
+            futures::join!(within(cluster, 5 * SECOND, "an answer", cluster.serves((owner + 1) % 4, 0)), cut)
+                .0
+        })
+    });
+}
+
+/// Nodes run for a twentieth of the time, and clients hang up after 3 s. With no restart, one run in ten is as slow.
+#[test]
+#[should_panic(expected = "serving every database again took over 30s")]
+fn known_bug_a_stall_follows_a_restart_on_an_overloaded_host() {
+    let impatient = |setup: &mut Setup| {
+        prepare(setup);
+        setup.shape.patience = 3 * SECOND;
+    };
+    holds(impatient, |cluster| {
+        Box::pin(async move {
+            let nodes = Vec::from_iter(cluster.machines());
+            cluster.workload.start();
+            cluster.sleep(2 * SECOND).await;
+            let restart = async {
+                nodes.iter().for_each(|&node| cluster.kill(node));
+                join_all(nodes.iter().map(|&node| cluster.join(node))).await;
+                let writes = |node| cluster.databases().map(move |database| write(cluster, node, database));
+                join_all(cluster.machines().flat_map(writes)).await
+            };
+            let restart = starved(cluster, &nodes, 2 * SECOND, restart);
+            within(cluster, 30 * SECOND, "serving every database again", restart).await
+        })
+    });
+}
