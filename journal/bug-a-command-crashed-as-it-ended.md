@@ -9,5 +9,5 @@ One that ended at that instant unmapped its stack, where the descriptor lies. Th
 
 **The test.** `a_node_exits_cleanly_although_its_threads_end_first`, in `operations/surroundings.rs`, widens that instant to 200 ms.
 
-**The attack.** We widened that instant, and held each process up for 300 ms more as it exited. None crashed or panicked in about 400 runs of `export`, `verify`, `status`, `query`, `migrate` and `backup`, or in 144 stops of a node
+**The attack.** We widened that instant, and held each process up for 300 ms more as it exited. None crashed or panicked in 365 runs of `export`, `verify`, `status`, `query`, `migrate` and `backup`, or in 121 stops of a node
 that was starting or had statements running. The commands detached one thread each, at their start: the log's, which never ends.

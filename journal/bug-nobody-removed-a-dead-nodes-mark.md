@@ -9,5 +9,5 @@ They had listed nothing in between, so they still knew whose it was, and left it
 
 **The test.** `all_agree_on_the_successor_of_a_node_whose_mark_has_come_back`, in the same file.
 
-**The attack.** In 200 seeds on three or five nodes, we restarted all of them, some with a shared id or an id of 0, or had several given up at once. Meanwhile we put back most of the marks that were removed, and some heartbeats.
+**The attack.** In 200 seeds on five nodes, we restarted all of them, some with a shared id or an id of 0, or had several given up at once. Meanwhile we put back most of the marks that were removed, and some heartbeats.
 Every mark was removed in the end, and every promise held.
