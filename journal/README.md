@@ -258,6 +258,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
 - [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
 - [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md)
+- [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md)
 - [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md)
 - [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
 - [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md)

@@ -20,7 +20,7 @@ Peak resident MiB, of development builds on a crowded machine, one run each:
 | Large INSERTs into four databases | 320 | 205 | 182 | 431 |
 | COPYs, large INSERTs and batches together | 445 | 291 | 228 | 447 |
 
-An idle node takes 47 MiB, so a `--memory` under 192 MiB gets the pools of that size, and is too little to be kept to.
+An idle node takes 47 MiB, so a `--memory` under 192 MiB gets the pools of that size, and [is not kept to](bug-a-tiny-node-outgrows-its-memory.md).
 
 **Cost.** A node under 512 MiB refuses with 53200 some statements that it used to take. At 256 MiB, a transaction may write about 55 MiB, where it could write 110, and one statement may hold 48.
 A lone COPY may still be of any size. A node under 1 GiB sends more and smaller objects for a load.

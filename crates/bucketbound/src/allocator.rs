@@ -27,12 +27,14 @@ pub fn prepare_for_node(memory_bytes: u64) {
 /// Sets the allocator up for a node that was given `memory_bytes`. It may start the process again.
 pub fn tune_for_node(memory_bytes: u64) {
     if memory_bytes < AMPLE_MEMORY {
-        // The last two have each thread hold on to fewer pages that others have emptied.
+        // The last three have each thread hold on to fewer pages that others have emptied. Without a limit, a thread
+        // takes back each page in which it frees a block, and once it is idle nobody can use or release those.
         configure(&[
             ("MIMALLOC_PURGE_DELAY", "0"),
             ("MIMALLOC_ALLOW_THP", "0"),
             ("MIMALLOC_PAGE_FULL_RETAIN", "0"),
             ("MIMALLOC_GENERIC_COLLECT", "1000"),
+            ("MIMALLOC_PAGE_MAX_RECLAIM", "4"),
         ]);
     } else {
         // A delay of a day leaves the decision to us.

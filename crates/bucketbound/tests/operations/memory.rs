@@ -195,15 +195,21 @@ async fn bulk_loads_do_not_outgrow_a_small_node() -> Result<()> {
     assert_within_a_quarter_more(&cluster, 256)
 }
 
-/// Keys that land all over an index make SQLite write many of its pages again just as they were.
-async fn load_scattered_keys(mut options: Options) -> Result<()> {
+/// A node of 256 MiB, and a client of its database `m`, where the keys of table `t` land all over their index.
+async fn scattering(mut options: Options) -> Result<(Cluster, Connection)> {
     options.nodes[0].args.push("--memory=256MiB".into());
     let cluster = Cluster::start(options).await?;
     let key = "text GENERATED ALWAYS AS (repeat(md5(id::text), 22)) STORED UNIQUE";
     let create = format!("CREATE DATABASE m; CREATE TABLE m.t (id int, key {key})");
     insist(&mut connect(&cluster, 0).await?, &create).await?;
     let login = Login { database: "m".into(), ..Login::default() };
-    let mut client = Connection::connect(&cluster.node(0).sql.to_string(), &login).await?;
+    let client = Connection::connect(&cluster.node(0).sql.to_string(), &login).await?;
+    Ok((cluster, client))
+}
+
+/// Such keys make SQLite write many of the index's pages again just as they were.
+async fn load_scattered_keys(options: Options) -> Result<()> {
+    let (cluster, mut client) = scattering(options).await?;
     for load in 0..6 {
         let rows = String::from_iter((40_000 * load..40_000 * (load + 1)).map(|id| format!("{id}\n")));
         let copied = loop {
@@ -226,8 +232,37 @@ async fn a_copy_that_spills_lets_go_of_the_pages_that_it_left_unchanged() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes two minutes"]
+async fn loads_of_scattered_keys_do_not_outgrow_a_small_node() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    load_scattered_keys(options(dir.path(), 1, &[])).await
+}
+
+/// The database may hold 72 MiB. The open transaction takes 40, and the changes from before the COPY would take 25.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a stall of the machine may get any write refused with 40001"]
+async fn a_copy_that_spills_is_not_refused_for_the_changes_before_it() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut client) = scattering(without_latency(dir.path(), 1)).await?;
+    let (open, earlier) = (&mut connect(&cluster, 0).await?, &mut connect(&cluster, 0).await?);
+    let pad = |mebibytes| insert(mebibytes).replace("m.t", "m.pads");
+    insist(earlier, "CREATE TABLE m.pads (pad text)").await?;
+    open.query("BEGIN").await?;
+    open.query(&pad(32)).await?;
+    insist(earlier, &pad(20)).await?;
+    let rows = String::from_iter((0..30_000).map(|id| format!("{id}\n")));
+    assert_eq!(client.copy_in("COPY t (id) FROM STDIN", rows.as_bytes()).await?[0].count(), Some(30_000));
+    Ok(())
+}
+
+/// It may take 40 MiB. Its code alone takes about that much, and it accepts a statement that takes 25 more.
+#[tokio::test]
 #[should_panic(expected = "a small node took over its memory and a quarter")]
-async fn known_bug_loads_of_scattered_keys_outgrow_a_small_node() {
+async fn known_bug_a_tiny_node_outgrows_its_memory() {
     let dir = tempfile::tempdir().unwrap();
-    load_scattered_keys(options(dir.path(), 1, &[])).await.unwrap();
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory", "32MiB"])).await.unwrap();
+    let client = &mut connect(&cluster, 0).await.unwrap();
+    // A refusal would keep the promise too.
+    let _ = insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await;
+    let _ = client.query(&insert(20)).await;
+    assert_within_a_quarter_more(&cluster, 32).unwrap();
 }

@@ -21,7 +21,7 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// How long a write that has overfilled the node's memory waits with its answer. A snapshot takes a few round trips.
+/// How long a write waits for a snapshot to make room in memory. That takes a few round trips.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The only way for a change to enter a shard's history.
@@ -136,6 +136,18 @@ impl Writer {
     pub async fn await_room(&self, delta_bytes: usize) {
         let began = self.host.now();
         while delta_bytes > FREE_BYTES && self.overfill() > 0 && self.host.now() - began < SNAPSHOT_PATIENCE {
+            self.host.sleep(POLL_EVERY).await;
+        }
+    }
+
+    /// A run that spills keeps the version that it began from, and pays for that version's changes as soon as a snapshot
+    /// has them. One statement may hold half of the pool, and its tenant only a quarter more. So if they would take most of
+    /// that quarter, they get their snapshot first. The caller holds the lock.
+    pub async fn await_light_tip(&self, shard: &Arc<Shard>) {
+        let (began, most_bytes) = (self.host.now(), self.shared.engine.pool().size_in_bytes() / 8);
+        let is_heavy = || shard.state.lock().history.tip_state().dirty_bytes() > most_bytes;
+        while is_heavy() && self.host.now() - began < SNAPSHOT_PATIENCE {
+            self.snapshotter.snapshot_soon(shard);
             self.host.sleep(POLL_EVERY).await;
         }
     }

@@ -97,6 +97,7 @@ impl LocalTransactions {
         let thread = self.runner.await_thread(part.tenant()).await;
         let lock = shard.lock(&self.host, Wait::new(Waiter::Alone).to_finish()).await?;
         lock.set_rank(Rank::SLOW);
+        self.writer.await_light_tip(shard).await;
         let mut tip = shard.tip(self.host.now())?;
         let (image, limits) = (tip.state.clone(), part.terms.limits);
         let most_bytes = MOST_GROWTH * image.bytes_in_use().max(LARGE_BYTES);
