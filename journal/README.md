@@ -187,6 +187,7 @@ How the fixes were checked, and what they cost:
 - [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
 - [The check after the harder fixes](the-check-after-the-harder-fixes.md)
 - [The check after format 11](the-check-after-format-11.md)
+- [The last check](the-last-check.md)
 - [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md)
 
 One entry for each bug: how it showed, its cause, the fix and its test.

@@ -1,0 +1,52 @@
+# The last check
+
+Someone who wrote none of the code checked [the list of promises](../audit/PROMISES.md) again, [as before](the-check-after-format-11.md), on a dev build of 91a9b6b8.
+**No fault lost, doubled or tore a commit, gave a stale answer, changed a past moment, or crashed a process. Two time limits were missed, each on an old seed and on a new one.**
+
+Each seed ran once, with the default number of threads but in the cases and probes, on 32 cores that were shared with other work. The tables give the load average.
+
+## What broke
+
+**After a blip of the bucket, a write of 8 MB took 21.5 s, of 20 (P22),** and two took 21.4 and 24.7 s on a new seed. No node gave its databases away, so 9dda0ac4 cured that, but not this.
+Each wait is 4 s of computing, a blip of 7.5 or 7.9 s, and 9.5 to 12.8 s after it. In the worst, a small payment in the same database ended only just after the write.
+We logged every upload in three more blips, where writes took 16.3 s at most. Lost uploads were sent again up to 4.1 s after the blip, since a node probes with one transfer of each class every 5 s (`flow/repeats.rs`), and a probe just before the end is lost too.
+Two such turns would explain the misses, but we did not see that happen. No fix was tried.
+
+**A sequencer that was cut off stalled payments for 1.43 s, of 1 (P23),** and a paused one for 1.06 s on a new seed. With no fault, the longest took 0.76 s.
+In the first, every long wait began within 0.35 s of the cut, and what was in doubt was aborted 0.85 s after it, when the term was sealed. Then a whole transaction with ROLLBACK TO ran on the busiest database until 1.31 s, and the writers there all ended at 1.43 s.
+We infer from those times that they queued behind it. [A simulation](bug-waits-on-a-busy-host.md) shows that a busy host is enough too.
+
+**Ten lone COPYs of scattered keys took a node of 256 MiB to 325, of 320 (P52),** and three got 40001 with no fault. That was a known issue. [d1a020a2 has since fixed it](bug-a-spilling-copy-kept-unchanged-pages.md), which we did not measure.
+
+## Runs that had failed
+
+| Command | Then | Now | Load |
+|---|---|---|---:|
+| `run.py --gray --seed 93202` | 23.9 s | **`outage` fails again:** 21.5 s. Its other faults took 12.5 s at most | 77 |
+| `run.py --bystanders --seed 93204` | 1.26 s, and a fault missed its aim | **`stall` fails again:** 1.43 s | 80 |
+| `run.py --seed 93109`, finite and eager | A restart took 47.8 s, and a node died of SIGHUP | Holds, over 49,856 commits. Its restarts took 5.3 s at most | 94 |
+| `restore.py --seed 93105` | No verdict | Holds in 232 weighings | 67 |
+
+The last two had failed at a load of 250 to 300. Passing at a lower one does not explain them.
+
+## New seeds
+
+| Run | Commits | Result | Load |
+|---|---:|---|---:|
+| Recorder 94101: eager, 25 minutes with no kill | 24,928 | Holds under 95 faults. The slowest answer took 58 s, and the longest outage, after a pause, 20.0 s | Up to 260 |
+| Recorder 94103 and 94303: eager storms | 5,806 | Hold under 75 faults. Overlapping ones kept a database out for 30.3 s, where the 30 s count from each | 230-270 |
+| Recorder 94407: a storm, lying clocks, a changing retention | 2,339 | Holds under 29 faults | 240 |
+| `run.py --seed 94201`, finite and eager | 48,886 | Holds | 270 |
+| `run.py --gray --seed 94304` | 42,434 | **`outage` fails.** Its other faults took 11.7 s at most | 235 |
+| `run.py --bystanders --seed 94406` | 23,708 | **`stall` fails.** So does `coverage`: the kill of the roles' owner struck another node | 250 |
+| `run.py --mass-death`, seeds 94106 and 94305 | 57,828 | Hold. Service was back in 5.4 s at most | 215-240 |
+| `past.py --seed 94202` | 1,417 | Holds in 213 readings | 250 |
+| `restore.py --seed 94408` | 541 | Holds in 251 weighings | 240 |
+| `succession.py --seed 94409` | | No leak in 122 handovers | 205 |
+| `isolation.py` | | Nothing told apart on 503 routes | 250 |
+| `chaos --hostile 4 --seed 94102` | | Holds. Others were 1.20 times slower, and beside `backlog` 1.50, of 1.5. A node took 740 MiB, of 1,024 | 60-100 |
+
+Five silent outages of the bucket, of 4 to 9 s, moved no node's databases (P24). 2,535 exports all exited with 0 (P53), but that crash was so rare that 553 had not shown it before its fix either.
+Five of the 86 outside scripts were run, and hold: three of `export`, with the one that had failed (P40), and two of healthy nodes that must not be replaced.
+
+Not run: a release build, any commit after 91a9b6b8, the other cases and probes, `--doctor`, `bench`, `scale`, plain `chaos`, and the drivers and frameworks.
