@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use node::NodeId;
-use sim::{Cluster, Halt, Setup, Story};
+use sim::{Cluster, Effect, Halt, Requests, Setup, Story};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
 
@@ -17,8 +17,8 @@ fn prepare(setup: &mut Setup) {
     (setup.running, setup.shape.nodes, setup.shape.databases) = (4, 4, 12);
 }
 
-fn holds(prepare: fn(&mut Setup), play: Play) {
-    for seed in 0..10 {
+fn holds(prepare: fn(&mut Setup), seeds: u64, play: Play) {
+    for seed in 0..seeds {
         let report = Story { name: "a_stall", prepare, play }.run(seed);
         report.result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
@@ -58,7 +58,7 @@ async fn starved<T>(cluster: &Cluster, nodes: &[usize], wait: Duration, work: im
 #[test]
 #[should_panic(expected = "a write to a healthy owner took over 2s")]
 fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
-    holds(prepare, |cluster| {
+    holds(prepare, 10, |cluster| {
         Box::pin(async move {
             let home = cluster.owner(0).ok_or(Halt::Astray)?;
             let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
@@ -82,7 +82,7 @@ fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
 #[test]
 #[should_panic(expected = "a bystander's payment took over 1s")]
 fn known_bug_a_stall_follows_a_pause_of_the_sequencer_on_a_busy_host() {
-    holds(prepare, |cluster| {
+    holds(prepare, 10, |cluster| {
         Box::pin(async move {
             let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
             let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
@@ -120,7 +120,7 @@ fn known_bug_a_stall_follows_a_pause_of_the_sequencer_on_a_busy_host() {
 #[test]
 #[should_panic(expected = "an answer took over 5s")]
 fn known_bug_a_stall_before_a_cut_from_the_bucket_adds_to_the_wait_for_an_answer() {
-    holds(prepare, |cluster| {
+    holds(prepare, 10, |cluster| {
         Box::pin(async move {
             let owner = cluster.owner(0).ok_or(Halt::Astray)?;
             cluster.pause(owner);
@@ -143,7 +143,7 @@ fn known_bug_a_stall_follows_a_restart_on_an_overloaded_host() {
         prepare(setup);
         setup.shape.patience = 3 * SECOND;
     };
-    holds(impatient, |cluster| {
+    holds(impatient, 10, |cluster| {
         Box::pin(async move {
             let nodes = Vec::from_iter(cluster.machines());
             cluster.workload.start();
@@ -156,6 +156,47 @@ fn known_bug_a_stall_follows_a_restart_on_an_overloaded_host() {
             };
             let restart = starved(cluster, &nodes, 2 * SECOND, restart);
             within(cluster, 30 * SECOND, "serving every database again", restart).await
+        })
+    });
+}
+
+/// Four writes of 8 MB to one node meet an outage of 7.5 s. Their lost uploads may be sent again many seconds after it.
+#[test]
+#[ignore = "few seeds show it, and each takes seconds"]
+#[should_panic(expected = "a large write took over 20s")]
+fn known_bug_a_stall_of_large_writes_outlasts_an_outage_of_the_bucket() {
+    let roomy = |setup: &mut Setup| {
+        prepare(setup);
+        (setup.cache_bytes, setup.memory_bytes, setup.work_is_free) = (64 << 20, 1 << 30, true);
+    };
+    holds(roomy, 300, |cluster| {
+        Box::pin(async move {
+            let owned =
+                |node| Vec::from_iter(cluster.databases().filter(|&it| cluster.owner(it) == Some(node)));
+            let owner = cluster.machines().find(|&node| owned(node).len() >= 4).ok_or(Halt::Astray)?;
+            let ends = cluster.world.now() + 3 * SECOND;
+            let writer = async |database| {
+                let mut client = cluster.log_in(owner).await.map_err(|_| Halt::Astray)?;
+                let create = format!("CREATE TABLE d{database}.ballast (body TEXT)");
+                client.query(&create).await.map_err(|_| Halt::Astray)?;
+                let noise = String::from_iter((0..500_000).map(|_| format!("{:016x}", cluster.dice.bits())));
+                let sql = format!("INSERT INTO d{database}.ballast VALUES ('{noise}')");
+                while cluster.world.now() < ends {
+                    let commit = cluster.until(60 * SECOND, async || client.query(&sql).await.is_ok());
+                    within(cluster, 20 * SECOND, "a large write", commit).await?;
+                }
+                Ok(())
+            };
+            let outage = async {
+                cluster.sleep(SECOND + cluster.dice.up_to(2 * SECOND)).await;
+                let _outage = cluster.bucket.impairments.add(Requests::default(), Effect::Lose);
+                cluster.sleep(SECOND * 15 / 2).await;
+            };
+            let (nodes, writers) =
+                (Vec::from_iter(cluster.machines()), owned(owner).into_iter().take(4).map(writer));
+            futures::join!(starved(cluster, &nodes, SECOND * 2 / 5, try_join_all(writers)), outage)
+                .0
+                .map(drop)
         })
     });
 }
