@@ -14,7 +14,7 @@ A run that has spilled never looks at them, and they can come to the whole index
 | 256 MiB, 1 to 2 ms | 320 | 361 | 268 |
 | 256 MiB, the usual | 320 | 422 | **341** |
 
-The run that took 446 now then took 294.
+The run that took 446 then took 294.
 
 **The other cause.** We counted the live heap. It stayed under 120 MiB while 270 were resident, and 55 of those went when a thread had been idle for ten seconds and ended.
 When a thread frees a block in a page that it once filled, mimalloc gives it that page back, without limit. What other threads then free there is neither used nor released until that thread
@@ -34,3 +34,6 @@ We did not measure what the allocator's setting costs in processor time. Nodes o
 
 **The tests** are in `operations/memory.rs`, and `./test long` runs them: `a_copy_that_spills_lets_go_of_the_pages_that_it_left_unchanged`, `a_copy_that_spills_is_not_refused_for_the_changes_before_it`,
 and `loads_of_scattered_keys_do_not_outgrow_a_small_node`. Without its fix, that last one failed in only one run of four, on a crowded machine.
+
+**The attack on that wait.** We stopped a database's snapshots, and built an index on it. A timeout or a cancel was answered at once, and freed the lock. A writer behind the whole wait took 3.6 s, of the 4 that it may.
+When the owner got SIGTERM meanwhile, the index was built. When it was killed, the client got 40003 and the index was absent. No row was lost.
