@@ -167,6 +167,7 @@ How the fixes were checked, and what they cost:
 
 - [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md)
 - [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md)
+- [A second reading of the fixes for `BETWEEN`, ordered aggregates and numbers that name a merchant](second-reading-three-slips.md)
 - [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
 - [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md)
 - [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)

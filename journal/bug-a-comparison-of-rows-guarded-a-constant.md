@@ -19,6 +19,8 @@ every value anyway, though a `CASE` among them may pass over a constant.
 **Tests.** `a_comparison_of_rows_guards_no_failing_constant` and `a_column_of_a_with_may_guard_a_constant`. In `answers/cases/constants.sql`, "What PostgreSQL leaves until it runs guards no constant" and
 "A column of a WITH, or a function in SQL, may guard a constant".
 
+An attack on the fix compared 815 statements, with such columns under outer joins, aggregates and windows: 47 had got better, and none worse.
+
 ## What is left
 
 Of the 1,653 statements that we ended with, no write goes ahead only here, and 50 fail only here. Nearly all have a guard that PostgreSQL decides although it names a column, such as `0 IN (0, id)`, `(0, id) = (1, 1)` or `coalesce(1, id) = 1`,

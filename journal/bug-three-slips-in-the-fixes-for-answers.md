@@ -8,4 +8,4 @@
 | `lag(1 + percentile_disc(0.5) WITHIN GROUP (ORDER BY id))` got 0A000 | It was not seen to be an aggregate, so `lag` was put inside it | `WITHIN GROUP` marks one | `lag_takes_an_ordered_aggregate_in_one_piece` |
 | From `postgres`, testing a renamed schema for `98::"char"` quietly found nothing | Only strings and parameters were thought able to name a merchant | So may a number that is cast, or sought with `=` or `IN` in anything but a plain column of the catalogs | `a_schemas_name_may_be_joined_or_handed_on_if_nothing_could_name_another` |
 
-**Cost.** Such catalog queries are refused again. Other numbers are not, so that tables can be picked by size: `length(s) > 5`, like a query with no condition, is answered from the path's database alone.
+**Cost.** Such catalog queries are refused again. Other numbers are not, so that tables can be picked by size: `length(s) > 5`, like a query with no condition, was answered from the path's database alone, until [a second reading](second-reading-three-slips.md).

@@ -95,6 +95,7 @@ impl Schemas {
             uses.get_mut(&*cursor::name(text, token)).into_iter().for_each(|count| *count += 1);
         }
         schemas.loses_name |= uses.values().sum::<usize>() > renamed.len() || (is_shown && compares_rows);
+        schemas.loses_name |= uses_whole_row(text, tokens, &places);
         is_joined |= schemas.filters.iter().any(Filter::is_of_joined_name);
         schemas.loses_name |= is_joined;
         schemas.may_name_other = schemas.loses_name && may_name_other(text, tokens, &places);
@@ -110,6 +111,8 @@ impl Schemas {
 fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
     const SOURCES: &str = "pg_database pg_roles pg_user pg_settings datname usename user current_user current_role \
         session_user current_database current_catalog current_schema current_schemas current_setting chr";
+    const MEASURES: &str =
+        "length char_length character_length octet_length bit_length ascii position strpos";
     const OID_CASTS: [&str; 3] = [":: oid", ":: regclass", ":: regtype"];
     const PRIVILEGES: [&str; 8] =
         ["select", "insert", "update", "delete", "truncate", "references", "trigger", "usage"];
@@ -134,6 +137,13 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
         if token.is_name() && SOURCES.split(' ').any(|source| name(at) == source) {
             return true;
         } else if token.is_name() {
+            // What makes a number of a name can single one out, however that number is then tested.
+            if places[at] != Place::Other
+                && is_at(at + 1, &["("])
+                && MEASURES.split(' ').any(|it| name(at) == it)
+            {
+                return true;
+            }
             let is_column = || {
                 let is_alone = at > 0
                     && is_at(first_part(tokens, at) - 1, &["where", "on", "and", "or", "not", "when", "("]);
@@ -174,6 +184,35 @@ fn may_name_other(text: &str, tokens: &[Token], places: &[Place]) -> bool {
         }
     }
     false
+}
+
+/// Whether a condition or a subquery makes text or JSON of a whole row, which may hold a schema's name.
+fn uses_whole_row(text: &str, tokens: &[Token], places: &[Place]) -> bool {
+    let is_at = |at: usize, phrases: &[&str]| Cursor::new(text, &tokens[at..]).eat_any(phrases);
+    let name = |at: usize| cursor::name(text, &tokens[at]);
+    let names = || (2..tokens.len()).filter(|&at| tokens[at].is_name());
+    let is_table = |at: usize| {
+        tokens[at].is_name()
+            && (is_system_table(&name(at))
+                || (at > 0 && is_at(at - 1, &["from", "join"]))
+                || (at > 1 && is_at(at - 2, &["information_schema ."])))
+    };
+    // A relation goes by its own name, or by one that follows that or a subquery. Some words follow a bracket too.
+    let is_relation = |&at: &usize| {
+        let before = at - 1 - usize::from(is_at(at - 1, &["as"]));
+        places[at] == Place::Other
+            && (is_table(at) || is_table(before) || tokens[before].kind == Kind::Close)
+            && !is_at(at, &["end"])
+            && holds_oid(&name(at)).is_none()
+    };
+    let relations = BTreeSet::from_iter(names().filter(is_relation).map(name));
+    names().any(|at| {
+        let is_argument = is_at(at - 1, &["(", ","]) && is_at(at + 1, &[")", "as", ". * )"]);
+        matches!(places[at], Place::Condition | Place::Outputs { .. })
+            && (is_at(at + 1, &["::"]) || (is_argument && !is_at(at - 2, &["count ("])))
+            && !is_at(at - 1, &["."])
+            && relations.contains(&name(at))
+    })
 }
 
 /// Where the name that ends at `at` begins, which is never at the statement's first word.
