@@ -186,6 +186,17 @@ async fn balance(cluster: &Cluster, name: &str) -> String {
     ask(cluster, &format!("SELECT cents FROM {name}.balance")).await
 }
 
+/// Loses the object before a term's `last`, which lists the same payments.
+fn lose_the_other_copy(cluster: &Cluster, last: &str) {
+    assert!(cluster.bucket.lose(&beside(last, -1)));
+}
+
+/// The key of a nearby position in the same log.
+fn beside(key: &str, ahead: i64) -> String {
+    let position: i64 = key[folder(key).len()..].parse().unwrap();
+    format!("{}{:012}", folder(key), position + ahead)
+}
+
 /// It is the first payment of its term, so nothing earlier in that log leads to the decision.
 #[test]
 fn a_lost_prepare_is_named_by_its_decision() {
@@ -211,6 +222,7 @@ fn a_lost_last_decision_is_named_if_another_log_has_heard_of_it() {
         // Or the node would know of the commit from recovering this log first.
         let sealing = cluster.traps.stall(Point::before(Verb::Create, log));
         cluster.kill(1);
+        lose_the_other_copy(cluster, &decision);
         restart_without(cluster, &decision).await;
         drop(compaction);
         assert!(balance(cluster, &payee).await.contains(&decision));
@@ -245,6 +257,7 @@ fn a_lost_last_decision_is_named_if_the_recovery_of_another_log_has_heard_of_it(
         silent.retain(|key, _| is_sequencers(key));
         content.extend(silent);
         cluster.bucket.restore(&content);
+        lose_the_other_copy(cluster, &decision);
         restart_without(cluster, &decision).await;
         assert_eq!(balance(cluster, &names[1 - sequencer]).await, ["130", "70"][sequencer]);
         let heard = balance(cluster, &names[sequencer]).await;
@@ -264,15 +277,45 @@ fn known_bug_a_lost_last_batch_undoes_its_commits() {
     });
 }
 
-/// The bucket is then just as if the sequencer had died before it decided.
 #[test]
-#[should_panic(expected = "the last decision went unmissed")]
-fn known_bug_a_lost_last_decision_undoes_its_payments() {
+fn a_lost_last_decision_undoes_no_payment() {
     without_snapshots(async |cluster| {
         cluster.sleep(10 * SECOND).await;
         assert_eq!(ask(cluster, PAYMENT).await, "");
         restart_without(cluster, &cluster.bucket.keys("/decision/").pop().unwrap()).await;
         assert!(ask(cluster, BALANCE).await != "100", "the last decision went unmissed");
+    });
+}
+
+#[test]
+fn a_term_keeps_both_copies_of_its_last_decision() {
+    without_snapshots(async |cluster| {
+        for _ in 0..3 {
+            assert_eq!(ask(cluster, PAYMENT).await, "");
+        }
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(cluster.bucket.keys("/decision/").len(), 2);
+    });
+}
+
+/// Nobody may hear of the payment while one object alone lists it.
+#[test]
+fn a_lost_last_decision_undoes_no_payment_whose_second_copy_is_late() {
+    without_snapshots(async |cluster| {
+        assert_eq!(ask(cluster, PAYMENT).await, "");
+        cluster.sleep(10 * SECOND).await;
+        let first = beside(&cluster.bucket.keys("/decision/").pop().unwrap(), 1);
+        let never =
+            (1..9).map(|ahead| cluster.traps.stall(Point::before(Verb::Create, beside(&first, ahead))));
+        let never = never.collect();
+        let is_paid = tokio::select! {
+            biased;
+            heard = ask(cluster, PAYMENT) => heard.is_empty(),
+            () = cluster.sleep(SECOND / 4) => false,
+        };
+        crash(cluster, never).await;
+        restart_without(cluster, &first).await;
+        assert_eq!(ask(cluster, BALANCE).await, if is_paid { "40" } else { "70" });
     });
 }
 
@@ -337,8 +380,7 @@ fn a_lost_prepare_halves_no_payment_though_it_alone_named_its_term() {
         let (names, logs, compaction) = spread_over_two_nodes(cluster).await;
         assert_eq!(balance(cluster, &names[1]).await, "100");
         let last = cluster.bucket.keys(&logs[1]).pop().unwrap();
-        let position: u64 = last[folder(&last).len()..].parse().unwrap();
-        let key = |ahead| format!("{}{:012}", folder(&last), position + ahead);
+        let key = |ahead| beside(&last, ahead);
         let never = (2..18).map(|ahead| cluster.traps.stall(Point::before(Verb::Create, key(ahead))));
         let never = never.chain([compaction]).collect();
         select(pin!(pay(cluster, &names)), pin!(cluster.sleep(SECOND / 2))).await;
@@ -361,13 +403,14 @@ fn a_lost_last_decision_halves_no_payment_of_which_one_side_is_due_for_a_snapsho
         cluster.sleep(3 * SECOND).await;
         crash(cluster, never).await;
         let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+        lose_the_other_copy(cluster, &decision);
         restart_without(cluster, &decision).await;
         is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &decision).await;
     });
 }
 
 /// The sequencer, which is a voter too, dies. The other voter has heard of the commit and written nothing since, and in
-/// some of the tries a third node recovers the log.
+/// some of the tries a third node recovers the log. While that voter answers, even the loss of both copies is noticed.
 fn lose_a_decision_that_a_living_voter_has_heard_of(is_out_of_reach: bool) {
     for delay in 0..8 {
         on_the_first_of(3, 3600 * SECOND, async |cluster| {
@@ -385,6 +428,9 @@ fn lose_a_decision_that_a_living_voter_has_heard_of(is_out_of_reach: bool) {
             let points = cluster.traps.stall(Point::before(Verb::Create, "/truncation/").by(1 - sequencer));
             cluster.kill(sequencer);
             cluster.bucket.lose(&decision);
+            if !is_out_of_reach {
+                lose_the_other_copy(cluster, &decision);
+            }
             drop(compaction);
             cluster.sleep(SECOND / 2).await;
             if is_out_of_reach {
@@ -406,11 +452,67 @@ fn a_lost_last_decision_is_named_if_a_living_voter_has_heard_of_it() {
     lose_a_decision_that_a_living_voter_has_heard_of(false);
 }
 
-/// To the node that recovers the log, all is as if the sequencer had died before it decided.
+#[test]
+fn a_lost_last_decision_halves_no_payment_whose_only_witness_is_paused() {
+    lose_a_decision_that_a_living_voter_has_heard_of(true);
+}
+
+/// After one payment between two nodes a third joins. Returns which of the two is sequencer, and its next key.
+async fn next_decision_among_three(cluster: &Cluster) -> (usize, String) {
+    cluster.join(2).await;
+    cluster.sleep(2 * SECOND).await;
+    let last = cluster.bucket.keys("/decision/").pop().unwrap();
+    (usize::from(last.contains(&cluster.status(1).unwrap().incarnation.to_string())), beside(&last, 1))
+}
+
+/// No node dies. The other voter seals the term, and the sequencer wakes to hear that its PUT has succeeded.
+#[test]
+fn a_lost_last_decision_halves_no_payment_whose_sequencer_is_paused() {
+    on_the_first_of(3, 3600 * SECOND, async |cluster| {
+        let (names, ..) = pay_across_nodes(cluster).await;
+        let (sequencer, decision) = next_decision_among_three(cluster).await;
+        let stored = cluster.traps.freeze(Point::after(Verb::Create, &decision));
+        select(pin!(pay(cluster, &names)), pin!(stored.sprung())).await;
+        assert!(cluster.bucket.lose(&decision));
+        cluster.sleep(2 * SECOND).await;
+        drop(stored);
+        cluster.wake(sequencer);
+        cluster.sleep(5 * SECOND).await;
+        is_named_or_whole(cluster, &names, &decision).await;
+    });
+}
+
+/// The sequencer dies with one copy stored. The other voter seals the term, commits, and is paused before it has written
+/// anything. In some of the tries a third node then recovers the log, to which all is as if no copy had arrived.
 #[test]
 #[should_panic(expected = "half of the payment is left")]
-fn known_bug_a_lost_last_decision_halves_a_payment_whose_only_witness_is_paused() {
-    lose_a_decision_that_a_living_voter_has_heard_of(true);
+fn known_bug_a_lost_last_decision_halves_a_payment_that_a_sealer_has_read() {
+    for delay in 0..40 {
+        on_the_first_of(3, 3600 * SECOND, async |cluster| {
+            cluster.sleep(delay * SECOND).await;
+            let (names, _, compaction) = pay_across_nodes(cluster).await;
+            let (sequencer, decision) = next_decision_among_three(cluster).await;
+            let voter = 1 - sequencer;
+            let stall = |verb, about: &str, node| cluster.traps.stall(Point::before(verb, about).by(node));
+            let _never = stall(Verb::Create, &beside(&decision, 1), sequencer);
+            let stored = cluster.traps.freeze(Point::after(Verb::Create, &decision));
+            select(pin!(pay(cluster, &names)), pin!(stored.sprung())).await;
+            let silence = ["/log/", "/truncation/"].map(|about| stall(Verb::Create, about, voter));
+            let sealing = stall(Verb::List, "/decision/", 2);
+            cluster.kill(sequencer);
+            drop((compaction, stored));
+            cluster.sleep(SECOND).await;
+            cluster.bucket.lose(&decision);
+            cluster.pause(voter);
+            drop(sealing);
+            cluster.sleep(2 * SECOND).await;
+            cluster.wake(voter);
+            drop(silence);
+            cluster.join(sequencer).await;
+            cluster.sleep(5 * SECOND).await;
+            is_named_or_whole(cluster, &names, &decision).await;
+        });
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //!
 //! Anything before a stored object may be deleted, because that object repeats it. A late PUT or a slow
 //! sealer can fill a deleted key again, which is harmless. Only the last object and the seals after it mean
-//! anything, and those are never deleted.
+//! anything, and those are never deleted. Nor is the object before them, in case the bucket loses the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,6 +97,7 @@ pub(crate) fn decode(term: Term, position: Position, body: &[u8]) -> Result<Opti
 struct Survey {
     occupied: Vec<Position>,
     last_object: Option<Position>,
+    last_but_one: Option<Position>,
     /// What has the size of a seal and comes after that object, with its etag.
     seals: Vec<(Position, String)>,
 }
@@ -108,7 +109,7 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
         let survey = terms.entry(term).or_default();
         survey.occupied.push(position);
         if size != seal_size {
-            survey.last_object = Some(position);
+            survey.last_but_one = survey.last_object.replace(position);
             survey.seals.clear();
         } else {
             survey.seals.push((position, etag));
@@ -125,7 +126,7 @@ pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt>
     let (mut tries, mut read) = (0, None::<(Position, List)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
-        let Survey { occupied, last_object, seals: found } =
+        let Survey { occupied, last_object, seals: found, .. } =
             survey(bucket, &keys::term(term)).await.remove(&term).unwrap_or_default();
         let first = last_object.map_or(0, |last| last.0 + 1);
         // Whoever made a seal this far on had seen a later object. One listing can miss that, if it was stored meanwhile.
@@ -177,11 +178,12 @@ async fn check_seals(bucket: &Bucket, term: Term, mut seals: Vec<(Position, Stri
     try_join_all(seals.into_iter().map(check)).await.map(drop)
 }
 
-/// Deletes what comes before the last object of each term under `prefix`.
+/// Deletes what comes before the last two objects of each term under `prefix`.
 pub(crate) async fn trim(bucket: &Bucket, prefix: &str) {
     let mut garbage = Vec::new();
-    for (term, Survey { occupied, last_object, .. }) in survey(bucket, prefix).await {
-        let is_garbage = |&position: &Position| last_object.is_some_and(|last| position < last);
+    for (term, Survey { occupied, last_object, last_but_one, .. }) in survey(bucket, prefix).await {
+        let oldest_kept = last_but_one.or(last_object);
+        let is_garbage = |&position: &Position| oldest_kept.is_some_and(|kept| position < kept);
         garbage
             .extend(occupied.into_iter().filter(is_garbage).map(|position| keys::decision(term, position)));
     }

@@ -2,6 +2,9 @@
 //!
 //! No other node lists anything in that term, and a restarted sequencer never resumes it. So the sequencer
 //! can abort a transaction just by remembering never to list it, with no write to the bucket.
+//!
+//! It tells of a commit only once two stored objects list it. If the bucket lost the only one, whoever sealed the term
+//! would abort a payment that another voter had heard of and kept.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -130,7 +133,7 @@ impl Sequencer {
     }
 }
 
-/// A transaction that is listed, and not yet known to be in a stored object.
+/// A transaction that is listed, and not yet known to be in two stored objects.
 struct Unstored {
     txn: TxnId,
     first_position: Position,
@@ -153,6 +156,8 @@ struct State {
     next: Position,
     /// The position after the highest that is known to be stored.
     stored_below: Position,
+    /// The same for the second highest.
+    stored_twice_below: Position,
     sent_at: Option<Instant>,
     pacer: Pacer,
     has_ended: bool,
@@ -187,7 +192,7 @@ impl State {
     }
 
     /// The decision for `txn`, if it has one. An overdue transaction expires here unless it is listed. A
-    /// listed one stays undecided until its object is stored, because that PUT may land at any time.
+    /// listed one stays undecided until its objects are stored, because their PUTs may land at any time.
     fn decide(&mut self, txn: TxnId, is_overdue: bool) -> Option<Decision> {
         if self.committed.contains(txn) {
             return Some(Decision::Commit);
@@ -279,6 +284,11 @@ impl TermWriter {
                 }
                 let in_window = state.next.0 < state.stored_below.0 + WINDOW;
                 state.unstored.back().filter(|_| in_window).map(|last| match state.sent_at {
+                    // Its second copy is due. Under load that goes with the next transactions, and otherwise at once.
+                    Some(sent_at) if last.first_position.next() == state.next => {
+                        let is_alone = last.first_position <= state.stored_below;
+                        if is_alone { sent_at } else { state.pacer.next_send(bucket) }
+                    }
                     // There is nothing new to list, but the last PUT may be hanging. We hedge it by writing
                     // the next position.
                     Some(sent_at) if last.first_position < state.next => {
@@ -314,19 +324,22 @@ impl TermWriter {
     }
 
     /// The commit rule. The bucket has stored `position`, which committed every transaction that was listed by
-    /// the time it was sent. Here we only learn of that, and pass it on.
+    /// the time it was sent. Here we only learn of that, and pass on those that another stored object lists too.
     fn stored(&self, position: Position, sent_at: Instant) {
         let (mut state, mut committed) = (self.state.lock(), Vec::new());
         assert!(position < state.next, "{position:?} was never sent");
         state.pacer.stored(self.context.host.now() - sent_at);
-        state.stored_below = state.stored_below.max(position.next());
-        while let Some(Unstored { txn, .. }) = state.unstored.pop_front_if(|it| it.first_position <= position)
+        let twice_below = state.stored_twice_below.max(state.stored_below.min(position.next()));
+        let end = state.stored_below.max(position.next());
+        (state.stored_twice_below, state.stored_below) = (twice_below, end);
+        while let Some(Unstored { txn, .. }) =
+            state.unstored.pop_front_if(|it| it.first_position < twice_below)
         {
             state.committed.insert(txn);
             committed.push(txn);
         }
         drop(state);
-        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit, position.next()));
+        committed.into_iter().for_each(|txn| (self.context.announce)(txn, Decision::Commit, end));
         self.work.notify_one();
         self.grew.notify_one();
     }
