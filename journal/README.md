@@ -230,6 +230,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md)
 - [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md)
 - [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md)
+- [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md)
 - [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md)
 - [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
 - [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)

@@ -32,8 +32,8 @@ acknowledgment would tell them apart, and keeping a second copy is the bucket's 
 Such a loss undoes whole transactions, but for four coincidences. Of the two batches that first name a term, one is lost and the other never arrives.
 A snapshot holds one side of a payment, and its node dies before the batch that is sent beside it arrives. A voter
 that is alive has heard of the commit, and has written nothing by the time that the other's log is recovered. Or a prepare is lost, and its log recovered, before its decision is stored.
-[A later fix](bug-a-lost-object-still-halved-a-payment.md) closes those, and has the vote wait for both batches after all.
+[A later fix](bug-a-lost-object-still-halved-a-payment.md) closes those, and has the vote wait for both batches after all. [Another](bug-one-copy-of-a-decision-was-not-enough.md) stores each decision twice.
 
 **Tests.** `a_lost_batch_is_named_if_the_next_had_seen_it_stored`, `a_lost_prepare_is_named_by_its_decision` and `a_lost_last_decision_is_named_if_another_log_has_heard_of_it`.
 `the_bucket_loses_one_object` now loses the last objects too, and counts the money. `whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_be_dropped` tries
-every object of one bucket. The three `known_bug_a_lost_last_` tests show what is left.
+every object of one bucket. The `known_bug_a_lost_last_` tests show what is left.

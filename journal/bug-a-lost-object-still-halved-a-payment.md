@@ -23,12 +23,10 @@ that it found. Sealing a term is always safe. The two waits only come before a v
   so a part that does slow work now has the term named meanwhile. A snapshot that follows a payment at once waits for one batch.
 - The peer format is 19. No stored format changes.
 
-**What is left, and why no fix is possible.** Each needs the bucket to lose an object within about two seconds of storing it, and its writer to die.
+**What was left.** Each needs the bucket to lose an object within about two seconds of storing it.
 
-- *The whole commit is undone* (`known_bug_a_lost_last_batch_...`, `known_bug_a_lost_last_decision_undoes_...`). We read the argument again, and it holds. What is left in the bucket is what a crash just before that PUT leaves, byte for byte,
-  and nobody who is alive has heard of it. Recovery must serve after such a crash, so it serves here.
-- *Half of a payment* (`known_bug_a_lost_last_decision_halves_...`). One voter has heard of the commit, and the other's prepare is decided without it: the first is paused or cut off just then, or the second is alive, missed the news,
-  and seals the term itself. Whoever decides sees just what it would if the sequencer had died a moment earlier. To be sure, it would have to wait for every silent voter, or fence it, after each ordinary crash of a sequencer,
-  and promise 5 forbids that. The other cure is to store each decision twice before anyone hears of it, and keeping a second copy is the bucket's own job.
+- *A last batch: its commits are undone* (`known_bug_a_lost_last_batch_...`). What is left in the bucket is what a crash just before that PUT leaves, byte for byte,
+  and nobody who is alive has heard of it. Recovery must serve after such a crash, so it serves here. Only a second PUT before every acknowledgment would tell the two apart. That could double the bill for logs, and we have not tried it.
+- *A last decision: its payments are undone, or halved.* We wrote here that no fix was possible, which was not so. [A second copy](bug-one-copy-of-a-decision-was-not-enough.md) cures most of it.
 
 **Mistakes.** `crates/sim/mistakes/losses.toml` drops each of these rules, and the main ones of format 10. No story's bucket loses the very object at the very moment, so a mistake may now name a test and no story.

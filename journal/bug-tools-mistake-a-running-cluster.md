@@ -23,3 +23,7 @@ and heartbeats, so the original's nodes answered for it.
 **It came back, in the log.** Once [recovery sealed every term that it could not ask](bug-a-lost-object-still-halved-a-payment.md), the seals in memory hid a live term's
 last decisions on most tries. The result was rightly thrown away, but the resolver had by then logged that the term was corrupt. A node's seals are real and hide nothing.
 `export` and `verify` now leave that line out, and name damage only in their own verdict. The second test now has payments too, and failed three times of three without this.
+
+**An attempt to break that,** by someone who did not write it. Two nodes were killed after three payments, of whose last no log, one log or both had heard. Each decision was then flipped, cut to a seal's size, emptied and removed in turn.
+`verify` exited with 1 and named every damaged one, and the last if it was removed and a log had heard of it. `export` gave the right rows, or failed with the key. Removing an earlier decision harms nothing, and both passed.
+Neither noticed the removal of a last decision of which no log had heard. That was [a known bug](bug-one-copy-of-a-decision-was-not-enough.md), and there is then nothing for the resolver to log.

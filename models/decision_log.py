@@ -4,7 +4,8 @@
 The sequencer lists one more transaction at each position, and every object repeats all that came
 before, so an object is modelled as the set of positions whose transactions it lists. The rules:
 
-- The sequencer acknowledges an object as soon as it is stored, whatever is missing below it.
+- The sequencer may acknowledge an object as soon as it is stored, whatever is missing below it.
+  The real one waits for a second, which matters only to a bucket that loses objects.
 - It sends a position only if one of the WINDOW before it is known to be stored.
 - Anyone may delete anything below a stored object.
 - A sealer lists the log. If the WINDOW positions after the last object are seals, that object is
