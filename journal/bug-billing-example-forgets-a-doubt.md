@@ -14,3 +14,6 @@ given up after 20 s, and a missing account fails the transaction.
 **Cost.** One more row for each payment, one more trip for a refusal, and one for each earlier refusal of the same invoice.
 
 **Test.** `the_example_reports_a_failure_only_once_no_earlier_try_can_commit`, in `clients`.
+
+**An attempt to break it,** by someone who did not write it. Six callers that hung up after 0.4 s paid between three merchants who were often short, while two nodes were killed or paused 13 times.
+All 767 invoices that it called paid were, none of the 505 that it refused was, and each balance agreed.

@@ -24,6 +24,9 @@ Trimming keeps a term's last two objects. A payment still commits when the first
 
 **Cost.** The last two columns' difference: 14 to 19 ms for each transaction that spans databases, and up to one more PUT. The figures in docs/ are from before this, and we did not measure it at full load.
 
+**An attempt to break it,** by someone who did not write it. 1,880 simulated runs under load, half of them on a flaky bucket, lost one of a term's last two objects. Every node was killed, or the sequencer was killed and a peer paused,
+or the sequencer was paused, or nothing failed. No payment was halved, lost or undone. In 176 runs its databases were refused with the lost key, mostly though the other copy was there: a log had heard of that key, and recovery does not guess what it listed.
+
 **What is left** (`known_bug_a_lost_last_decision_halves_a_payment_that_a_sealer_has_read`). The sequencer dies, or is given up, with one copy stored. A voter seals the term, reads that copy and commits.
 The bucket loses it before that voter has written anything, and another node then seals the term, and cannot ask that voter or does not. To that node, all is as if no copy had arrived.
 

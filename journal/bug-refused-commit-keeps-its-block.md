@@ -10,3 +10,5 @@ error counted as a statement's, which keeps savepoints.
 costs nothing.
 
 **The test.** `a_commit_whose_check_is_refused_ends_its_block`, in the front's tests.
+
+**An attempt to break it,** by someone who did not write it. With a lock and with a temporary table, `COMMIT`, `END`, `COMMIT AND CHAIN` and `RELEASE` with `COMMIT` each got 42501 and ended the block. `ROLLBACK TO` then got 25P01, and no row was stored.
