@@ -1,6 +1,6 @@
 # A second reading of the fixes for crashes, the tools, `now()` and the listed differences
 
-It was done by someone who wrote none of them. Five bugs came of it, and one more that is open.
+It was done by someone who wrote none of them. Five bugs came of it, and one more that was fixed later.
 
 | Tried | Found |
 |---|---|
@@ -15,7 +15,7 @@ It was done by someone who wrote none of them. Five bugs came of it, and one mor
 | Random patterns against PostgreSQL 15 | [Wrong groups](bug-a-group-was-filled-that-postgres-leaves-out.md) |
 | `jsonb_to_record` in joins, views and dumps; `LIMIT ALL`; rows of `VALUES`; recursion in writes; 270 kinds of statement after `COMMIT` | [A view that could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md). Otherwise PostgreSQL's rows or a refusal. A copy of a `"POSIX"` column is shown as `"C"`, which means the same |
 
-**Open.** The type `name` has collation `"C"` in PostgreSQL, so there `upper('é'::name)` is `é`. Giving it that here would refuse `ILIKE` on the catalogs of any database
+**Left open then.** The type `name` has collation `"C"` in PostgreSQL, so there `upper('é'::name)` is `é`. Giving it that here would refuse `ILIKE` on the catalogs of any database
 with such a name, so it was left, and [fixed later](bug-a-name-knew-letters-beyond-ascii.md). The platform's prepared statements are still bounded only for each session, as docs/security.md says.
 
 **Only read, and not tried.** A backup that is killed while it leaves a database out, and nodes that are started on a copy of a running cluster's bucket, which docs/operations.md forbids.

@@ -8,7 +8,7 @@ No test file was deleted, and no range of seeds was narrowed or moved.
 | Test | What it now allows | Verdict |
 |---|---|---|
 | `chaos`, the second look at owners | A database that nobody claimed a second into a fault counted as the victim's, and had 20 s for 2 | **Tightened.** It now counts so only if its last owner has answered, and claims other databases. `a_healthy_owner_that_gave_no_status_keeps_its_databases` |
-| `mutated_messages` | 57P03 for 3 s after the faults end | **Still looser.** Without that, seed 8 fails, alone among 400. At `a89d946` none of 400 did. That refusal was documented then too, but we have not shown that the old build could give it here. Those seeds also found [two overflows](bug-a-forged-number-overflowed.md) |
+| `mutated_messages` | 57P03 for 3 s after the faults end | **Still looser.** Without that, seed 8 failed, alone among 400, and any change to a node deals them again. At `a89d946` none of 400 did. That refusal was documented then too, but we have not shown that the old build could give it here. Those seeds also found [two overflows](bug-a-forged-number-overflowed.md) |
 | The simulator's liveness check | A wait keeps its 30 s when one of two faults ends, and a machine that is started while cut off counts as a split | [The old check was wrong](second-reading-liveness.md). No wait may pass 30 s, or 20 s under one fault |
 | The simulator's checker | A 57014 once the client's node has counted 60 s on a racing clock | [The old check was wrong](bug-two-tests-misjudged-the-fixes.md). The transaction must then be absent |
 | `the_past_waits_as_seldom_as_it_can` | Two waits for a lone `now()`, where it had none | The recorded cost of a fix. The count is still exact |
@@ -37,6 +37,17 @@ Four more are looser only than their own first versions, and did not exist at `a
 | `scheduler.rs`, `greed.rs`, `model.rs`, `hostile/`, `operations/`, `past/query.rs`, `migrate/faults.rs`, `scale soak`, `models/` | Cases were added, or the same ones follow a changed interface |
 | `host/src/workers.rs` | Two tests went with the feature that they tested |
 
+## Changed since `91a9b6b8`
+
+| Test | Verdict |
+|---|---|
+| `lost_objects.rs`, four tests that lose a decision | As strict. Each now loses both copies, and has the same assertions. Two known bugs became ordinary tests with the same bodies |
+| `delete-last-decisions`, `delete-term-seals` | Each still deletes what it did |
+| `names.rs` | `length(s) >= 2` was answered, and such a condition must now be refused, since it could single out another merchant. A line with another function and a number takes its place, and ten more refusals are demanded |
+| `unneeded.rs` | Stricter. Both known bugs' statements must now get PostgreSQL's answer, and one that still fails is the new known bug |
+| `operations/memory.rs` | The known bug of scattered keys is an ordinary test with the same load and limit. It is still ignored, so `./test` does not run it |
+| `restarts.rs` | Code was moved, with the same outage, times and seeds |
+
 ## The promises
 
 We compared the README and `docs/` with `a89d946`, and with each commit that had narrowed a promise. These still had a bug written in as a condition. The promise now stands alone, and the bug is among the known issues.
@@ -53,4 +64,4 @@ the fifth of a database's time that readers can take, and a backup that will not
 
 ## The README's commands
 
-They were run from a fresh clone of `91a9b6b8`, on a crowded machine, with `bench` at 2,000 tx/s. All worked but the example of the past. Its date was refused, so that its next line copied the present, and it left the session in the past. It now runs as it is written.
+They were run from a fresh clone of `91a9b6b8`, on a crowded machine, with `bench` at 2,000 tx/s. All worked, `./test quick` too, except the example of the past. Its date was refused, so that its next line copied the present, and it left the session in the past. It now runs as it is written.

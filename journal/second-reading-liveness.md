@@ -43,7 +43,7 @@ Nothing was found in the new code.
 
 The last five are older than these fixes, or are cases that they did not reach.
 
-Two open bugs still have no test, since each needs real processors to be saturated: a drain that pauses a database for over 2 s, and one role's flood of brief transactions.
+Two bugs that were then open had no test, since each needs real processors to be saturated: a drain that pauses a database for over 2 s, and one role's flood of brief transactions.
 
 ## What this reading changed, read by a third
 

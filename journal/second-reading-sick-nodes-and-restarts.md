@@ -23,7 +23,7 @@ Each ran in the simulator, for 48 seeds or more, with clients that may wait 20 s
 | Attempt | Result |
 |---|---|
 | Both of a pair stutter, and one recovers. All of four do, and three recover | Holds |
-| Nodes freeze with their clocks stopped | [Broken](bug-stuttering-node-keeps-its-databases.md#a-node-whose-clock-stops-with-it), and open. One that is leaving held |
+| Nodes freeze with their clocks stopped | [Broken](bug-stuttering-node-keeps-its-databases.md#a-node-whose-clock-stops-with-it), and since fixed. One that is leaving held |
 | Two or three of five nodes have slow logs | Holds |
 | A drain with up to 300 ms added to every request | Holds |
 | Logs are late or lost for up to 2 s, ten times over | Holds. A writer's wait for a small batch has the same limit as any other |
