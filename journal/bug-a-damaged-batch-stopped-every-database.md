@@ -15,9 +15,13 @@ and their logs do not say what was where.
 
 | Object | Why all its log's databases stay out |
 |---|---|
-| The last batch | No fix is possible. Had the commit been in another database, every other object would be the same, byte for byte. So to serve either could be to serve a wrong row. Saying it elsewhere first is a second PUT for every commit |
+| The last batch | No fix is possible without another write. Had the commit been in another database, every other object would be the same, byte for byte. So to serve either could be to serve a wrong row. Saying it elsewhere first is a second PUT for every commit |
 | One of the few before it, which no later one had seen stored | It could be a damaged seal |
 | A batch that is lost, and not damaged | Recovery has put a seal in its place by the time that it knows. To go on would be to step over a seal, and the end of a log rests on never doing that |
 | A truncation point | It alone says which segments count, and which snapshots the log relied on. A copy would be one more PUT every two seconds for each node. That was not tried |
+
+We checked the first row in the simulator. Two runs of one seed updated `shop` and `mill`, and were killed: of their eight objects, only the last batch differed. We also tried the cheapest cure, by having a read put an empty batch
+after the commit. Damage to the commit's batch then spared the other database, but damage to the empty one stopped it, since nothing says that it was empty. So that only moves the bug. A batch that promised that the next is empty would need
+a new format. The cures for the other three rows are untried, and we have not shown that there are none.
 
 **Tests.** `a_damaged_batch_stops_only_the_databases_that_the_next_says_were_in_it` and `a_lost_or_damaged_segment_stops_only_the_databases_that_need_it`. Each harms every such object in turn, and restores it later.

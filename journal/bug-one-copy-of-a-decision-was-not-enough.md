@@ -11,7 +11,7 @@ Looking again, we found that nobody need die. A sequencer that is paused as its 
 | An acknowledged payment, on one node | Undone | Undone | Kept |
 | The only voter that heard is paused | Halved | Whole, or named | Whole |
 | The sequencer is paused, and nobody dies | Halved | Halved | Whole |
-| A sealer read the only copy, and is paused | Halved in 3 tries of 8 | Named | Halved in 1 of 8 |
+| A sealer read the only copy, and is paused | Halved in 3 tries of 8 | Whole, or named | Halved in 1 of 8 |
 | A dead sequencer's databases are out, if another voter is paused for good | 3.7-4.0 s | 13.8-16.3 s | 3.6-4.0 s |
 | A lone payment: median, p99, PUTs of decisions | 120 ms, 165 ms, 1 | The same | 133 ms, 169 ms, 2 |
 | The same, with five clients | 130 ms, 198 ms, 0.8 | The same | 149 ms, 212 ms, 1.4 |
@@ -22,7 +22,9 @@ So we were wrong that promise 5 forbids the wait: in recovery it fits into the 3
 **The fix** is the second. Each object of a term repeats all that came before, so the next one is a copy, and no format changes. Under load it was about to be sent anyway, and otherwise it is sent at once.
 Trimming keeps a term's last two objects. A payment still commits when the first is stored, and only the news is later. The models allow any delay there, and any deletion to be left out, so they are as they were.
 
-**Cost.** The last two columns' difference: 14 to 19 ms for each transaction that spans databases, and up to one more PUT. The figures in docs/ are from before this, and we did not measure it at full load.
+With real processes, we killed two nodes after three payments and removed the last decision. `export` used to show two of them, and now shows all three.
+
+**Cost.** 14 to 19 ms for each transaction that spans databases, and up to one more PUT. The figures in docs/ are from before this, and we did not measure it at full load.
 
 **An attempt to break it,** by someone who did not write it. 1,880 simulated runs under load, half of them on a flaky bucket, lost one of a term's last two objects. Every node was killed, or the sequencer was killed and a peer paused,
 or the sequencer was paused, or nothing failed. No payment was halved, lost or undone. In 176 runs its databases were refused with the lost key, mostly though the other copy was there: a log had heard of that key, and recovery does not guess what it listed.
@@ -35,4 +37,4 @@ that also votes is paused, where we promise a second. Or a sealer could store a 
 
 **Tests,** in `lost_objects.rs`. `a_lost_last_decision_undoes_no_payment` and `..._halves_no_payment_whose_only_witness_is_paused` are the two that were expected to fail.
 `..._whose_sequencer_is_paused`, `..._whose_second_copy_is_late` and `a_term_keeps_both_copies_of_its_last_decision` are new, and so is the mistake `decided-once`.
-Four tests of the rules that name a lost decision now lose both copies, since the loss of one no longer reaches those rules. They assert what they did.
+Four tests of the rules that name a lost decision now lose both copies, since the loss of one no longer reaches those rules. They assert what they did, and a second reader agreed.

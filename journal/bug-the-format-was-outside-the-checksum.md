@@ -16,6 +16,7 @@ A bucket that was written by a build between 8dd333a0 and this fix now reads as 
 |---|---|
 | A bucket that a89d946 wrote in format 9, and was killed on with two payments in its logs' tails | `verify`, `export` and new nodes all read it rightly |
 | The same after two more restarts, with 22 objects in format 9 among 153 in format 11 | The same. The old build refuses it, and says why |
+| Both again, from the last build of format 10 | The same |
 | In every envelope of a bucket in format 11, the format made 8, 9 and 10. In its decisions, each of the eight bits flipped | `verify` named each |
 | In every envelope of the old bucket, the format made 8 and 11 | `verify` named each |
 | The same, made 10 | Unnoticed, since those two formats have one checksum. It takes two wrong bits, and both are read by the same code |
