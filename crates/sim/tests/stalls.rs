@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
+use lab::bucket::Capacity;
 use node::NodeId;
 use sim::{Cluster, Effect, Halt, Requests, Setup, Story};
 
@@ -197,6 +198,48 @@ fn known_bug_a_stall_of_large_writes_outlasts_an_outage_of_the_bucket() {
             futures::join!(starved(cluster, &nodes, SECOND * 2 / 5, try_join_all(writers)), outage)
                 .0
                 .map(drop)
+        })
+    });
+}
+
+/// The link is sounded while it is narrow. The next upload fails once, so the link is not sounded again, and its retry is
+/// lost. The old sounding then holds its copy back, until the judges of its stall have filled the link with their trials.
+#[test]
+#[should_panic(expected = "a write after a squeeze took over 10s")]
+fn known_bug_a_stall_follows_a_squeeze_if_an_upload_fails_and_is_then_lost() {
+    let finite = |setup: &mut Setup| {
+        (Story::named("storm_on_a_finite_bucket").unwrap().prepare)(setup);
+        (setup.running, setup.shape.nodes) = (3, 3);
+    };
+    holds(finite, 10, |cluster| {
+        Box::pin(async move {
+            let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+            client.query("CREATE TABLE d0.ballast (body TEXT)").await.map_err(|_| Halt::Astray)?;
+            let noise = || String::from_iter((0..250).map(|_| format!("{:016x}", cluster.dice.bits())));
+            let rows = Vec::from_iter((0..128).map(|_| format!("('{}')", noise())));
+            let sql = format!("INSERT INTO d0.ballast VALUES {}", rows.join(","));
+            let resize = |bytes| {
+                cluster.bucket.link.resize(Capacity { bandwidth: Some(bytes), ..Capacity::default() })
+            };
+
+            resize(100_000);
+            let widen = async {
+                cluster.sleep(2 * SECOND).await;
+                resize(1_000_000);
+            };
+            futures::join!(client.query(&sql), widen).0.map_err(|_| Halt::Astray)?;
+
+            let uploads = |first| Requests {
+                reads: Some(false),
+                least_bytes: 400_000,
+                first: Some(first),
+                ..Requests::default()
+            };
+            // The attempt that fails counts among the first two as well.
+            let _failure = cluster.bucket.impairments.add(uploads(1), Effect::Fail);
+            let _loss = cluster.bucket.impairments.add(uploads(2), Effect::Lose);
+            let commit = cluster.until(60 * SECOND, async || client.query(&sql).await.is_ok());
+            within(cluster, 10 * SECOND, "a write after a squeeze", commit).await
         })
     });
 }
