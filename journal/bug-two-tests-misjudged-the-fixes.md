@@ -12,6 +12,9 @@ that transaction, and its writes must then be absent. Every other 57014 still fa
 
 **The test.** That seed, which is in the long storm's range on 32 cores, and `only_the_time_in_which_its_own_clock_raced_counts_for_more`.
 
+**Again, in the chores.** They judge their own answers, and lacked this rule. In seed 2949 of `storm_with_chores`, an INSERT got 57014 from a node whose clock had run at fifteen times
+the rate for seven seconds. They now ask `Speeds::explain` too. The seed is dealt as before, stays in the long storm, and passes.
+
 ## The fuzzer's own network took gigabytes
 
 **How it showed.** `mutated_messages`, seed 3, left 3.3 GB in use, of 2 allowed.

@@ -95,14 +95,13 @@ impl Chores<'_> {
     /// `None` if it was refused or its outcome is unknown. Any other error is a wrong answer.
     async fn send(&self, style: Style, statements: &[String]) -> Result<Option<Vec<Answer>>, Halt> {
         let (cluster, statements) = (self.cluster, Vec::from_iter(statements.iter().map(Statement::new)));
-        let attempt = async {
-            let mut connection = cluster.log_in(cluster.dice.within(cluster.machines())).await?;
-            connection.transaction(style, &statements).await
-        };
+        let (node, start) = (cluster.dice.within(cluster.machines()), cluster.workload.now());
+        let attempt = async { cluster.log_in(node).await?.transaction(style, &statements).await };
         match cluster.world.timeout(secs(10), attempt).await {
             Some(Ok(answers)) => Ok(Some(answers)),
             Some(Err(Failure::Refused(refusal)))
-                if !matches!(&*refusal.code, "40001" | "57P01" | "57P03") =>
+                if !matches!(&*refusal.code, "40001" | "57P01" | "57P03")
+                    && !cluster.speeds.explain(&refusal.to_string(), node, start, cluster.workload.now()) =>
             {
                 Err(Halt::Wrong(format!("{:.80} gave {refusal}", statements[0].sql)))
             }
