@@ -328,6 +328,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md)
 - [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md)
 - [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md)
+- [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md)
 - [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md)
 - [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md)
 - [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md)

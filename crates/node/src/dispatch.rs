@@ -94,7 +94,7 @@ impl Handler for Incarnation {
             }
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
             Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
-            Notice::AlsoStalled(node) => self.watchdog.note_stalled(node),
+            Notice::AlsoStalled(node) => self.watchdog.hear_of_stall(node),
             Notice::Paused { node, lost } => self.absence.hear_of_pause(node, lost),
             Notice::Frozen(lost) => self.peers.pauses.admit(lost),
             Notice::Absent { node, witness } => self.absence.hear(node, witness),

@@ -243,3 +243,21 @@ fn known_bug_a_stall_follows_a_squeeze_if_an_upload_fails_and_is_then_lost() {
         })
     });
 }
+
+fn replay(story: &str, seed: u64) {
+    Story::named(story).unwrap().run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
+}
+
+/// The slow nodes choose each other as sequencers, and a prompt one seals each term. Few seeds show it.
+#[test]
+#[should_panic(expected = "INSERT INTO d1.pulse VALUES (1); waited 30")]
+fn known_bug_a_stall_among_slow_sequencers() {
+    replay("most_nodes_buckets_are_slow", 187);
+}
+
+/// A node's creates go on failing after an outage of the whole bucket, and it is not replaced in time.
+#[test]
+#[should_panic(expected = "INSERT INTO d0.pulse VALUES (1); waited 20")]
+fn known_bug_a_stall_outlasts_an_outage() {
+    replay("storm_of_sick_nodes", 6111);
+}

@@ -24,7 +24,7 @@ use futures::{
 };
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use protocol::{IncarnationId, Members, keys};
+use protocol::{Decisions, IncarnationId, Members, keys};
 
 use super::absence::Absence;
 use crate::{
@@ -64,6 +64,7 @@ pub struct Watchdog {
     bucket: Bucket,
     me: IncarnationId,
     members: Arc<Members>,
+    decisions: Arc<Decisions>,
     peers: Arc<Peers>,
     absence: Arc<Absence>,
     /// The stall that we last reported or were getting over, and when.
@@ -81,6 +82,7 @@ impl Watchdog {
             bucket: cx.bucket.clone(),
             me: cx.me,
             members: cx.members.clone(),
+            decisions: cx.decisions.clone(),
             peers: peers.clone(),
             absence: absence.clone(),
             last_stall: Mutex::default(),
@@ -215,7 +217,16 @@ impl Watchdog {
         }
     }
 
-    pub fn note_stalled(&self, node: IncarnationId) {
+    /// While many have stalled, they keep their shards. Our own deadlines follow our own requests, so if those are
+    /// prompt, we must be told to wait for the others' votes.
+    pub fn hear_of_stall(&self, peer: IncarnationId) {
+        self.note_stalled(peer);
+        if self.have_many_stalled(peer) && self.stall().is_none() {
+            self.decisions.allow_for_overload(LATELY);
+        }
+    }
+
+    fn note_stalled(&self, node: IncarnationId) {
         let (now, mut stalled_at) = (self.host.now(), self.stalled_at.lock());
         let first = stalled_at.get(&node).filter(|(_, last)| now - *last < STALL).map_or(now, |it| it.0);
         if stalled_at.insert(node, (first, now)).is_none() {

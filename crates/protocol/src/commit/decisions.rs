@@ -136,9 +136,15 @@ struct State {
     next_serial: u64,
     /// Until when the transactions in doubt may be waiting for a slow voter.
     patient_until: Instant,
+    /// Until when a node may keep its lease however slow it is.
+    overloaded_until: Instant,
 }
 
 impl State {
+    fn deadline_of_slow_voters(&self, now: Instant) -> Duration {
+        if now < self.overloaded_until { LONGEST_VOTE_DEADLINE } else { DEADLINE_OF_SLOW_VOTERS }
+    }
+
     fn get(&self, txn: TxnId) -> Option<Decision> {
         let told = self.known.iter().find_map(|known| known.decisions.get(&txn).copied());
         told.or_else(|| Some(self.sealed(txn.term)?.committed.txns.decide(txn)))
@@ -194,8 +200,17 @@ impl Decisions {
     /// How long a coordinator waits if a voter has lately been slow. For a while we then let no transaction expire
     /// sooner, since others will be built on that one.
     pub fn allow_for_slow_voter(&self) -> Duration {
-        self.state.lock().patient_until = self.host.now() + 2 * DEADLINE_OF_SLOW_VOTERS;
-        self.vote_deadline().max(DEADLINE_OF_SLOW_VOTERS)
+        let (usual, now, mut state) = (self.vote_deadline(), self.host.now(), self.state.lock());
+        let deadline = state.deadline_of_slow_voters(now);
+        state.patient_until = now + 2 * deadline;
+        usual.max(deadline)
+    }
+
+    /// Gives slow voters the longest deadline for a while, because none of them will be replaced. No transaction
+    /// expires sooner, since even one among prompt nodes may be built on theirs.
+    pub fn allow_for_overload(&self, lasts: Duration) {
+        let (until, mut state) = (self.host.now() + lasts, self.state.lock());
+        (state.overloaded_until, state.patient_until) = (until, until.max(state.patient_until));
     }
 
     /// How long one write may take, going by our own requests to the bucket: 200 ms at 20-80 ms.
@@ -324,8 +339,11 @@ impl Decisions {
     ) -> Vec<DecisionQuery> {
         let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
         let (now, mut state) = (self.host.now(), self.state.lock());
-        let deadline =
-            if now < state.patient_until { deadline.max(DEADLINE_OF_SLOW_VOTERS) } else { deadline };
+        let deadline = if now < state.patient_until {
+            deadline.max(state.deadline_of_slow_voters(now))
+        } else {
+            deadline
+        };
         // An answer waits for two writes at most. Whoever asks later than that must go to the bucket.
         if now - state.aged_at > 2 * LONGEST_WAIT {
             (state.known[1], state.aged_at) = (mem::take(&mut state.known[0]), now);

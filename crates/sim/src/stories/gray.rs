@@ -204,6 +204,30 @@ pub async fn every_nodes_bucket_is_slow(cluster: &Cluster) -> Step {
     cluster.keep_leases(cluster.keep_serving(fault)).await
 }
 
+pub fn seven_nodes(setup: &mut Setup) {
+    prepare(setup);
+    (setup.running, setup.shape.nodes) = (7, 7);
+}
+
+/// Too many are slow for any to be replaced, so a prompt node must wait for the votes of a slow one.
+pub async fn most_nodes_buckets_are_slow(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let prompt = cluster.owner(0).ok_or(Halt::Astray)?;
+    let slow = cluster.owner(1).filter(|&it| it != prompt).ok_or(Halt::Astray)?;
+    let others = cluster.machines().filter(|it| ![prompt, slow].contains(it)).take(3);
+    let fault = async {
+        let delay = cluster.dice.any_scale(millis(1600), millis(2500));
+        let starve = |node| {
+            let requests = Requests { node: Some(node), ..Requests::default() };
+            (cluster.harm(Harm::Node(node)), cluster.bucket.impairments.add(requests, Effect::Delay(delay)))
+        };
+        let _starved = Vec::from_iter(others.chain([slow]).map(starve));
+        cluster.sleep(FAULT_LASTS).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
+}
+
 /// What a node measured just before the recovery must not be compared with what a peer measures just after.
 pub async fn the_bucket_recovers_for_everyone(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -112,6 +112,7 @@ pub const STORIES: &[Story] = &stories![
     gray::one_nodes_bucket_is_slow_for_a_spell in gray::prepare,
     gray::the_bucket_recovers_for_everyone in gray::prepare,
     gray::every_nodes_bucket_is_slow in gray::prepare,
+    gray::most_nodes_buckets_are_slow in gray::seven_nodes,
     gray::one_nodes_uploads_fail in gray::prepare,
     gray::one_key_is_slow_for_everyone in gray::prepare,
     gray::the_bucket_is_erratic_for_everyone in gray::nine,

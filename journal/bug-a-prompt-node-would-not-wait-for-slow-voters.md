@@ -1,0 +1,28 @@
+# A prompt node would not wait for slow voters that nobody would replace
+
+**How it showed.** In seed 1126 of `storm_of_sick_nodes`, four of seven nodes had 1.9 s added to each request to the bucket. A payment between two
+databases was refused with 40001 for 30 s.
+
+**The cause.** When that many nodes stall, [none is replaced](bug-overloaded-bucket-costs-leases.md), so the slow ones keep their databases. But a node's
+deadlines follow its own requests. A prompt coordinator gave a slow voter 1.5 s at most, on the ground that a slower one would lose its lease. So each payment that it
+coordinated with a slow node was aborted, and with it all that were built on that one.
+
+[The second copy of each decision](bug-one-copy-of-a-decision-was-not-enough.md) only dealt the seed: the sequencer was prompt. Of seeds 5000 to 6499, the same one
+failed before and after that change (6111, below).
+
+**The fix.** A node that has no stall of its own, and hears of so many that it would replace nobody, gives slow voters the longest deadline, 6 s. Nor does it let any transaction
+expire sooner, since a payment among prompt nodes may be built on a slow one. Without that second part, 2 of 200 seeds still failed.
+
+**The test.** The story `most_nodes_buckets_are_slow`. Without the fix, all 47 of 60 seeds that reached the fault failed. With it, 1 of 520 does (187, below).
+
+**What it cost.** During such an overload, and for 10 s after the last report of it, a transaction whose vote never comes can hold its databases up for 6 s, and not 0.6 or 1.5.
+A voter or coordinator that is dead or silent is given up as soon as before. No format or message changed.
+
+## Still open
+
+Both were found too late to try a fix. Each test replays one seed, so a change that deals new seeds must find another.
+
+- **Slow nodes can choose each other as sequencers.** Each is content with a sequencer as slow as itself, and a prompt participant then seals the term, which aborts what is in flight. In seed 187
+  of the new story, with 2.5 s added, that went on for seven terms, and a payment waited 30 s. We have not measured whether the second copy makes this likelier. Test: `known_bug_a_stall_among_slow_sequencers`.
+- **A node that stays sick after an outage of the whole bucket can be replaced late.** In seed 6111 of `storm_of_sick_nodes`, its creates are answered with 409, and a write had waited 20 s
+  after the outage ended. We think that the others' stalls, which count for 10 s more, put the verdict off, but have not traced it. Test: `known_bug_a_stall_outlasts_an_outage`.
