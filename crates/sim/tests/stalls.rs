@@ -261,3 +261,10 @@ fn known_bug_a_stall_among_slow_sequencers() {
 fn known_bug_a_stall_outlasts_an_outage() {
     replay("storm_of_sick_nodes", 6111);
 }
+
+/// One of two nodes vanishes, and its last heartbeat lands seven seconds later.
+#[test]
+#[should_panic(expected = "LongOutage (promise 5): d0 did not serve")]
+fn known_bug_a_stall_follows_a_late_heartbeat() {
+    replay("storm", 2003091);
+}
