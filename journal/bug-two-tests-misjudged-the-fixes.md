@@ -15,6 +15,10 @@ that transaction, and its writes must then be absent. Every other 57014 still fa
 **Again, in the chores.** They judge their own answers, and lacked this rule. In seed 2949 of `storm_with_chores`, an INSERT got 57014 from a node whose clock had run at fifteen times
 the rate for seven seconds. They now ask `Speeds::explain` too. The seed is dealt as before, stays in the long storm, and passes.
 
+Someone who did not write that change ran the seed before and after it. Node 0's clock raced from 2.8 to 10.3 s, through an outage of the bucket, and the 57014 came as its 60 s ran out. So the old test was wrong.
+The new one excuses only that exact message, and only from a node that had counted 60 s. The dice are drawn in the same order, and no workload, limit or range changed.
+The 60 s include the login, and as after a 40001, the chores do not check that the refused rows are absent. The recorded workload does.
+
 ## The fuzzer's own network took gigabytes
 
 **How it showed.** `mutated_messages`, seed 3, left 3.3 GB in use, of 2 allowed.

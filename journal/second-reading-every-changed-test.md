@@ -48,6 +48,15 @@ Four more are looser only than their own first versions, and did not exist at `a
 | `operations/memory.rs` | The known bug of scattered keys is an ordinary test with the same load and limit. It is still ignored, so `./test` does not run it |
 | `restarts.rs` | Code was moved, with the same outage, times and seeds |
 
+Another reader, who also wrote none of this, read the last changes, up to `8e161353`.
+
+| Test | Verdict |
+|---|---|
+| `chores.rs` | [The old check was wrong](bug-two-tests-misjudged-the-fixes.md), and the new one is as strict for any node that has not counted 60 s |
+| `chaos/episode.rs`, the tightening above | Stricter: whatever it counts as the victim's, the old rule did too. If a healthy owner hands its only database to the victim, the run can fail needlessly |
+| `stalls.rs` | Each known bug expects the message of its own limit, so a wrong answer or another panic fails it. The seven that are not ignored were run, and missed just that limit. The one of large writes was only read |
+| Seeds 187 and 6111, which `stalls.rs` replays | Neither was taken out of a range. `./test` runs the new story until 60 seeds have reached its fault, which is short of 187, and the sick nodes' storm from 1000, ten for each core. Seeds 1126 and 2949 stay in the long storm |
+
 ## The promises
 
 We compared the README and `docs/` with `a89d946`, and with each commit that had narrowed a promise. These still had a bug written in as a condition. The promise now stands alone, and the bug is among the known issues.
