@@ -17,7 +17,7 @@ expire sooner, since a payment among prompt nodes may be built on a slow one. Wi
 
 **What it cost.** During such an overload, and for 10 s after the last report of it, a transaction whose vote never comes can hold its databases up for 6 s, and not 0.6 or 1.5.
 An outage of the whole bucket counts as one, for each node that hears of four stalls before it reports its own.
-A voter or coordinator that is dead or silent is given up as soon as before. **One that is cut from the bucket is not,** since it gives its own log the longer deadline too. No format or message changed.
+A voter or coordinator that is dead, silent or cut from the bucket is given up as soon as before. No format or message changed.
 
 ## An attack on the fix
 
@@ -34,6 +34,9 @@ From 2 to 6 s after that, one of the others was harmed. This is how many of 20 s
 
 When every node was restarted instead, all databases served within 2.4 s, with the fix or without. No run failed the simulator's own checks.
 
+**The last row was a new bug.** A prompt voter gave its own log the longer deadline too, and so kept the others waiting when it was cut from the bucket. Its own log now has what it had before (`allow_for_own_slow_vote`),
+and that row is back to 1 and 5 seeds. Of the story's first 200 seeds, only 187 still fails. `a_voter_that_is_cut_from_the_bucket_after_an_overload_soon_gives_up` took 4.1 s of 2 without that, and passes with it.
+
 ## Still open
 
 These were found too late to try a fix. The first two tests replay one seed each, so a change that deals new seeds must find another.
@@ -44,3 +47,4 @@ These were found too late to try a fix. The first two tests replay one seed each
   after the outage ended. We think that the others' stalls, which count for 10 s more, put the verdict off, but have not traced it. Test: `known_bug_a_stall_outlasts_an_outage`.
 - **A node that fails soon after an overload holds bystanders up for over 1 s,** as the table shows, and did before this fix. In the one run that we traced, the sequencer was cut from the bucket. The prompt nodes sealed its term after 0.3 s, and
   those that had been slow only after 3 s. Their deadlines follow their own recent requests. From 10 s after the overload the longest wait was 1.6 s, and from 20 s after it 0.7, as with no overload.
+  Test: `known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails`.

@@ -22,7 +22,7 @@ impl Handler for Incarnation {
                 Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
             }
             Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters } => {
-                let deadline = has_slow_voter.then(|| self.decisions.allow_for_slow_voter());
+                let deadline = has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
                 Box::pin(async move {
                     plain(self.participant.prepare(hold, (txn, voters), stamp, goal, reached, deadline).await)
                 })

@@ -1,5 +1,5 @@
 //! Open bugs in which clients wait for longer than promise 5 allows, most of them on a host that is short of processors.
-//! Each test is expected to fail.
+//! Each `known_bug_` test is expected to fail.
 
 use std::time::Duration;
 
@@ -267,4 +267,83 @@ fn known_bug_a_stall_outlasts_an_outage() {
 #[should_panic(expected = "LongOutage (promise 5): d0 did not serve")]
 fn known_bug_a_stall_follows_a_late_heartbeat() {
     replay("storm", 2003091);
+}
+
+fn seven_nodes(setup: &mut Setup) {
+    prepare(setup);
+    (setup.running, setup.shape.nodes, setup.shape.databases) = (7, 7, 14);
+}
+
+/// The bucket is slow for four nodes, and recovers. After `calm`, a fifth is harmed. Times the others' payments from then on.
+async fn spare_bystanders_after_an_overload(
+    cluster: &Cluster,
+    calm: Duration,
+    limit: Duration,
+    harm: impl FnOnce(usize) -> Result<(), Halt>,
+) -> Result<(), Halt> {
+    let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
+    let tables = cluster.databases().map(|it| format!("CREATE TABLE d{it}.paid (cents INT);"));
+    client.query(&String::from_iter(tables)).await.map_err(|_| Halt::Astray)?;
+    let victim = cluster.owner(0).ok_or(Halt::Astray)?;
+    let harmed_at = cluster.world.now() + 7 * SECOND + calm;
+    let payer = async |first: u32| {
+        let pair = [first, (first + 1) % 14];
+        let is_spared = pair.iter().all(|&it| cluster.owner(it) != Some(victim));
+        let gateway = (victim + 1 + first as usize % 6) % 7;
+        let mut client = cluster.log_in(gateway).await.map_err(|_| Halt::Astray)?;
+        let sql = String::from_iter(pair.map(|it| format!("INSERT INTO d{it}.paid VALUES (1);")));
+        while cluster.world.now() < harmed_at + 5 * SECOND {
+            let began = cluster.world.now();
+            cluster.until(30 * SECOND, async || client.query(&sql).await.is_ok()).await;
+            let took = cluster.world.now().max(harmed_at) - began.max(harmed_at);
+            if is_spared && took > limit {
+                return Err(Halt::Wrong(format!("a bystander's payment took over {limit:?}: {took:?}")));
+            }
+            cluster.sleep(SECOND / 20).await;
+        }
+        Ok(())
+    };
+    let faults = async {
+        cluster.sleep(SECOND).await;
+        let slow_down = |nth| {
+            let requests = Requests { node: Some((victim + nth) % 7), ..Requests::default() };
+            cluster.bucket.impairments.add(requests, Effect::Delay(SECOND))
+        };
+        let overload = Vec::from_iter((1..5).map(slow_down));
+        cluster.sleep(6 * SECOND).await;
+        drop(overload);
+        cluster.sleep(calm).await;
+        harm(victim)
+    };
+    futures::try_join!(try_join_all(cluster.databases().map(payer)), faults).map(drop)
+}
+
+/// The nodes that were slow still set their deadlines by what their requests took then.
+#[test]
+#[should_panic(expected = "a bystander's payment took over 1s")]
+fn known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails() {
+    holds(seven_nodes, 10, |cluster| {
+        let pause = |node| {
+            cluster.pause(node);
+            Ok(())
+        };
+        Box::pin(spare_bystanders_after_an_overload(cluster, 2 * SECOND, SECOND, pause))
+    });
+}
+
+/// A prompt node waits longer for the votes of others, but not for its own log.
+#[test]
+fn a_voter_that_is_cut_from_the_bucket_after_an_overload_soon_gives_up() {
+    holds(seven_nodes, 10, |cluster| {
+        let cut = |node| {
+            // The loss of a sequencer meets the known bug above.
+            let life = cluster.status(node).ok_or(Halt::Astray)?.incarnation;
+            if cluster.machines().filter_map(|it| cluster.status(it)?.term).any(|term| term.1 == life) {
+                return Err(Halt::Astray);
+            }
+            cluster.bucket.set_reachable(node, false);
+            Ok(())
+        };
+        Box::pin(spare_bystanders_after_an_overload(cluster, 4 * SECOND, 2 * SECOND, cut))
+    });
 }

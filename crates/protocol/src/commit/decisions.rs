@@ -206,6 +206,11 @@ impl Decisions {
         usual.max(deadline)
     }
 
+    /// The same for a voter's own log. An overload adds nothing to this, since a prompt log that begins to lag may be cut off.
+    pub fn allow_for_own_slow_vote(&self) -> Duration {
+        self.allow_for_slow_voter().min(DEADLINE_OF_SLOW_VOTERS)
+    }
+
     /// Gives slow voters the longest deadline for a while, because none of them will be replaced. No transaction
     /// expires sooner, since even one among prompt nodes may be built on theirs.
     pub fn allow_for_overload(&self, lasts: Duration) {
