@@ -56,6 +56,7 @@ Another reader, who also wrote none of this, read the last changes, up to `8e161
 | `chaos/episode.rs`, the tightening above | Stricter: whatever it counts as the victim's, the old rule did too. If a healthy owner hands its only database to the victim, the run can fail needlessly |
 | `stalls.rs` | Each known bug expects the message of its own limit, so a wrong answer or another panic fails it. The seven that are not ignored were run, and missed just that limit. The one of large writes was only read |
 | Seeds 187 and 6111, which `stalls.rs` replays | Neither was taken out of a range. `./test` runs the new story until 60 seeds have reached its fault, which is short of 187, and the sick nodes' storm from 1000, ten for each core. Seeds 1126 and 2949 stay in the long storm |
+| Seeds 2003091 and 2081583 of `storm` | Both were replayed, and lie beyond the ranges that `./test` runs. The first has one anomaly, the outage that its test expects. The second has no test of its own. Its unreadable database had just been taken over by a node that was cut from its peers, as [its entry](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) says |
 
 ## The promises
 
