@@ -123,7 +123,7 @@ impl Server {
             let is_away = server.silences.lock().iter().all(|it| it.is_some_and(|it| it.may_pass));
             anyhow::ensure!(is_away && !server.is_gone(), "cannot connect: {}", errors.join("; "));
             if pause == FIRST_PAUSE {
-                tracing::warn!("waiting up to {patience:?} for a node: {}", errors.join("; "));
+                eprintln!("Waiting up to {patience:?} for a node: {}", errors.join("; "));
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
