@@ -1,6 +1,6 @@
 # What the fixes at the edges cost the month-end run
 
-At first it seemed to be 14 to 16% more processor time. Most of that was a stale profile. With a new one and every later fix, [it is 7%](#with-format-11).
+In the end [it is 11% more processor time](#with-two-copies-of-each-decision), and the run no longer holds 120,000 tx/s reliably. An earlier 14 to 16% was mostly a stale profile.
 
 We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:
 
@@ -65,3 +65,15 @@ The same comparison with `6d2203e`, which has format 10, reruns, purges and the 
 | `a19941e6` | 186, 185, 183 | 185, 192, 181 | 8.1, 8.0, 8.1 | 7, 14, 1 |
 
 **All the fixes together cost 7% more processor time, and about 18 ms at p99.** No transaction was given up, no database waited for over 0.3 s, and every answer was right.
+
+## With two copies of each decision
+
+`0109f06a` [stores each decision twice](bug-one-copy-of-a-decision-was-not-enough.md). Its profile is still that of `a19941e6`. What a node does has since changed only while many nodes are slow.
+
+| Build | Processor time per transaction (us) | p99 of payments (ms) | Median payment (ms) | Waited for the host's processors (s) |
+|---|---|---|---|---|
+| `a89d946` | 174, 176, 173 | 189, 197, 168 | 136, 142, 129 | 47, 45, 4 |
+| `0109f06a` | 194, 190, 195 | **2,118**, 226, **276** | 766, 162, 172 | 119, 7, 26 |
+
+**All the fixes together cost 11% more processor time, and two runs of three missed 250 ms.** The first fell behind, as [one did before](#the-run-that-gave-up), and again had waited long for the host's processors.
+It gave up 26,997 transactions, and 98,520 tries got 40001. Every answer was right, and the books balanced, in all six runs. We have not measured how much of the last 4% is the second copy, and how much the older profile.
