@@ -365,6 +365,7 @@ One entry for each bug: how it showed, its cause, the fix and its test.
 - [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md)
 - [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md)
 - [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md)
+- [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md)
 - [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md)
 - [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md)
 - [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)

@@ -23,7 +23,7 @@ Each seed ran once, with the default number of threads but in the cases and prob
 85 of the 86 outside scripts hold, and the other raised a false alarm. The single probes hold. With the second copy of each decision, a transaction across databases takes 2.13 round trips, where it took 2.03 (P69).
 780 whole transactions on hot rows committed once each, under 16 faults. Six times we killed every node and damaged a batch or a truncation point: each database was right or got XX001, and all were right once the key was restored.
 
-Not run: any commit after 8e161353, `--doctor`, `bench`, `scale`, `chaos`, `demo`, the probes of blips and of scattered COPYs, and the drivers and frameworks.
+Not run on that build: `--doctor`, `bench`, `scale`, `chaos`, `demo`, the probes of blips and of scattered COPYs, and the drivers and frameworks.
 
 ### The script that failed
 
@@ -78,3 +78,15 @@ Five silent outages of the bucket, of 4 to 9 s, moved no node's databases (P24).
 Five of the 86 outside scripts were run, and hold: three of `export`, with the one that had failed (P40), and two of healthy nodes that must not be replaced.
 
 Not run on that build: the other cases and probes, `--doctor`, `bench`, `scale`, plain `chaos`, and the drivers and frameworks.
+
+## On the last code
+
+fad96f9d also caps how long a voter waits for its own log, and prints one message differently. Someone who wrote none of it checked a dev build, at loads of up to 71. All 86 outside scripts hold.
+
+| Run | Commits | Result |
+|---|---:|---|
+| `run.py --seed 96001`, finite and eager | 53,104 | Holds |
+| Recorder 96003 and 96007: an eager storm, and one with lying clocks | 6,021 | Hold under 59 faults |
+| `run.py --bystanders --seed 96006` | 23,900 | **`conflict` fails:** [a drop met the first role](bug-a-drop-conflicts-with-the-first-role.md). **`stall` fails:** a payment took 1.04 s beside a paused node, and 0.79 s with no fault. So does `coverage`: that pause missed the roles' owner |
+
+No run lost, tore or misordered a commit, or gave a stale answer.

@@ -1,6 +1,6 @@
 # What the fixes at the edges cost the month-end run
 
-In the end [it is 11% more processor time](#with-two-copies-of-each-decision), and the run no longer holds 120,000 tx/s reliably. An earlier 14 to 16% was mostly a stale profile.
+In the end [it is 11% more processor time](#with-two-copies-of-each-decision), so 120,000 tx/s needs a quiet machine. An earlier 14 to 16% was mostly a stale profile.
 
 We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:
 
@@ -77,3 +77,10 @@ The same comparison with `6d2203e`, which has format 10, reruns, purges and the 
 
 **All the fixes together cost 11% more processor time, and two runs of three missed 250 ms.** The first fell behind, as [one did before](#the-run-that-gave-up), and again had waited long for the host's processors.
 It gave up 26,997 transactions, and 98,520 tries got 40001. Every answer was right, and the books balanced, in all six runs. We have not measured how much of the last 4% is the second copy, and how much the older profile.
+
+The last code, `fad96f9d`, then ran alone on another machine of 32 cores, with no `a89d946` beside it. Nothing was given up or retried, and every answer was right.
+
+| Offered | Processor time per transaction (us) | p99 of payments (ms) | PUTs per thousand |
+|---|---|---|---|
+| 120,000 tx/s, as above | 153, 158, 157 | 172, 173, 174 | 8.3, 8.2, 8.2 |
+| `bench --nodes 8 --rate 60000` | 195, 195 | 170, 169 | 16.4, 16.4 |

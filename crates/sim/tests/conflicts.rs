@@ -202,3 +202,22 @@ fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval
         })
     });
 }
+
+/// A drop that finds no roles has no grants to take away, and commits only if there are still none.
+#[test]
+#[should_panic(expected = "was created meanwhile")]
+fn known_bug_a_drop_conflicts_with_the_first_role() {
+    holds(5, |cluster| {
+        Box::pin(async move {
+            let (mut one, mut other) = (log_in(cluster, "postgres").await, log_in(cluster, "postgres").await);
+            one.query("CREATE DATABASE spare").await.unwrap();
+            let drop = async {
+                cluster.sleep(cluster.dice.up_to(SECOND / 10)).await;
+                one.query("DROP DATABASE spare").await
+            };
+            let (created, dropped) = futures::join!(other.query("CREATE USER clerk"), drop);
+            created.unwrap();
+            dropped.map(|_| ()).map_err(|failure| Halt::Wrong(format!("the drop got {failure}")))
+        })
+    });
+}
