@@ -24,7 +24,7 @@ Trimming keeps a term's last two objects. A payment still commits when the first
 
 With real processes, we killed two nodes after three payments and removed the last decision. `export` used to show two of them, and now shows all three.
 
-**Cost.** 14 to 19 ms for each transaction that spans databases, and up to one more PUT. The figures in docs/ are from before this, and we did not measure it at full load.
+**Cost.** 14 to 19 ms for each transaction that spans databases, and up to one more PUT. The figures in docs/ are from before this. [At full load](what-the-edge-fixes-cost.md#with-two-copies-of-each-decision) we measured it only together with the other fixes.
 
 **An attempt to break it,** by someone who did not write it. 1,880 simulated runs under load, half of them on a flaky bucket, lost one of a term's last two objects. Every node was killed, or the sequencer was killed and a peer paused,
 or the sequencer was paused, or nothing failed. No payment was halved, lost or undone. In 176 runs its databases were refused with the lost key, mostly though the other copy was there: a log had heard of that key, and recovery does not guess what it listed.
