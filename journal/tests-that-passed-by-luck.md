@@ -69,3 +69,12 @@ The coordinator's tests caught four more mistakes: winding up a log keeps aborte
 forcing ignores the record that it finds (0 and 0), and a record is announced before it is stored (no payment could be caught).
 With the product as it is they passed 179 runs of 179. In 151 they were short of CPU, at worst on one core beside six busy loops. In 28, processes were frozen at random
 for up to 1.2 s. Of 1,085 payments, 11 were answered before they were caught, all in those 28, and each was rightly absent.
+
+## A read that was too short to lose
+
+`a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting` failed once in a whole `./test`, with "the attack committed". Its first attack must lose because a writer changes what it has read.
+But that read took only 60 ms on a fast machine, and it rightly commits if the one writer stores nothing meanwhile, as can happen beside eighty other tests. We infer that cause, since the run kept no logs.
+The gateway tries it again for a second, so it had some ten chances. That read is now ten times as long, with the same limits and assertions.
+
+A second reader agreed that the test was wrong, but found that the longer read alone would miss a reader that keeps the lock for under 0.6 s. So, as that reader asked, the short attack stays too: it must be refused
+before it has committed twenty times, and leave a row for each commit. The reader had suggested five tries, and a check of the refusal's words, where we check its code.

@@ -186,12 +186,37 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
     let report = format!("SELECT ({slow}) FROM m.t; INSERT INTO own.t {slow}");
     assert_eq!(insist(&mut reader, &report).await?[0].rows[0].integer(0), Some(300_000));
 
-    // The first attack's read always ends, but never before the writers have changed what it read.
+    // The first attack's read ends, but loses unless the writer stalls for the whole of it, which is over half a second.
     let losing =
-        format!("SELECT ({}) FROM m.t; INSERT INTO own.t VALUES (2)", slow.replace("300000", "5000000"));
+        format!("SELECT ({}) FROM m.t; INSERT INTO own.t VALUES (2)", slow.replace("300000", "50000000"));
     let endless_read = format!("SELECT ({ENDLESS}) FROM m.t; INSERT INTO own.t VALUES (2)");
     let endless_write = format!("SELECT n FROM m.t; INSERT INTO own.t SELECT 2 FROM ({ENDLESS}) AS counted");
+    let brief =
+        format!("SELECT ({}) FROM m.t; INSERT INTO own.t VALUES (3)", slow.replace("300000", "5000000"));
+    let mut brief_commits = 0;
     for write in ["UPDATE m.t SET n = n + 1", "UPDATE m.t SET n = n - 1; UPDATE payee.t SET n = n + 1"] {
+        // A briefer read can fit between two writes by chance. If it could keep the lock, it would always commit.
+        let mut merchant = connect(&cluster, 0).await?;
+        let writes = async {
+            loop {
+                merchant.query(write).await?;
+            }
+        };
+        let until_refused = async {
+            for _ in 0..20 {
+                let Err(failure) = reader.query(&brief).await else {
+                    brief_commits += 1;
+                    continue;
+                };
+                return assert_eq!(failure.code(), Some("40001"), "{failure}");
+            }
+            panic!("the brief attack always committed");
+        };
+        tokio::select! {
+            () = until_refused => {}
+            failed = writes => return failed,
+        }
+
         for attack in [&losing, &endless_read, &endless_write] {
             let mut reader = Connection::connect(&cluster.node(1).sql.to_string(), &login).await?;
             let mut merchant = connect(&cluster, 0).await?;
@@ -212,6 +237,8 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
         }
     }
     assert_eq!(insist(&mut reader, "SELECT FROM own.t WHERE n = 2").await?[0].rows.len(), 0);
+    let kept = insist(&mut reader, "SELECT FROM own.t WHERE n = 3").await?;
+    assert_eq!(kept[0].rows.len(), brief_commits);
     Ok(())
 }
 
