@@ -137,6 +137,10 @@ impl Row {
         Self(body)
     }
 
+    pub fn width(&self) -> usize {
+        self.0.ranges().size_hint().0
+    }
+
     pub fn text(&self, column: usize) -> Option<&str> {
         let range = self.0.ranges().nth(column).ok()???;
         str::from_utf8(&self.0.buffer()[range]).ok()
