@@ -2,24 +2,30 @@
 //!
 //! Some S3-compatible servers accept `If-None-Match` and ignore it. On those, everything would
 //! seem to work until two nodes owned one shard. A probe cannot prove that creates are atomic,
-//! but it catches a server that does not try.
+//! but it catches a server that does not try. Others list keys in no order, or ignore `start-after`. They take every
+//! write, and a later node then misses the newest snapshot.
 
 use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
-use futures::join;
+use futures::{
+    future::{join_all, try_join},
+    join,
+};
 
 use crate::{Bucket, Created, Fault, spread};
 
-/// How long a refusal may last. Silence gets several such turns: running nodes outlive an outage
+/// How long a refusal may last. Silence gets many such turns: running nodes outlive an outage
 /// of the bucket, and one that happens to start during it should too.
-const TURN: Duration = Duration::from_secs(15);
-const TURNS_OF_SILENCE: u32 = 8;
+const TURN: Duration = Duration::from_secs(2);
+const TURNS_OF_SILENCE: u32 = 60;
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
+/// In the order of their bytes, which is not that of numbers, of a dictionary or of folders.
+const LISTED: [&str; 7] = ["k-10", "k-9", "k-Z", "k-a", "k-b/1", "k-b/2", "k-c"];
 
 impl Bucket {
-    /// Refuses a store that cannot be reached, or whose create-if-absent does not hold.
+    /// Refuses a store that cannot be reached, whose create-if-absent does not hold, or whose listings are wrong.
     pub async fn probe(&self) -> Result<(), String> {
         let name = format!("{:016x}", self.host.random());
         let prefix = format!("{}/probe/{name}/", spread(&name));
@@ -34,7 +40,7 @@ impl Bucket {
             tokio::select! {
                 biased;
                 Err(refused) = refusal => Err(refused),
-                verdict = self.check_creates(&prefix) => verdict,
+                verdict = try_join(self.check_creates(&prefix), self.check_listings(&prefix)) => verdict.map(drop),
             }
         };
         let mut checks = pin!(checks);
@@ -50,6 +56,26 @@ impl Bucket {
             Some(fault) => format!("the bucket cannot be reached: {fault}"),
             None => format!("the bucket cannot be reached: no answer in {:?}", TURN * TURNS_OF_SILENCE),
         })
+    }
+
+    async fn check_listings(&self, prefix: &str) -> Result<(), String> {
+        let keys = LISTED.map(|name| format!("{prefix}{name}"));
+        join_all(keys.iter().rev().map(|key| self.put(key, FIRST))).await;
+        // We list by the start of a name too, and not only by folder.
+        let start = format!("{prefix}k-");
+        let (all, part) = join!(self.list(&start, None), self.list_page(&start, Some(&keys[1]), 3));
+        self.delete(keys.to_vec()).await;
+
+        for (found, expected) in [(all, &keys[..]), (part, &keys[2..5])] {
+            let found = Vec::from_iter(found.into_iter().map(|it| it.key));
+            if found != expected {
+                let difference = format!("{found:?} in place of {expected:?}").replace(prefix, "");
+                return Err(format!(
+                    "the bucket's listings are not complete and in order: it gave {difference}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     async fn check_creates(&self, prefix: &str) -> Result<(), String> {

@@ -56,6 +56,9 @@ impl HttpService for Checked {
         let is_download = request.method() == "GET" && !is_listing;
         let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);
         let response = if is_large { &self.for_large_reads } else { &self.usual }.execute(request).await?;
+        if response.status().is_redirection() {
+            return Ok(wrong_region(response));
+        }
         // An object may hold anything, and may be large.
         if !response.status().is_success() || (is_download && response.headers().contains_key("etag")) {
             return Ok(response);
@@ -72,6 +75,18 @@ impl HttpService for Checked {
         }
         Ok(HttpResponse::from_parts(head, body.into()))
     }
+}
+
+/// S3 answers a request that went to another region with a redirection that leads nowhere. The library would drop its
+/// status and its headers, and it would pass for a failure of the network.
+fn wrong_region(response: HttpResponse) -> HttpResponse {
+    let (mut head, _) = response.into_parts();
+    let advice = match head.headers.get("x-amz-bucket-region").and_then(|it| it.to_str().ok()) {
+        Some(region) => format!("the bucket is in {region}, so set AWS_REGION to that"),
+        None => "the bucket is elsewhere, so check AWS_REGION and AWS_ENDPOINT_URL".into(),
+    };
+    head.status = 400.try_into().expect("it is a status");
+    HttpResponse::from_parts(head, format!("<Code>Redirect</Code><Message>{advice}</Message>").into())
 }
 
 /// Whether `body` is a document whose outermost element is called `name`.

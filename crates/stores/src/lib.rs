@@ -4,6 +4,7 @@
 //! keep one contract, which `crates/lab/tests/store_contract.rs` checks.
 
 mod answers;
+mod credentials;
 mod latency;
 mod memory;
 mod rehearsal;

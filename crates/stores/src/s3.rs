@@ -10,12 +10,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 
-use crate::answers::{Connector, Page};
+use crate::{
+    answers::{Connector, Page},
+    credentials::Renewed,
+};
 
 /// Past the end of any object, yet a number that every server can parse.
 const FAR_END: u64 = 1 << 50;
@@ -56,17 +59,17 @@ impl S3Store {
             .filter(|(name, _)| name.starts_with("AWS_"))
             .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
             .collect();
-        let plain_host = settings
-            .iter()
-            .filter(|(setting, _)| matches!(setting, Setting::Endpoint | Setting::S3Endpoint))
-            .find_map(|(_, endpoint)| endpoint.strip_prefix("http://"));
+        let is_plain = settings.iter().any(|(setting, endpoint)| {
+            matches!(setting, Setting::Endpoint | Setting::S3Endpoint) && endpoint.starts_with("http://")
+        });
 
-        let client = (defaults(plain_host).into_iter().chain(settings))
+        let builder = (defaults(is_plain).into_iter().chain(settings))
             .fold(AmazonS3Builder::new(), |builder, (setting, value)| builder.with_config(setting, value))
             .with_bucket_name(name)
             .with_http_connector(Connector)
-            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-            .build()
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let client = Renewed::install(with_digests(builder))
+            .and_then(AmazonS3Builder::build)
             .map_err(|error| format!("cannot open {url}: {error}"))?;
         let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
         Ok(Self { client, prefix: prefix.into() })
@@ -82,15 +85,23 @@ fn environment() -> impl Iterator<Item = (String, String)> {
     std::env::vars_os().map(move |(name, value)| (text(name), text(value)))
 }
 
-/// Settings that variables may override. `plain_host` is the endpoint, if it is not HTTPS.
-fn defaults(plain_host: Option<&str>) -> [(Setting, String); 5] {
-    // Signing a body costs more CPU than sending it, and guards only against damage on the way,
-    // which neither TLS nor loopback allows.
-    let way_is_safe = plain_host.is_none_or(|host| host.starts_with("127.") || host.starts_with("localhost"));
+/// Has the bucket verify every upload. TLS does not cover a proxy, a sidecar or their memory, and a bit that flips
+/// there would be acknowledged. A signature covers the body's SHA-256, which every server knows how to check.
+/// An upload whose body is not signed carries a CRC-64 instead, which is cheaper, but which older servers ignore.
+fn with_digests(builder: AmazonS3Builder) -> AmazonS3Builder {
+    let is_off = |setting| builder.get_config_value(&setting).is_none_or(|value| value == "false");
+    let signs_bodies = is_off(Setting::UnsignedPayload) && is_off(Setting::SkipSignature);
+    if signs_bodies || builder.get_config_value(&Setting::Checksum).is_some() {
+        return builder;
+    }
+    builder.with_checksum_algorithm(Checksum::CRC64NVME)
+}
+
+/// Settings that variables may override. `is_plain` says that the endpoint is not HTTPS.
+fn defaults(is_plain: bool) -> [(Setting, String); 4] {
     [
-        (Setting::UnsignedPayload, way_is_safe.to_string()),
-        (Setting::Client(ClientConfigKey::AllowHttp), plain_host.is_some().to_string()),
-        (Setting::Client(ClientConfigKey::NoSystemCertificates), plain_host.is_some().to_string()),
+        (Setting::Client(ClientConfigKey::AllowHttp), is_plain.to_string()),
+        (Setting::Client(ClientConfigKey::NoSystemCertificates), is_plain.to_string()),
         // In a mass restart the bucket may have no more connections to give, and a node that has finished
         // with its own is keeping them from one that has not.
         (Setting::Client(ClientConfigKey::PoolIdleTimeout), "1500ms".to_owned()),
@@ -153,6 +164,7 @@ impl Store for S3Store {
         let (prefix, limit) = ([&root, prefix].concat(), limit.min(KEYS_PER_REQUEST));
         let offset = after.map(|after| [&root, after].concat());
         Box::pin(async move {
+            let mut previous = offset.clone().unwrap_or_default();
             let mut options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
             let mut found = Vec::new();
             // S3 may cut a page short, but our callers take a short page for the end.
@@ -166,7 +178,12 @@ impl Store for S3Store {
                         return Err(Fault::Unknown(format!("{} was listed under {prefix}", object.key)));
                     }
                     if Path::parse(&object.key).is_ok_and(|path| path.as_ref() == object.key) {
+                        if object.key <= previous {
+                            let order = format!("{} was listed after {previous}", object.key);
+                            return Err(Fault::Refused(format!("its listings are out of order: {order}")));
+                        }
                         found.push(Listed { key: object.key[root.len()..].to_owned(), ..object });
+                        previous = object.key;
                     }
                 }
                 options.page_token = token;
@@ -199,7 +216,13 @@ fn fault(error: object_store::Error) -> Fault {
     let reason = details.fold(format!("HTTP {status}"), |reason, detail| format!("{reason}: {detail}"));
     match status {
         429 | 503 => Fault::Throttled,
-        301 | 401 | 403 | 404 | 501 => Fault::Refused(reason),
+        // A body that was damaged or cut short on its way also gets 400, and so do some proxies' own troubles.
+        400 if element("Code").is_none_or(is_about_the_transfer) => Fault::Unknown(reason),
+        400 | 401 | 403 | 404 | 405 | 501 => Fault::Refused(reason),
         _ => Fault::Unknown(reason),
     }
+}
+
+fn is_about_the_transfer(code: &str) -> bool {
+    matches!(code, "BadDigest" | "IncompleteBody" | "RequestTimeout") || code.starts_with("XAmzContent")
 }

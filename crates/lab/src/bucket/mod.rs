@@ -9,6 +9,7 @@ mod bodies;
 mod capacity;
 mod census;
 mod control;
+mod digests;
 mod faults;
 mod http;
 mod limits;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use super::{
     State,
     bodies::{self, Upload},
+    digests::Digests,
     faults::{Fate, Reply, Verb},
     objects::Objects,
     segment::Facts,
@@ -98,15 +99,17 @@ impl Operations {
         fate
     }
 
-    async fn receive(&self, body: Body, length: Option<i64>) -> S3Result<Upload> {
+    async fn receive(&self, body: Body, length: Option<i64>, mut digests: Digests) -> S3Result<Upload> {
         let room = length.and_then(|length| self.0.budget.reserve(length.try_into().ok()?));
         let mut upload = Upload::new(room, &self.0.objects.dir).map_err(disk_failure)?;
         let mut pieces = Limited::new(body, MOST_OBJECT_BYTES).into_data_stream();
         while let Some(piece) =
             pieces.try_next().await.map_err(|error| s3_error!(IncompleteBody, "{error}"))?
         {
+            digests.update(&piece);
             upload.push(piece).map_err(disk_failure)?;
         }
+        digests.verify()?;
         Ok(upload)
     }
 }
@@ -121,7 +124,8 @@ impl S3 for Operations {
             _ => return Err(s3_error!(NotImplemented, "the only condition served is If-None-Match: *")),
         };
         let path = path(&bucket, &key);
-        let body = self.receive(body.map_or_else(Body::empty, Body::from), content_length).await?;
+        let digests = Digests::claimed_in(&request.headers);
+        let body = self.receive(body.map_or_else(Body::empty, Body::from), content_length, digests).await?;
         self.0.count(&path, |stats| stats.bytes_received += body.size());
         self.0.reach_server(&path, false, body.size()).await;
 
