@@ -14,11 +14,14 @@ use sql::{
 };
 use values::SqlError;
 
+use super::script;
+
 pub struct File {
     pub version: i64,
     pub name: String,
+    /// What is run of it.
     pub text: String,
-    /// SHA-256, in hex, whichever way the file's lines end.
+    /// SHA-256 of the whole file, in hex, whichever way its lines end.
     pub checksum: String,
     /// The level that it asks for, which can only be chosen before the transaction's first query.
     pub isolation: Option<&'static str>,
@@ -28,14 +31,23 @@ pub struct File {
 
 /// In order. Numbers may have gaps, since many teams use the date.
 pub fn read(dir: &Path) -> Result<Vec<File>> {
-    let mut files = Vec::new();
+    let (mut files, mut undoing) = (Vec::new(), Vec::new());
     for entry in fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.to_ascii_lowercase().ends_with(".sql") && !name.starts_with('.') {
+        if !name.to_ascii_lowercase().ends_with(".sql") || name.starts_with('.') {
+            continue;
+        }
+        if script::undoes_another(&name) {
+            undoing.push(name.into_owned());
+        } else {
             let file = fs::read_to_string(&path).map_err(Into::into).and_then(|text| File::new(&name, &text));
             files.push(file.with_context(|| path.display().to_string())?);
         }
+    }
+    for name in undoing {
+        let has_partner = files.iter().any(|file| Some(file.version) == number(&name));
+        ensure!(has_partner, "by its name {name} undoes another file, but no other has its number");
     }
     ensure!(!files.is_empty(), "{} has no .sql files", dir.display());
     files.sort_by(|a, b| (a.version, &a.name).cmp(&(b.version, &b.name)));
@@ -45,14 +57,17 @@ pub fn read(dir: &Path) -> Result<Vec<File>> {
     Ok(files)
 }
 
+fn number(name: &str) -> Option<i64> {
+    name.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+}
+
 impl File {
     pub fn new(name: &str, text: &str) -> Result<Self> {
-        let digits = name.split(|it: char| !it.is_ascii_digit()).next().unwrap_or_default();
-        let version =
-            digits.parse().ok().context("its name must begin with a number, as in 0001_name.sql")?;
+        let version = number(name).context("its name must begin with a number, as in 0001_name.sql")?;
         let text = text.trim_start_matches('\u{feff}');
         ensure!(!text.contains('\0'), "it has a zero byte");
         let checksum = hex::encode(Sha256::digest(text.replace("\r\n", "\n")));
+        let text = &script::forward_part(text)?;
         let mut file = Self {
             version,
             name: name.into(),
@@ -172,6 +187,11 @@ mod tests {
         assert!(complaint().contains("no .sql files"));
         ["10_b.sql", "9_a.sql", "README.md", ".#9_a.sql"].into_iter().try_for_each(add)?;
         assert_eq!(Vec::from_iter(read(dir.path())?.into_iter().map(|it| it.name)), ["9_a.sql", "10_b.sql"]);
+        add("11_c.down.sql")?;
+        assert!(complaint().contains("11_c.down.sql undoes another file"));
+        ["11_c.up.sql", "10.undo.b.sql", "12_scale_down.sql"].into_iter().try_for_each(add)?;
+        let names = Vec::from_iter(read(dir.path())?.into_iter().map(|it| it.name));
+        assert_eq!(names, ["9_a.sql", "10_b.sql", "11_c.up.sql", "12_scale_down.sql"]);
         add("009_c.sql")?;
         assert_eq!(complaint(), "009_c.sql and 9_a.sql have the same number");
         add("notes.sql")?;

@@ -17,6 +17,7 @@ mod folder;
 mod ledger;
 mod report;
 mod schema;
+mod script;
 
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 

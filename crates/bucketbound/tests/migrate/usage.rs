@@ -271,3 +271,16 @@ async fn a_database_that_is_replaced_after_its_visit_is_migrated_again() -> Resu
     assert_eq!(fleet.balances().await?, [1, 1]);
     Ok(())
 }
+
+#[tokio::test]
+async fn what_undoes_a_migration_is_not_run() -> Result<()> {
+    const UNDO: &str = "UPDATE balances SET cents = 0";
+    let fleet = Fleet::small(2).await?;
+    fleet.write("1_goose.sql", &format!("-- +goose Up\n{CREDIT};\n-- +goose Down\n{UNDO};\n"));
+    fleet.write("2_dbmate.sql", &format!("-- migrate:up\r\n{CREDIT}\r\n-- migrate:down\r\n{UNDO}"));
+    fleet.write("3_pair.up.sql", &format!("\\restrict k3y\n{CREDIT};\n\\unrestrict k3y\n"));
+    fleet.write("3_pair.down.sql", UNDO);
+    fleet.migrate("").await.exits(0).says("2 current");
+    assert_eq!(fleet.balances().await?, [3; 2]);
+    Ok(())
+}
