@@ -29,6 +29,7 @@ mod value;
 pub use aggregates::{Accumulator, Aggregate, aggregate, is_aggregate};
 pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
+pub use codec::utf8;
 pub use env::Env;
 pub use error::{Details, Result, SqlError, SqlState};
 pub use functions::{

@@ -171,6 +171,8 @@ impl Reader {
     }
 
     fn row(&mut self, mut rest: &[u8]) -> Result<()> {
+        // The header too: all of a file in another encoding can arrive as one line.
+        values::utf8(rest)?;
         if std::mem::take(&mut self.header_due) {
             return Ok(());
         }

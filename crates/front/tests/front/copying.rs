@@ -32,6 +32,12 @@ async fn a_file_gives_the_rows_that_it_gives_in_postgres() {
         b"\\.b\n",
         b"a\\\\.\n",
         b"a\nb\\",
+        // UTF-16 as psql sends it, cut at each zero byte, and as a driver does, with and without its mark.
+        b"\xff\xfea",
+        b"\xff\xfea\0\n\0b\0\n\0",
+        b"a\0",
+        b"caf\xe9\nb\n",
+        b"h\n\xc3\"\"\xa9\n",
     ];
     let options = ["text", "csv", "csv, HEADER"];
     let mut cases =

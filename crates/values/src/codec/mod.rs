@@ -55,7 +55,7 @@ pub(crate) fn trim(text: &str) -> &str {
 }
 
 /// Text is UTF-8 with no zero byte.
-pub(crate) fn utf8(bytes: &[u8]) -> Result<&str> {
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
     match str::from_utf8(bytes) {
         Ok(text) if !bytes.contains(&0) => Ok(text),
         _ => Err(SqlError::not_utf8()),
