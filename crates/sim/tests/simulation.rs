@@ -78,32 +78,39 @@ fn storms_read_the_past_while_it_is_being_deleted() {
     assert!(census.contains_key(&(Verb::Delete, "/image/")), "no history was ever deleted");
 }
 
-#[test]
-#[ignore = "takes about two minutes of every core; ./test runs it"]
-fn the_promises_hold_in_a_long_storm() {
-    for (story, seeds_per_core) in [
-        ("storm", 1400),
-        ("storm_of_lasting_faults", 60),
-        ("storm_of_sick_nodes", 10),
-        ("storm_with_chores", 400),
-        ("storm_of_delays", 600),
-        ("storm_of_aborts", 100),
-        ("storm_of_audits", 100),
-        ("storm_of_the_past", 150),
-        ("storm_of_past_databases", 50),
-        ("storm_of_copies", 100),
-        ("storm_of_copies_and_large_transactions", 50),
-        ("storm_of_short_terms", 200),
-        ("storm_at_the_usual_pace", 200),
-        ("storm_of_errands", 200),
-        ("storm_of_large_transactions", 200),
-        ("storm_on_a_finite_bucket", 15),
-        ("aborts_across_terms", 25),
-        ("delays_across_terms", 100),
-    ] {
-        holds(Story::named(story).unwrap(), 1000..1000 + seeds_per_core * cores() as u64);
+/// The promises hold on many more seeds. All of these take about two minutes on 32 cores.
+mod long_storm {
+    macro_rules! sweeps {
+        ($($story:ident: $seeds:expr,)*) => {$(
+            #[test]
+            #[ignore = "takes every core; ./test runs it"]
+            fn $story() {
+                super::holds(sim::Story::named(stringify!($story)).unwrap(), $seeds);
+            }
+        )*};
     }
-    holds(Story::named("successors_share_a_weak_bucket").unwrap(), 16..60);
+
+    sweeps! {
+        storm: 1_000..45_800,
+        storm_of_lasting_faults: 1_000..2_920,
+        storm_of_sick_nodes: 1_000..1_320,
+        storm_with_chores: 1_000..13_800,
+        storm_of_delays: 1_000..20_200,
+        storm_of_aborts: 1_000..4_200,
+        storm_of_audits: 1_000..4_200,
+        storm_of_the_past: 1_000..5_800,
+        storm_of_past_databases: 1_000..2_600,
+        storm_of_copies: 1_000..4_200,
+        storm_of_copies_and_large_transactions: 1_000..2_600,
+        storm_of_short_terms: 1_000..7_400,
+        storm_at_the_usual_pace: 1_000..7_400,
+        storm_of_errands: 1_000..7_400,
+        storm_of_large_transactions: 1_000..7_400,
+        storm_on_a_finite_bucket: 1_000..1_480,
+        aborts_across_terms: 1_000..1_800,
+        delays_across_terms: 1_000..4_200,
+        successors_share_a_weak_bucket: 16..60,
+    }
 }
 
 #[test]
