@@ -109,7 +109,7 @@ impl Crate {
 
 #[test]
 fn no_import_cycle_has_more_than_a_few_files() {
-    for name in ["node", "protocol"] {
+    for name in ["node", "protocol", "syntax", "catalog"] {
         let mut files = Crate::default();
         files.read(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"), &[]);
         let cycle = files.largest_cycle();

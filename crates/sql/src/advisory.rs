@@ -5,6 +5,7 @@
 //! that has lost a lock commits nothing after the next holder has taken it. Whether a row's session still wants
 //! the lock is for the sessions to find out among themselves.
 
+pub use catalog::temporary::{Hold, Key, Lock};
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Value, fail};
 
@@ -18,31 +19,6 @@ pub(crate) const TEMPLATE: &str = "-- advisory locks";
 const THE_ROW: &str = "key = ? AND hold = ?";
 /// The statement is evaluated again after each call.
 const MAX_CALLS: usize = 1000;
-
-/// PostgreSQL keeps the two kinds of key apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Key {
-    One(i64),
-    Pair(i32, i32),
-    /// Shared by the sessions that have [temporary tables](crate::temporary).
-    Temporary,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lock {
-    pub key: Key,
-    pub is_shared: bool,
-}
-
-/// One taking of a lock. A session that takes the same lock again later makes another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Hold {
-    pub lock: Lock,
-    /// A hash of the name of the session's node.
-    pub node: u64,
-    pub process: u32,
-    pub token: u64,
-}
 
 /// What one statement does to the rows, in this order.
 #[derive(Default, Serialize, Deserialize)]

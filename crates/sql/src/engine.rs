@@ -10,11 +10,11 @@ use pages::{Image, Miss, OnMiss, PageError};
 use values::{SqlError, SqlState};
 
 use crate::{
-    Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement, bind,
+    Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
     database::{self, Management},
+    parse,
     schema::FingerprintKey,
     seats::Seats,
-    syntax,
     worker::Worker,
 };
 
@@ -225,7 +225,7 @@ pub fn check_syntax(template: Arc<str>) -> Result<(), SqlError> {
     statement.naming.sees_schemas = true;
     let error = match Management::is(&statement) {
         true => Management::parse(&statement).err(),
-        false => syntax::statement(&statement.template).and_then(|tree| bind::check_grammar(&tree)).err(),
+        false => parse::statement(&statement.template).and_then(|tree| parse::check_grammar(&tree)).err(),
     };
     error.filter(may_be_syntax_error).map_or(Ok(()), Err)
 }

@@ -5,7 +5,7 @@
 //! | Module | Does |
 //! |---|---|
 //! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
-//! | `syntax`, `grammar`, `bind` | Parse a template and type it against a `catalog`, giving a `plan` |
+//! | `parse`, `bind` | Read a template with [`syntax`] and type it against a [`catalog`], giving a `plan` |
 //! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
 //! | `engine`, `seats`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
 //!
@@ -21,21 +21,15 @@ pub mod advisory;
 mod answer;
 mod bind;
 mod cache;
-mod catalog;
-mod column_names;
-mod composite;
 mod database;
 mod define;
-mod dialect;
 mod engine;
 pub mod file;
 mod folding;
-mod grammar;
 mod limits;
-mod namespace;
 mod naming;
-mod objects;
 pub mod oids;
+mod parse;
 mod plan;
 mod run;
 pub mod scan;
@@ -45,14 +39,18 @@ mod sequence;
 mod sqlite;
 mod staging;
 mod statement;
-mod syntax;
 mod system;
 mod temporary;
 mod transaction;
+mod tree;
 mod worker;
 
+use ::catalog::{self, composite, namespace, objects};
+use ::syntax::{self, column_names, grammar};
+
+pub use ::syntax::{Command, Object};
 pub use account::{FREE_BYTES, NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
-pub use answer::{Answer, Column, Command, Description, Object, Row};
+pub use answer::{Answer, Column, Description, Row};
 pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database, is_condemned};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};

@@ -9,8 +9,9 @@
 
 use std::sync::Arc;
 
+pub use catalog::namespace::{PUBLIC, no_schema};
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, fail};
+use values::{Result, SqlError};
 
 use crate::{
     Statement,
@@ -18,9 +19,6 @@ use crate::{
     namespace::SYSTEM_SCHEMAS,
     scan,
 };
-
-/// What a client calls the database that it connected to, when it speaks of it as a schema.
-pub const PUBLIC: &str = "public";
 
 /// What the scanner writes for a `public.` that seems to stand before a column. It finds an alias of that name, and
 /// no schema: if the scanner is wrong, the client meant another database's.
@@ -160,10 +158,6 @@ pub fn beyond(qualifier: &str) -> SqlError {
         format_args!("the qualifier \"{qualifier}\" in this place"),
         "It cannot choose the statement's database there. Put that first in search_path, and leave the qualifier out.",
     )
-}
-
-pub fn no_schema<T>(name: &str) -> Result<T> {
-    fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist")
 }
 
 /// What the client hears of an error in `database`, which was met on an empty stand-in if that `is_missing`.

@@ -10,7 +10,7 @@ use values::{Function, Type, Value};
 use crate::{
     Column, Command,
     catalog::{Deferral, ForeignKey, Id},
-    syntax::Tree,
+    parse::Tree,
     system::Builtin,
 };
 

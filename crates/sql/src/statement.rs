@@ -20,9 +20,14 @@
 //! Describing it gives the columns' types as its parameters. The arguments of `COPY t TO STDOUT` ask for a slice of
 //! the table: see `run::scan`.
 
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use bytes::{BufMut, BytesMut};
+use catalog::{
+    Catalog, Namespace, PUBLIC_ID, STORED_PATH,
+    namespace::{PUBLIC, Path},
+    temporary::{Hold, PG_TEMP},
+};
 use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
@@ -35,6 +40,9 @@ use crate::{
 
 /// In a template, `(parameter, NULL::type)` stands for a parameter that PREPARE gave a database's own type.
 pub const DECLARED: &str = "bucketbound_declared";
+/// A template begins with one of these, whatever options were written.
+pub const EXPLAIN: &str = "EXPLAIN ";
+pub const EXPLAIN_ANALYZE: &str = "EXPLAIN ANALYZE ";
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
@@ -133,7 +141,7 @@ pub struct Settings {
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
     /// What the session's temporary tables in this database are held by.
-    pub temporary: Option<crate::advisory::Hold>,
+    pub temporary: Option<Hold>,
     /// That hold is older than any version that the statement may run on, so one that lacks it has lost it.
     pub expects_hold: bool,
 }
@@ -218,6 +226,35 @@ impl Statement {
             grants: None,
             piece: Piece::Last,
         }
+    }
+
+    /// Where its unqualified names are looked for.
+    pub fn path(&self, catalog: &Catalog) -> Path {
+        if !self.naming.leads.here() {
+            return Path::default();
+        }
+        let settings = self.settings.as_deref();
+        let given = settings.and_then(|settings| settings.search_path.as_deref());
+        if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &catalog.schemas[..])
+            && name == PUBLIC
+        {
+            return Cow::Borrowed(STORED_PATH);
+        }
+        let default: &[_] = if self.naming.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] };
+        let names = given.map_or(default.to_vec(), |given| given.iter().map(String::as_str).collect());
+        let user = settings.map_or("postgres", |settings| &settings.user);
+        let temporary = catalog.temporary_schema(settings.and_then(|it| it.temporary));
+        let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
+        let find = |name| match name {
+            PG_TEMP => temporary,
+            name => catalog
+                .find_schema(if name == "$user" { user } else { name })
+                .filter(|&id| !catalog.is_temporary(id)),
+        };
+        for id in names.into_iter().filter_map(find) {
+            path.extend((!path.contains(&id)).then_some(id));
+        }
+        path.into()
     }
 
     pub fn ignores_foreign_keys(&self) -> bool {

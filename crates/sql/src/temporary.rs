@@ -6,57 +6,21 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, SqlState, quote_identifier as quote};
+pub use catalog::temporary::{OnCommit, PG_TEMP};
+use values::{Result, quote_identifier as quote};
 
 use crate::{
     Arguments, Naming, Settings, Statement,
     advisory::{self, Change},
-    catalog::{Catalog, Id},
+    catalog::Catalog,
     sqlite::Connection,
 };
-
-/// What a session calls its own schema.
-pub const PG_TEMP: &str = "pg_temp";
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum OnCommit {
-    Drop,
-    DeleteRows,
-}
-
-impl Catalog {
-    pub fn temporary_schema(&self, settings: Option<&Settings>) -> Option<Id> {
-        let hold = settings?.temporary?;
-        self.schemas.iter().find(|schema| schema.holder == Some(hold)).map(|schema| schema.id)
-    }
-
-    pub fn is_temporary(&self, id: Id) -> bool {
-        account::charge(self.schemas.len() / 8);
-        self.schemas.iter().any(|schema| schema.id == id && schema.holder.is_some())
-    }
-
-    /// The session's own among the schemas of its search path, which has no other temporary one.
-    pub fn temporary_in(&self, path: &[Id]) -> Option<Id> {
-        path.iter().copied().find(|&id| self.is_temporary(id))
-    }
-
-    /// For whatever is about to read or change something in `schema`, for a session whose temporary one is `own`.
-    pub fn check_reachable(&self, schema: Id, own: Option<Id>) -> Result<()> {
-        if own != Some(schema) && self.is_temporary(schema) {
-            let message = "cannot access temporary tables of other sessions";
-            let hint = "Share rows through a lasting table.";
-            return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
-        }
-        Ok(())
-    }
-}
 
 /// Comes before a statement's names are looked up. While the session's schema is there, so is its hold.
 pub fn check_not_lost(connection: &Connection, catalog: &Catalog, statement: &Statement) -> Result<()> {
     match statement.settings.as_deref() {
-        own @ Some(Settings { temporary: Some(hold), expects_hold: true, .. })
-            if catalog.temporary_schema(own).is_none() =>
+        Some(Settings { temporary: Some(hold), expects_hold: true, .. })
+            if catalog.temporary_schema(Some(*hold)).is_none() =>
         {
             advisory::check(connection, &[*hold])
         }

@@ -22,10 +22,10 @@ use crate::{
     cache::Cache,
     catalog::Catalog,
     namespace::Path,
+    parse::{self, Tree},
     plan::Plan,
     schema::{self, FingerprintKey, Schema, schema_fingerprint},
     sqlite::{Connection, context::Shelf},
-    syntax::{self, Tree},
     transaction::Transaction,
 };
 
@@ -274,7 +274,7 @@ impl Caches {
         let template = &statement.template;
         account::spend_on(template.len() + statement.arguments.size_in_bytes())?;
         let mut hasher = FxHasher::default();
-        let path = schema.catalog.path(statement);
+        let path = statement.path(&schema.catalog);
         (&schema.digest.as_bytes()[..8], template, &path).hash(&mut hasher);
         signature(statement).for_each(|argument| argument.hash(&mut hasher));
         let is_ours = |cached: &Arc<Cached>| {
@@ -315,7 +315,7 @@ impl Caches {
         if let Some(tree) = self.trees.get(template) {
             return Ok(tree);
         }
-        let (tree, bytes) = account::measure(|| syntax::statement(template).map(Arc::new));
+        let (tree, bytes) = account::measure(|| parse::statement(template).map(Arc::new));
         let tree = (tree?, 1024 + template.len() + bytes);
         account::spend(0)?;
         self.trees.insert(template.clone(), tree.clone(), tree.1);

@@ -7,7 +7,6 @@
 
 mod aggregate;
 mod bounds;
-mod clauses;
 mod coerce;
 mod collation;
 mod compare;
@@ -23,7 +22,6 @@ mod meaning;
 mod merge;
 mod order;
 mod pin;
-mod precheck;
 mod query;
 mod reach;
 mod record;
@@ -51,7 +49,6 @@ use constants::Constants;
 pub use expression::column_name;
 pub use function::special_name;
 pub use meaning::{Meanings, Reach};
-pub use precheck::{check_grammar, check_part};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;
@@ -61,10 +58,11 @@ use crate::{
     Argument, Column, Command, Source,
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
+    parse::Tree,
     plan::{Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
-    syntax::{self, Tree, refuse},
+    syntax::{self, clauses, precheck, refuse},
     system::Alias,
 };
 

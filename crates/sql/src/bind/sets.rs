@@ -1,8 +1,7 @@
 //! ROLLUP, CUBE and GROUPING SETS: the query once for each set, with NULL for the keys that the set lacks.
 
-use std::ops::ControlFlow;
-
-use sqlparser::ast::{self, Expr, OrderByExpr, SelectItem};
+use sqlparser::ast::{Expr, OrderByExpr, SelectItem};
+use syntax::walk::{Met, Walk};
 use values::{Result, Type, fail};
 
 use super::{
@@ -50,26 +49,12 @@ fn expand(keys: &[Expr]) -> Result<Vec<Vec<Expr>>> {
 }
 
 /// Whether it is free of subqueries, and shallow enough to be copied.
-fn is_plain(tree: &impl ast::Visit) -> bool {
-    struct Finder(usize);
-    impl ast::Visitor for Finder {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-            ControlFlow::Break(())
-        }
-
-        fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-            self.0 += 1;
-            if self.0 > 40 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        }
-
-        fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
-            self.0 -= 1;
-            ControlFlow::Continue(())
-        }
-    }
-    tree.visit(&mut Finder(0)).is_continue()
+fn is_plain(tree: &impl Walk) -> bool {
+    let mut depth = 0;
+    !tree.has(|part| {
+        depth += i32::from(matches!(part, Met::Expr(_))) - i32::from(matches!(part, Met::ExprEnd(_)));
+        depth > 40 || matches!(part, Met::Query(_))
+    })
 }
 
 impl Binder<'_> {

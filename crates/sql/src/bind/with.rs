@@ -3,7 +3,8 @@
 
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement, Visit, Visitor};
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement};
+use syntax::walk::{Met, Walk};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
@@ -258,9 +259,10 @@ fn as_union(body: &SetExpr) -> Option<(&SetExpr, &ast::SetQuantifier, &SetExpr)>
 }
 
 /// How often a FROM anywhere in it has this name.
-fn mentions(tree: &impl Visit, name: &str) -> usize {
+fn mentions(tree: &impl Walk, name: &str) -> usize {
     let mut count = 0;
-    let _: ControlFlow<()> = ast::visit_relations(tree, |relation| {
+    let _ = tree.walk(&mut |part| {
+        let Met::Relation(relation) = part else { return ControlFlow::Continue(()) };
         account::charge(1);
         count += usize::from(matches!(syntax::qualified(relation), Ok((None, own)) if own == name));
         ControlFlow::Continue(())
@@ -288,20 +290,16 @@ fn readers(query: &Clauses, at: usize, name: &str) -> usize {
             }
         }
 
-        fn count(&mut self, tree: &impl Visit) {
+        fn count(&mut self, tree: &impl Walk) {
             self.1 += mentions(tree, self.0);
-            let _ = tree.visit(self);
-        }
-    }
-    impl Visitor for Readers<'_> {
-        type Break = ();
-        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-            self.count_tables(&query.body);
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
-            account::spend(1).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+            let _ = tree.check(|part| {
+                match part {
+                    Met::Query(query) => self.count_tables(&query.body),
+                    Met::Expr(_) => account::spend(1)?,
+                    _ => {}
+                }
+                Ok(())
+            });
         }
     }
     let mut readers = Readers(name, 0);

@@ -151,7 +151,7 @@ impl Definer<'_> {
         {
             fail!(INVALID_PARAMETER, "COST and ROWS must be positive, and only a set has ROWS");
         }
-        syntax::check_is_one_query(&query)?;
+        crate::parse::check_is_one_query(&query)?;
         self.check_qualifiers(&query, &name.name, &parameters)?;
         let entries =
             path.as_ref().map(|path| path.iter().filter(|name| !["", "pg_temp"].contains(&name.as_str())));

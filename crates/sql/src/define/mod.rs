@@ -27,7 +27,8 @@ mod view;
 
 use std::sync::Arc;
 
-use sqlparser::ast::{self, Expr};
+use sqlparser::ast::Expr;
+use syntax::walk::{Met, Walk};
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
 use self::tree::{Commented, Definition};
@@ -41,9 +42,10 @@ use crate::{
     catalog::{Catalog, Expression, Id, Name, Part, Relation, Table},
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
+    parse::Tree,
     run::{self, Inputs, Runner},
     sqlite::layout::{self, OLD_TABLE},
-    syntax::{self, Tree, refuse},
+    syntax::{self, refuse},
 };
 
 /// Each change of schema rewrites the catalog, and each connection loads all of it.
@@ -359,14 +361,7 @@ impl Purpose {
 }
 
 fn refuse_subquery(expr: &Expr, clause: &str) -> Result<()> {
-    struct Finder;
-    impl ast::Visitor for Finder {
-        type Break = ();
-        fn pre_visit_query(&mut self, _: &ast::Query) -> std::ops::ControlFlow<()> {
-            std::ops::ControlFlow::Break(())
-        }
-    }
-    if ast::Visit::visit(expr, &mut Finder).is_break() {
+    if expr.has(|part| matches!(part, Met::Query(_))) {
         refuse(format_args!("a subquery in {clause}"))
     } else {
         Ok(())

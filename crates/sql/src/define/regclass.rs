@@ -4,9 +4,10 @@
 //! use. To mean the same, the name must exist when it is written, be qualified, be rewritten when its relation is
 //! renamed, and take its default or check along when that is dropped. A view counts it among its uses.
 
-use std::{borrow::Cow, cell::RefCell, ops::ControlFlow};
+use std::{borrow::Cow, cell::RefCell};
 
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, VisitMut};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+use syntax::walk::{Edit, Walk};
 use values::{Result, SqlError, fail};
 
 use super::{
@@ -23,9 +24,10 @@ use crate::{
 };
 
 /// Hands `visit` each string that is read as a `regclass`. As in PostgreSQL, `'name'::text` is not one.
-pub fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value, &str)) {
+pub fn each_name(tree: &mut impl Walk, mut visit: impl FnMut(&mut ast::Value, &str)) {
     let is_class = |data_type: &_| Alias::named(&syntax::type_name(data_type).0) == Some(Alias::Class);
-    let _: ControlFlow<()> = ast::visit_expressions_mut(tree, |expr| {
+    tree.edit(|part| {
+        let Edit::ExprEnd(expr) = part else { return };
         let literal = match expr {
             Expr::Cast { expr, data_type, kind: _, format: _ } if is_class(data_type) => literal(expr),
             Expr::TypedString(typed) if is_class(&typed.data_type) => Some(&mut typed.value.value),
@@ -37,7 +39,6 @@ pub fn each_name(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut ast::Value
         {
             visit(literal, &name);
         }
-        ControlFlow::Continue(())
     });
 }
 
@@ -89,7 +90,7 @@ fn class(catalog: &Catalog, name: &str) -> Option<Id> {
 }
 
 /// Rewrites the names that `old` finds by `path`, as the stored definitions of `new` spell them.
-fn requalify(tree: &mut impl VisitMut, old: &Catalog, path: &[Id], new: &Catalog) -> Result<()> {
+fn requalify(tree: &mut impl Walk, old: &Catalog, path: &[Id], new: &Catalog) -> Result<()> {
     rename_objects(tree, old, path, &|object, name| {
         let Some(object) = new.object(object.id) else { return name.into() };
         // An extension's functions keep their own names.
@@ -119,7 +120,7 @@ fn requalify(tree: &mut impl VisitMut, old: &Catalog, path: &[Id], new: &Catalog
 
 /// Rewrites the names of the types and functions that `old` finds by `path`. `spell` is given each, with the name that found it.
 pub fn rename_objects(
-    tree: &mut impl VisitMut,
+    tree: &mut impl Walk,
     old: &Catalog,
     path: &[Id],
     spell: &dyn Fn(&Defined, &str) -> String,
@@ -164,7 +165,7 @@ impl Requalifier<'_> {
 
 impl Definer<'_> {
     /// A part of a definition, with its names such that they mean the same without the session's search path.
-    pub(super) fn qualified<'t, T: Clone + VisitMut>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
+    pub(super) fn qualified<'t, T: Clone + Walk>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
         if *self.path == *STORED_PATH && self.runner.connection.context().naming.is_at_home() {
             return Ok(Cow::Borrowed(tree));
         }
@@ -176,7 +177,7 @@ impl Definer<'_> {
 
     /// Sees that each type and function can be qualified by its name alone. One that the session's path lacks would
     /// be found in `public` once it was stored.
-    fn check_found(&self, tree: &mut impl VisitMut) -> Result<()> {
+    fn check_found(&self, tree: &mut impl Walk) -> Result<()> {
         let (catalog, outcome) = (&self.catalog, RefCell::new(Ok(())));
         let on_type = |written: &mut ast::DataType| {
             if let Some((name, _)) = syntax::own_type(written)
@@ -216,7 +217,7 @@ impl Definer<'_> {
     }
 
     /// Takes the database's name out of the strings that name relations, as the scanner does for the rest of the text.
-    fn localize(&self, tree: &mut impl VisitMut) -> Result<()> {
+    fn localize(&self, tree: &mut impl Walk) -> Result<()> {
         let (context, mut outcome) = (self.runner.connection.context(), Ok(()));
         each_name(tree, |literal, text| match context.name_in(text) {
             Ok(name) if name.schema.is_some() => *literal = ast::Value::SingleQuotedString(name.quoted()),
@@ -228,7 +229,7 @@ impl Definer<'_> {
     }
 
     /// Those of this database, for a definition that is being made.
-    pub(super) fn relations_named(&self, mut tree: impl VisitMut) -> Result<Vec<Id>> {
+    pub(super) fn relations_named(&self, mut tree: impl Walk) -> Result<Vec<Id>> {
         let (mut names, mut relations) = (Vec::new(), Vec::new());
         each_name(&mut tree, |_, name| names.push(name.to_owned()));
         for name in names {

@@ -41,7 +41,9 @@ impl Definer<'_> {
     pub(super) fn check_temporary(&self) -> Result<()> {
         let catalog = &self.catalog;
         let settings = self.runner.connection.context().settings.clone();
-        let Some(schema) = catalog.temporary_schema(settings.as_deref()) else { return Ok(()) };
+        let Some(schema) = catalog.temporary_schema(settings.as_deref().and_then(|it| it.temporary)) else {
+            return Ok(());
+        };
         let own = Vec::from_iter(catalog.relations().filter(|it| it.schema() == schema).map(|it| it.id()));
         let is_own = |id: Id| {
             account::charge(own.len() / 8);

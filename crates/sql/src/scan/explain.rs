@@ -7,11 +7,10 @@ use super::{
     cursor::Cursor,
     lexer::{Kind, Token},
 };
-use crate::Effect;
-
-/// A template begins with one of these, whatever options were written.
-pub const EXPLAIN: &str = "EXPLAIN ";
-pub const EXPLAIN_ANALYZE: &str = "EXPLAIN ANALYZE ";
+use crate::{
+    Effect,
+    statement::{EXPLAIN, EXPLAIN_ANALYZE},
+};
 
 /// What follows EXPLAIN.
 pub fn explain(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>) -> Result<Query> {

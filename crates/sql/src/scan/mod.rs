@@ -10,14 +10,10 @@
 
 mod control;
 mod copy;
-mod cursor;
 mod declare;
 mod explain;
 mod filter;
-mod keyword;
-mod lexer;
 mod names;
-mod outline;
 mod placement;
 mod prepare;
 mod role;
@@ -30,22 +26,20 @@ pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_c
 pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
 pub use cursor::split_names;
 pub use declare::{Declaration, Motion};
-pub(crate) use explain::{EXPLAIN, EXPLAIN_ANALYZE};
 pub use filter::Asked;
 pub use names::Names;
-pub(crate) use outline::Outline;
 pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleAction, RoleChange};
 pub use subject::{Schemas, Subject};
 use values::{Result, SqlError, SqlState};
 
-use self::{
-    cursor::Cursor,
-    keyword::Keyword,
-    lexer::{Kind, Lexer, Token},
-};
 use crate::{Arguments, Effect, PUBLIC, Statement, catalog::Name, grammar, oids::Oid, syntax, system};
+use syntax::{
+    cursor::{self, Cursor},
+    keyword::{self, Keyword},
+    lexer::{self, Kind, Lexer, Token},
+};
 
 #[derive(Clone, Debug)]
 pub enum Scanned {
@@ -298,23 +292,4 @@ pub(crate) fn qualifiers(text: &str, holds: impl Fn(&Name) -> bool) -> Result<BT
     }
     qualifiers.retain(|name| certain.contains(name) || !others.contains(name.as_str()));
     Ok(qualifiers)
-}
-
-/// Cuts long text after commas and brackets, into pieces that the parser's tokenizer gets through in a
-/// millisecond or so. With each comes a bound on its tokens, of which every space is one.
-pub(crate) fn pieces(text: &str) -> Result<Vec<(&str, usize)>> {
-    const PIECE_TOKENS: usize = 8 << 10;
-    let (mut pieces, mut tokens) = (Vec::new(), Vec::new());
-    let (mut start, mut end, mut count) = (0, 0, 0);
-    if text.len() > PIECE_TOKENS {
-        Lexer::new(text).next_statement(&mut tokens)?;
-    }
-    for token in tokens {
-        count += 1 + token.start - std::mem::replace(&mut end, token.end);
-        if count > PIECE_TOKENS && matches!(token.kind, Kind::Comma | Kind::Open | Kind::Close) {
-            pieces.push((&text[std::mem::replace(&mut start, end)..end], std::mem::take(&mut count)));
-        }
-    }
-    pieces.push((&text[start..], count + text.len() - end));
-    Ok(pieces)
 }

@@ -15,7 +15,7 @@ use super::{
     lexer::{Kind, Token},
     subject::{Schemas, Subject},
 };
-use crate::{PUBLIC, catalog::Name, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS, system};
+use crate::{PUBLIC, database::BLANK_TEMPLATES, naming::PUBLIC_ALIAS};
 
 /// How a statement refers to databases.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -540,11 +540,11 @@ impl Walk {
 }
 
 pub(super) fn is_system_table(name: &str) -> bool {
-    name.starts_with("pg_") && system::table(&Name::plain(name), &[]).is_some()
+    catalog::postgres::is_system_table(name)
 }
 
 fn is_reserved(text: &str, token: &Token) -> bool {
-    token.kind != Kind::QuotedName && system::is_reserved(&cursor::name(text, token))
+    token.kind != Kind::QuotedName && catalog::postgres::is_reserved(&cursor::name(text, token))
 }
 
 /// Whether INSERT, UPDATE or DELETE goes on as a statement does, and not as a column of that name would.

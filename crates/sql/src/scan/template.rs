@@ -5,7 +5,7 @@ use values::{Result, Type, fail};
 use super::{
     Placement, Query, Schemas, Subject,
     cursor::{self, Cursor},
-    keyword::Keyword,
+    keyword::{Keyword, is_type_word},
     lexer::{Kind, Token, continues_word},
     names::{Walk, is_system_table},
 };
@@ -13,9 +13,6 @@ use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMET
 
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
-/// The last words of the types whose literals are lifted.
-const TYPE_WORDS: [&str; 9] =
-    ["date", "time", "timestamp", "timestamptz", "zone", "interval", "numeric", "uuid", "jsonb"];
 
 /// Copies the text in runs, between the places where it changes.
 struct Writer<'a> {
@@ -282,10 +279,6 @@ fn stands_as_value(text: &str, tokens: &[Token], index: usize) -> bool {
             && is_type_word(word.text(text)))
     };
     (value_may_follow || opens_array || follows_type()) && !continues && !may_be_field
-}
-
-pub fn is_type_word(word: &str) -> bool {
-    TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
 }
 
 /// Notes the database of a string that is a name, as in `nextval('m1.ids')` or `'m1.t'::regclass`.

@@ -113,7 +113,7 @@ impl Context {
     }
 
     pub fn temporary_schema(&self) -> Option<Id> {
-        self.catalog.temporary_schema(self.settings.as_deref())
+        self.catalog.temporary_schema(self.settings.as_ref()?.temporary)
     }
 
     pub fn is_others_temporary(&self, schema: Id) -> bool {

@@ -1,7 +1,8 @@
 //! Definitions written back as SQL, for `pg_get_indexdef` and its kin. An expression that `spell` cannot
 //! put in PostgreSQL's words comes back as the client wrote it.
 
-use sqlparser::ast::{self, VisitMut};
+use sqlparser::ast;
+use syntax::walk::Walk;
 use values::{Result, SqlError, quote_identifier as quote};
 
 use super::spell::{self, Style};
@@ -57,7 +58,7 @@ impl<'a> Describer<'a> {
     }
 
     /// Has the strings that name relations name them for the client's search path.
-    pub fn rename_for_client(self, tree: &mut impl VisitMut) {
+    pub fn rename_for_client(self, tree: &mut impl Walk) {
         define::rename_objects(tree, &self.context.catalog, STORED_PATH, &|object, name| {
             self.context.object_name(object, name)
         });

@@ -11,7 +11,6 @@ mod functions;
 mod information_schema;
 mod objects;
 mod pg_catalog;
-mod postgres;
 pub mod row_types;
 mod session;
 pub mod spell;
@@ -22,13 +21,14 @@ mod views;
 
 use std::borrow::Cow;
 
+use catalog::postgres;
 use values::Value;
 
 pub use activity::{Activity, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin, takes_oid};
-pub use postgres::{is_reserved, type_named};
+pub use postgres::type_named;
 pub use table::{SystemColumn, SystemTable, columns, holds_oid, shelve, table};
 pub use updatable::spans_rows;
 

@@ -129,6 +129,7 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
         // PostgreSQL has given none of the oids just below a database's own.
         for (oid, table) in (16_000..).zip(ours().filter(|table| !table.name.contains(' '))) {
             if !all.iter().any(|own| own.name == table.name) {
+                debug_assert!(postgres::is_system_table(table.name), "{} is not listed", table.name);
                 all.push(SystemTable::new(PG_CATALOG_ID, table.name, oid, &[], Some(table)));
             }
         }

@@ -1,8 +1,7 @@
 //! Which columns of a view can be written through, as far as its words tell. That is all that the catalogs need.
 
-use std::ops::ControlFlow;
-
 use sqlparser::ast::{self, Expr, GroupByExpr, SelectItem, SetExpr, TableFactor};
+use syntax::walk::{Met, Walk};
 
 use crate::{
     catalog::{Catalog, Relation, View},
@@ -84,32 +83,13 @@ fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
 }
 
 /// Whether an output calls an aggregate, a window function or one that returns a set, outside any subquery.
-pub fn spans_rows(item: &impl ast::Visit) -> bool {
-    struct Finder {
-        subqueries: usize,
-    }
-    impl ast::Visitor for Finder {
-        type Break = ();
-
-        fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-            self.subqueries += 1;
-            ControlFlow::Continue(())
-        }
-
-        fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
-            self.subqueries -= 1;
-            ControlFlow::Continue(())
-        }
-
-        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            let (Expr::Function(call), 0) = (expr, self.subqueries) else { return ControlFlow::Continue(()) };
-            let name = syntax::qualified(&call.name).map(|(_, name)| name).unwrap_or_default();
-            let is_aggregate = values::is_aggregate(&name) || !call.within_group.is_empty();
-            match call.over.is_some() || is_aggregate || values::is_set_function(&name) {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            }
-        }
-    }
-    ast::Visit::visit(item, &mut Finder { subqueries: 0 }).is_break()
+pub fn spans_rows(item: &impl Walk) -> bool {
+    let mut subqueries = 0;
+    item.has(|part| {
+        subqueries += i32::from(matches!(part, Met::Query(_))) - i32::from(matches!(part, Met::QueryEnd(_)));
+        let (Met::Expr(Expr::Function(call)), 0) = (part, subqueries) else { return false };
+        let name = syntax::qualified(&call.name).map(|(_, name)| name).unwrap_or_default();
+        let is_aggregate = values::is_aggregate(&name) || !call.within_group.is_empty();
+        call.over.is_some() || is_aggregate || values::is_set_function(&name)
+    })
 }

@@ -3,9 +3,9 @@
 
 use std::{fs, path::Path};
 
-/// The parser's nodes that `define` may name: expressions, queries, names and types, and ways to walk them.
+/// The parser's nodes that `define` may name: expressions, queries, names and types.
 const ALLOWED: &str = "DataType Expr Function FunctionArg FunctionArgExpr FunctionArguments Ident ObjectName Query \
-    Value Visit VisitMut Visitor self visit_expressions_mut";
+    Value self";
 
 fn check(path: &Path) {
     if path.is_dir() {
@@ -23,8 +23,7 @@ fn check(path: &Path) {
             None => after.split(|letter| !is_name(letter)).next(),
         };
         for name in names.unwrap_or_default().split_terminator(',') {
-            // Without its spaces, a name may have run into the next word.
-            let is_allowed = ALLOWED.split(' ').any(|own| name == own || name.starts_with("Visitorfor"));
+            let is_allowed = ALLOWED.split(' ').any(|own| name == own);
             assert!(
                 is_allowed,
                 "{} uses the parser's {name}: read it in define/read instead",

@@ -13,7 +13,7 @@ mod schema;
 mod table;
 
 use sqlparser::{
-    ast::{DataType, Expr, ObjectName, Query, Visit},
+    ast::{DataType, Expr, ObjectName, Query},
     parser::{Parser, ParserError},
     tokenizer::{Span, Token},
 };
@@ -24,9 +24,9 @@ pub use database::database;
 use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
     Command, Object,
-    bind::check_part,
     catalog::Name,
-    syntax::{self, Tree, refuse, syntax_error},
+    syntax::{self, precheck::check_part, refuse, syntax_error, walk::Walk},
+    tree::Tree,
 };
 
 /// PostgreSQL's statements that we lack.
@@ -44,7 +44,7 @@ const DATA_VERBS: [&str; 9] =
     ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy"];
 
 /// Every part that the library has read goes through this, so that all syntax errors are known before anything runs.
-fn checked<T: Visit>(parsed: Result<T, ParserError>) -> Result<T> {
+fn checked<T: Walk>(parsed: Result<T, ParserError>) -> Result<T> {
     let part = parsed.map_err(syntax_error)?;
     check_part(&part).map(|()| part)
 }

@@ -1,9 +1,8 @@
 //! A view's query that we cannot spell as PostgreSQL does, in its author's words. It is changed just enough that
 //! creating a view from it now, with the reader's search path, gives the same view. A dump relies on that.
 
-use std::ops::ControlFlow;
-
-use sqlparser::ast::{self, Ident, Query, SetExpr, TableFactor, VisitMut, VisitorMut};
+use sqlparser::ast::{self, Ident, SetExpr, TableFactor};
+use syntax::walk::{Edit, Walk};
 use values::{Result, SqlError, quote_identifier as quote};
 
 use crate::{
@@ -29,11 +28,8 @@ pub fn view_as_written(describer: Describer, view: &View) -> Result<String> {
     let narrows = !bind(&whole).is_ok_and(|(_, now)| now == used);
 
     describer.rename_for_client(&mut query);
-    if let ControlFlow::Break(error) =
-        query.visit(&mut Renamer { describer, view, narrows, common_tables: Vec::new() })
-    {
-        return Err(error);
-    }
+    let mut renamer = Renamer { describer, view, narrows, common_tables: Vec::new() };
+    query.try_edit(|part| renamer.edit(part))?;
     if view.columns.iter().map(|column| &column.name).eq(&names) {
         return Ok(format!(" {query};"));
     }
@@ -50,6 +46,26 @@ struct Renamer<'a> {
 }
 
 impl Renamer<'_> {
+    fn edit(&mut self, part: Edit) -> Result<()> {
+        let is_shared = |table: &Ident| {
+            self.view.sources.iter().filter(|it| it.written.name == syntax::name(table)).count() > 1
+        };
+        match part {
+            Edit::Query(query) => {
+                let members = query.with.iter().flat_map(|with| &with.cte_tables);
+                self.common_tables.extend(members.map(|member| syntax::name(&member.alias.name)));
+                spell_out(&mut query.body)?;
+            }
+            Edit::FactorEnd(factor) => self.rename(factor)?,
+            // A column's schema may have changed. It is needed only to tell two relations of one name apart.
+            Edit::Expr(ast::Expr::CompoundIdentifier(parts)) if parts.len() == 3 && !is_shared(&parts[1]) => {
+                parts.remove(0);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn refusal(&self) -> SqlError {
         let what = format_args!("spelling view \"{}\"", self.view.name);
         SqlError::unsupported(what, "The detail has its query as it was written.")
@@ -102,32 +118,4 @@ fn spell_out(body: &mut SetExpr) -> Result<()> {
         _ => {}
     }
     Ok(())
-}
-
-impl VisitorMut for Renamer<'_> {
-    type Break = SqlError;
-
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
-        let members = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.common_tables.extend(members.map(|member| syntax::name(&member.alias.name)));
-        spell_out(&mut query.body).map_or_else(ControlFlow::Break, ControlFlow::Continue)
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
-        self.rename(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
-    }
-
-    /// A column's schema may have changed. It is needed only to tell two relations of one name apart.
-    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<SqlError> {
-        let is_shared = |table: &Ident| {
-            self.view.sources.iter().filter(|it| it.written.name == syntax::name(table)).count() > 1
-        };
-        if let ast::Expr::CompoundIdentifier(parts) = expr
-            && parts.len() == 3
-            && !is_shared(&parts[1])
-        {
-            parts.remove(0);
-        }
-        ControlFlow::Continue(())
-    }
 }

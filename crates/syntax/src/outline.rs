@@ -1,8 +1,8 @@
 //! A template with only what matters to a grammar: its keywords, operators and brackets.
 
-use super::{
+use crate::{
+    keyword::is_type_word,
     lexer::{Kind, Lexer},
-    template::is_type_word,
 };
 
 /// Words that became keywords after PostgreSQL 15, and so are plain names to us.

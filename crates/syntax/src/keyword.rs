@@ -136,3 +136,11 @@ impl Keyword {
         if starts(b"pg_advisory_") || starts(b"pg_try_advisory_") { Self::Advisory } else { Self::None }
     }
 }
+
+/// The last words of the types whose literals are lifted.
+const TYPE_WORDS: [&str; 9] =
+    ["date", "time", "timestamp", "timestamptz", "zone", "interval", "numeric", "uuid", "jsonb"];
+
+pub fn is_type_word(word: &str) -> bool {
+    TYPE_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
+}

@@ -15,7 +15,7 @@ use sqlparser::{
 };
 use values::{Result, SqlError, fail};
 
-use crate::{scan::Outline, syntax::refuse};
+use crate::{outline::Outline, refuse};
 
 /// PostgreSQL's grammar makes a level of its tree for each entry of a list, and dropping that tree recurses.
 const MAX_CHECKED_TOKENS: usize = 4000;
@@ -189,7 +189,7 @@ fn quote_conflict_keys(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
 
 /// What stood in the list after ON CONFLICT.
 pub fn conflict_key(name: &Ident) -> Result<Expr> {
-    match (name.quote_style == Some(EXPRESSION_QUOTE)).then(|| crate::syntax::expression(&name.value)) {
+    match (name.quote_style == Some(EXPRESSION_QUOTE)).then(|| crate::expression(&name.value)) {
         None => Ok(Expr::Identifier(name.clone())),
         Some(Ok(Expr::Collate { .. }) | Err(_)) => {
             refuse("a collation, an operator class or an order in ON CONFLICT")

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use values::{Coercion, Env, Result, SqlError, Type, Typmod, Value, Zone, fail};
 
 use crate::{
-    catalog::{Catalog, Column, Id},
+    Catalog, Column, Id,
     objects::{Body, Defined},
 };
 
@@ -25,7 +25,7 @@ pub fn split(text: &str) -> Result<Vec<Option<String>>> {
     account::afford(text.len())?;
     let (mut rest, mut fields) = (text.trim_start_matches(is_space).chars(), Vec::new());
     let (mut field, mut is_quoted, is_open) = (None::<String>, false, rest.next() == Some('('));
-    while let Some(letter) = rest.next().filter(|_| is_open && fields.len() <= crate::catalog::MAX_COLUMNS) {
+    while let Some(letter) = rest.next().filter(|_| is_open && fields.len() <= crate::MAX_COLUMNS) {
         match (letter, is_quoted) {
             (',', false) => fields.push(field.take()),
             (')', false) if rest.all(is_space) => return Ok([fields, vec![field]].concat()),

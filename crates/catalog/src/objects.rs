@@ -2,13 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::DataType;
+use syntax::Object;
 use values::{Extension, Result, SqlError, SqlState, Type, Typmod, Value, fail};
 
-use crate::{
-    Object,
-    catalog::{Catalog, Check, Column, Id, Name, Relation},
-    syntax,
-};
+use crate::{Catalog, Check, Column, Id, Name, Relation};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Defined {

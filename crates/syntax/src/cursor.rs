@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState};
 
-use super::lexer::{Kind, Token};
+use crate::lexer::{Kind, Token};
 
 pub fn name<'a>(text: &'a str, token: &Token) -> Cow<'a, str> {
     let written = token.text(text);

@@ -4,7 +4,7 @@
 
 use values::{Result, fail};
 
-use super::keyword::Keyword;
+use crate::keyword::Keyword;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

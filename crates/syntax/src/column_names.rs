@@ -1,14 +1,17 @@
 //! The names of columns in an expression over one table's row, and how to rewrite them.
 
-use std::ops::ControlFlow;
+use sqlparser::ast::{self, AccessExpr, Expr, FunctionArg, FunctionArguments, Ident};
 
-use sqlparser::ast::{self, AccessExpr, Expr, FunctionArg, FunctionArguments, Ident, VisitMut};
-
-use crate::syntax;
+use crate::walk::{Edit, Walk};
 
 /// Takes the qualifier off each column, and perhaps gives one of them a new name.
 pub fn respell(tree: &mut Expr, renamed: Option<(&str, &Ident)>) {
-    let _ = tree.visit(&mut Respeller { renamed, not_columns: Vec::new() });
+    let mut respeller = Respeller { renamed, not_columns: Vec::new() };
+    tree.edit(|part| {
+        if let Edit::Expr(expr) = part {
+            respeller.respell(expr)
+        }
+    });
 }
 
 struct Respeller<'a> {
@@ -17,12 +20,10 @@ struct Respeller<'a> {
     not_columns: Vec<*const Expr>,
 }
 
-impl ast::VisitorMut for Respeller<'_> {
-    type Break = ();
-
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+impl Respeller<'_> {
+    fn respell(&mut self, expr: &mut Expr) {
         if self.not_columns.pop_if(|next| std::ptr::eq(*next, expr)).is_some() {
-            return ControlFlow::Continue(());
+            return;
         }
         if let Expr::CompoundIdentifier(parts) = expr
             && let Some(column) = parts.pop()
@@ -31,7 +32,7 @@ impl ast::VisitorMut for Respeller<'_> {
         }
         match expr {
             Expr::Identifier(name) => {
-                if let Some((_, new)) = self.renamed.filter(|(old, _)| syntax::name(name) == *old) {
+                if let Some((_, new)) = self.renamed.filter(|(old, _)| crate::name(name) == *old) {
                     name.clone_from(new);
                 }
             }
@@ -57,6 +58,5 @@ impl ast::VisitorMut for Respeller<'_> {
             }
             _ => {}
         }
-        ControlFlow::Continue(())
     }
 }

@@ -1,20 +1,11 @@
-//! What a database holds, in PostgreSQL's terms.
-//!
-//! SQLite knows only tables, columns and indexes. Types, defaults, constraints, views and sequences
-//! are here, stored as one value inside the database, so they change with it in one transaction.
-//! A catalog never holds its database's name: databases with the same definitions have the same one.
+//! The catalog itself, and the relations in it.
 
 use serde::{Deserialize, Serialize};
-use values::{Result, SqlError, SqlState, Type, Typmod, fail};
+use syntax::{Name, Object};
+use values::{Result, SqlError, Type, Typmod, fail};
 
-use crate::Object;
-pub use crate::namespace::{Name, Namespace, PUBLIC_ID, STORED_PATH};
+use crate::{FIRST_ID, Id, Namespace, PUBLIC_ID};
 
-/// An object's oid. Never reused within a database.
-pub type Id = u32;
-
-/// Lower oids are PostgreSQL's own.
-pub const FIRST_ID: Id = 16384;
 const FORMAT: u8 = 5;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -461,14 +452,6 @@ impl Catalog {
     pub fn foreign_keys(&self) -> impl Iterator<Item = (&Table, &ForeignKey)> {
         self.tables.iter().flat_map(|table| table.foreign_keys.iter().map(move |key| (table, key)))
     }
-}
-
-pub fn no_relation(name: &str) -> SqlError {
-    if crate::system::table(&Name::plain(name), &[]).is_some() {
-        let hint = "The catalogs can only be read, and docs/sql.md says which there are.";
-        return SqlError::unsupported(format_args!("this use of the system table {name}"), hint);
-    }
-    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
 }
 
 impl Table {

@@ -3,18 +3,18 @@
 //! A session's `search_path` becomes a list of oids when a statement is planned, and a plan is good for that list
 //! alone. What the catalog keeps as text must mean the same to every session, so it is read by [`STORED_PATH`].
 
-use std::{borrow::Cow, fmt};
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use values::{Result, fail, quote_identifier as quote};
+use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    PUBLIC, Statement,
-    advisory::Hold,
-    catalog::{Catalog, Id, Relation, Table, no_relation},
-    naming::no_schema,
-    temporary::PG_TEMP,
+    Catalog, Id, Name, Relation, Table,
+    temporary::{Hold, PG_TEMP},
 };
+
+/// What a client calls the database that it connected to, when it speaks of it as a schema.
+pub const PUBLIC: &str = "public";
 
 /// The oids that PostgreSQL gives these.
 pub const PUBLIC_ID: Id = 2200;
@@ -50,34 +50,6 @@ impl Namespace {
     }
 }
 
-/// The name of something in this database, as it was written. The scanner has removed the database's own.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Name {
-    pub schema: Option<String>,
-    pub name: String,
-}
-
-impl Name {
-    pub fn plain(name: impl Into<String>) -> Self {
-        Self { schema: None, name: name.into() }
-    }
-
-    /// As it is written in SQL. `Display` is for messages.
-    pub fn quoted(&self) -> String {
-        match &self.schema {
-            Some(schema) => format!("{}.{}", quote(schema), quote(&self.name)),
-            None => quote(&self.name),
-        }
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.schema.iter().try_for_each(|schema| write!(f, "{schema}."))?;
-        f.write_str(&self.name)
-    }
-}
-
 impl Catalog {
     /// The system's schemas, and then the database's own.
     pub fn all_schemas(&self) -> impl Iterator<Item = (Id, &str)> {
@@ -94,35 +66,6 @@ impl Catalog {
 
     pub fn schema_name(&self, id: Id) -> Option<&str> {
         self.all_schemas().inspect(|_| account::charge(1)).find(|(own, _)| *own == id).map(|(_, name)| name)
-    }
-
-    /// Where a statement's unqualified names are looked for.
-    pub fn path(&self, statement: &Statement) -> Path {
-        if !statement.naming.leads.here() {
-            return Path::default();
-        }
-        let settings = statement.settings.as_deref();
-        let given = settings.and_then(|settings| settings.search_path.as_deref());
-        if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &self.schemas[..])
-            && name == PUBLIC
-        {
-            return Cow::Borrowed(STORED_PATH);
-        }
-        let default: &[_] = if statement.naming.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] };
-        let names = given.map_or(default.to_vec(), |given| given.iter().map(String::as_str).collect());
-        let user = settings.map_or("postgres", |settings| &settings.user);
-        let temporary = self.temporary_schema(settings);
-        let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
-        let find = |name| match name {
-            PG_TEMP => temporary,
-            name => self
-                .find_schema(if name == "$user" { user } else { name })
-                .filter(|&id| !self.is_temporary(id)),
-        };
-        for id in names.into_iter().filter_map(find) {
-            path.extend((!path.contains(&id)).then_some(id));
-        }
-        path.into()
     }
 
     /// The schemas to look for a name in, in order.
@@ -165,5 +108,44 @@ impl Catalog {
     pub fn stored_name(&self, schema: Id, name: &str) -> Name {
         let schema = self.schema_name(schema).filter(|_| schema != PUBLIC_ID);
         Name { schema: schema.map(String::from), name: name.into() }
+    }
+}
+
+pub fn no_relation(name: &str) -> SqlError {
+    if crate::postgres::is_system_table(name) {
+        let hint = "The catalogs can only be read, and docs/sql.md says which there are.";
+        return SqlError::unsupported(format_args!("this use of the system table {name}"), hint);
+    }
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
+}
+
+pub fn no_schema<T>(name: &str) -> Result<T> {
+    fail!(UNKNOWN_SCHEMA, "schema \"{name}\" does not exist")
+}
+
+impl Catalog {
+    pub fn temporary_schema(&self, hold: Option<Hold>) -> Option<Id> {
+        let hold = hold?;
+        self.schemas.iter().find(|schema| schema.holder == Some(hold)).map(|schema| schema.id)
+    }
+
+    pub fn is_temporary(&self, id: Id) -> bool {
+        account::charge(self.schemas.len() / 8);
+        self.schemas.iter().any(|schema| schema.id == id && schema.holder.is_some())
+    }
+
+    /// The session's own among the schemas of its search path, which has no other temporary one.
+    pub fn temporary_in(&self, path: &[Id]) -> Option<Id> {
+        path.iter().copied().find(|&id| self.is_temporary(id))
+    }
+
+    /// For whatever is about to read or change something in `schema`, for a session whose temporary one is `own`.
+    pub fn check_reachable(&self, schema: Id, own: Option<Id>) -> Result<()> {
+        if own != Some(schema) && self.is_temporary(schema) {
+            let message = "cannot access temporary tables of other sessions";
+            let hint = "Share rows through a lasting table.";
+            return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
+        }
+        Ok(())
     }
 }

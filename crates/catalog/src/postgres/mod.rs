@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use crate::catalog::Id;
+use crate::Id;
 
 /// Each record is some words. A line that begins with a space continues the one before.
 fn records(text: &'static str) -> Vec<Vec<&'static str>> {
@@ -36,6 +36,15 @@ pub static KEYWORDS: Records = LazyLock::new(|| records(include_str!("keywords.t
 /// Whether a table or a column of this name must be quoted.
 pub fn is_reserved(word: &str) -> bool {
     KEYWORDS.iter().any(|record| matches!(record[0], "R" | "T") && record[2..].contains(&word))
+}
+
+/// Ours and extensions', which stand in `pg_catalog` beside [`RELATIONS`].
+pub const OTHER_RELATIONS: &[&str] = &["pg_stat_statements", "pg_stat_statements_info"];
+
+/// Whether this name, unqualified, means a table or view of `pg_catalog`.
+pub fn is_system_table(name: &str) -> bool {
+    name.starts_with("pg_")
+        && (OTHER_RELATIONS.contains(&name) || RELATIONS.iter().any(|record| record[1] == name))
 }
 
 pub fn oid(word: &str) -> Id {

@@ -11,7 +11,7 @@ use sqlparser::ast::{
 };
 use values::{Result, fail};
 
-use crate::syntax::{self, refuse, refuse_any};
+use crate::{refuse, refuse_any};
 
 pub fn foreign<T>() -> Result<T> {
     refuse("another dialect's clause")
@@ -243,7 +243,7 @@ impl<'e> Call<'e> {
                 (Form::List(args), *duplicate_treatment == Some(DuplicateTreatment::Distinct), order)
             }
         };
-        let (schema, own_name) = syntax::qualified(name)?;
+        let (schema, own_name) = crate::qualified(name)?;
         let is_known = ["mode", "percentile_cont", "percentile_disc"].contains(&&*own_name)
             && within_group.len() == 1
             && schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
@@ -290,10 +290,10 @@ pub fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&Expr>> {
 pub fn alias(alias: &ast::TableAlias) -> Result<(String, Vec<String>)> {
     let ast::TableAlias { explicit: _, name, columns, at: None } = alias else { return foreign() };
     let column = |ast::TableAliasColumnDef { name, data_type }: &ast::TableAliasColumnDef| match data_type {
-        None => Ok(syntax::name(name)),
+        None => Ok(crate::name(name)),
         Some(_) => refuse("a column definition list"),
     };
-    Ok((syntax::name(name), columns.iter().map(column).collect::<Result<_>>()?))
+    Ok((crate::name(name), columns.iter().map(column).collect::<Result<_>>()?))
 }
 
 pub fn check_star(options: &ast::WildcardAdditionalOptions) -> Result<()> {
@@ -408,7 +408,7 @@ impl<'e> Insert<'e> {
             Some(ast::OnInsert::OnConflict(clause)) => Some(clause),
             Some(_) => return foreign(),
         };
-        let alias = |ast::TableAliasWithoutColumns { explicit: _, alias }: &_| syntax::name(alias);
+        let alias = |ast::TableAliasWithoutColumns { explicit: _, alias }: &_| crate::name(alias);
         Ok(Self {
             table,
             alias: table_alias.as_ref().map(alias),

@@ -1,0 +1,28 @@
+//! What a database holds, in PostgreSQL's terms.
+//!
+//! SQLite knows only tables, columns and indexes. Types, defaults, constraints, views and sequences
+//! are here, stored as one value inside the database, so they change with it in one transaction.
+//! A catalog never holds its database's name: databases with the same definitions have the same one.
+//!
+//! This crate knows nothing of statements, of sessions or of SQLite.
+
+pub mod composite;
+mod contents;
+pub mod namespace;
+pub mod objects;
+pub mod postgres;
+pub mod temporary;
+
+pub use contents::{
+    Action, Catalog, Check, Column, Deferral, Expression, Fill, ForeignKey, Index, IndexKind, Key,
+    MAX_CATALOG_BYTES, MAX_COLUMNS, Method, Part, Relation, SYSTEM_COLUMNS, Sequence, Table, Term, View,
+    ViewSource,
+};
+pub use namespace::{Namespace, PUBLIC_ID, STORED_PATH, no_relation};
+pub use syntax::Name;
+
+/// An object's oid. Never reused within a database.
+pub type Id = u32;
+
+/// Lower oids are PostgreSQL's own.
+pub const FIRST_ID: Id = 16384;

@@ -1,0 +1,19 @@
+//! Any statement, as it was written.
+
+use std::sync::Arc;
+
+use sqlparser::ast;
+use syntax::Name;
+
+use crate::define::tree::{Definition, Upkeep};
+
+pub enum Tree {
+    /// A query or a write.
+    Parsed(Box<ast::Statement>),
+    Definition(Box<Definition>),
+    /// The names, or none for ALL, and whether they are to be deferred.
+    SetConstraints(Vec<Name>, bool),
+    Upkeep(Upkeep),
+    /// With whether the statement is also run.
+    Explain(Arc<Tree>, bool),
+}
