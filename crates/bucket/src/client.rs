@@ -17,13 +17,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Allowance, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
+    deletion::Owed,
     flow::{self, Request, Scheduler, Verb},
     stall::Outstanding,
 };
 
-/// Each key counts against its prefix's 3,500 writes a second, which commits need too. A hundred
-/// per round trip is about 2,000 a second.
-const KEYS_PER_DELETE: usize = 100;
 /// What a range such as `0..u64::MAX` is taken to bring.
 const MOST_RANGE_BYTES: u64 = 64 << 20;
 
@@ -36,6 +34,7 @@ pub struct Bucket {
     pub(crate) outstanding: Arc<Mutex<Outstanding>>,
     /// Held while the link is being sounded.
     pub(crate) sounding: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) owed: Arc<Mutex<Owed>>,
     shared: Arc<Shared>,
     class: Class,
     rank: u64,
@@ -51,8 +50,18 @@ struct Shared {
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let scheduler = Scheduler::new(host.clone());
-        let (outstanding, sounding, shared) = Default::default();
-        Self { host, store, scheduler, outstanding, sounding, shared, class: Class::Read, rank: u64::MAX }
+        let (outstanding, sounding, owed, shared) = Default::default();
+        Self {
+            host,
+            store,
+            scheduler,
+            outstanding,
+            sounding,
+            owed,
+            shared,
+            class: Class::Read,
+            rank: u64::MAX,
+        }
     }
 
     /// Turns hedging on or off. Without it, a request is sent again only when it fails or is silent for a second.
@@ -83,7 +92,7 @@ impl Bucket {
         Self { class, rank: 0, ..self.clone() }
     }
 
-    fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
+    pub(crate) fn request(&self, verb: Verb, key: &str, bytes: usize, keys: usize) -> Request {
         let prefix = xxh3_64(key.split('/').next().unwrap_or(key).as_bytes());
         let folder = xxh3_64(key.rsplit_once('/').map_or(key, |(folder, _)| folder).as_bytes());
         Request { class: self.class, rank: self.rank, verb, prefix, folder, bytes, keys }
@@ -139,14 +148,6 @@ impl Bucket {
     pub async fn create_unchecked(&self, key: &str, body: Bytes) {
         let request = self.request(Verb::Create, key, body.len(), 0);
         self.with_retries(key, request, || self.store.create(key, body.clone())).await;
-    }
-
-    /// Deletes in no particular order within a hundred keys, and one hundred after another.
-    pub async fn delete(&self, keys: Vec<String>) {
-        for batch in keys.chunks(KEYS_PER_DELETE) {
-            let send = || self.store.delete(batch.to_vec());
-            self.with_retries(&batch[0], self.request(Verb::Delete, &batch[0], 0, batch.len()), send).await;
-        }
     }
 
     /// Every key above `after` that starts with `prefix`, in order.

@@ -6,6 +6,7 @@
 //! carry. Nothing here knows what an object means.
 
 mod client;
+mod deletion;
 pub mod envelope;
 mod flow;
 mod format;

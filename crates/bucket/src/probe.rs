@@ -84,7 +84,8 @@ impl Bucket {
             async { (self.create(&in_turn, FIRST).await, self.create(&in_turn, SECOND).await) },
             async { join!(self.create(&raced, FIRST), self.create(&raced, SECOND)) },
         );
-        self.delete(vec![in_turn, raced]).await;
+        let keys = [in_turn, raced];
+        self.insist_on_deleting(&keys, || self.store.delete(keys.to_vec())).await;
 
         let first_won = (Created::Ours, Created::Taken(FIRST));
         let second_won = (Created::Taken(SECOND), Created::Ours);

@@ -144,8 +144,9 @@ impl PageStore {
 
     /// For a fork that was never logged. Expiry would do the same, but only once the name has a history.
     pub async fn delete_pin(&self, fork: &str, pin: &Pin) {
-        self.background().delete(vec![pin.key(fork)]).await;
-        self.background().delete(vec![pin.receipt(fork)]).await;
+        if self.background().delete(vec![pin.key(fork)]).await.is_empty() {
+            self.background().delete(vec![pin.receipt(fork)]).await;
+        }
     }
 
     /// Whether some fork still owns a pin on this. A repeated PUT can bring back a pin that its fork has deleted.

@@ -41,7 +41,7 @@ use std::time::Duration;
 pub use cluster::Cluster;
 pub use dice::Dice;
 pub use executor::{Executor, polling};
-pub use impairment::{Effect, Requests};
+pub use impairment::{Effect, Impaired, Requests};
 pub use liveness::Harm;
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;

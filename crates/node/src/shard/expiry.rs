@@ -149,8 +149,8 @@ impl Expirer {
         if vouches() != before {
             return Ok(false);
         }
-        let (is_done, spared_for) = (!garbage.has_spared, garbage.spared_for.clone());
-        self.collect(garbage).await;
+        let (has_spared, spared_for) = (garbage.has_spared, garbage.spared_for.clone());
+        let is_done = self.collect(garbage).await && !has_spared;
         shard.state.lock().past().note_expiry(&base);
         stream::iter(spared_for).for_each_concurrent(SHARDS_AT_ONCE, |it| self.doubt(it)).await;
         Ok(is_done)
@@ -168,10 +168,11 @@ impl Expirer {
     }
 
     /// Our snapshot was published first, so whoever takes over after we are confirmed starts from one that descends
-    /// from the base.
-    async fn collect(&self, garbage: Garbage) {
+    /// from the base. Returns false if some of the garbage has to wait.
+    async fn collect(&self, garbage: Garbage) -> bool {
         if !garbage.keys.is_empty() && self.log.confirm().wait().await == Durability::Durable {
-            garbage.delete(&self.bucket).await;
+            return garbage.delete(&self.bucket).await;
         }
+        true
     }
 }

@@ -235,7 +235,11 @@ impl Members {
     pub async fn remove(&self, node: IncarnationId) {
         let marks = self.bucket.list(&keys::mark(node, ""), None).await;
         let marks = marks.into_iter().map(|object| object.key).filter(|key| keys::parse_mark(key).is_some());
-        self.bucket.delete(marks.collect()).await;
+        let (gone, heartbeats) = marks.partition(|key| *key == keys::mark(node, "gone"));
+        // A heartbeat that stayed alone would pass for that of a living node.
+        if self.bucket.delete(heartbeats).await.is_empty() {
+            self.bucket.delete(gone).await;
+        }
     }
 
     /// Our newest heartbeat, for telling peers directly.
