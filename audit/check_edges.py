@@ -157,7 +157,7 @@ class Checker(check.Checker):
             if ready["answers"] > ready["statements"] or (ready["answers"] < ready["statements"] and not failed):
                 self.fail("session", f"{name} step {index} ended a query with {ready}")
             ended = "begin" not in ops or (step["op"] in ("commit", "rollback") and "answered" in step)
-            # A query that holds the COMMIT ends the block if it was sent before a 40003 came: see docs/clients.md.
+            # A query that holds the COMMIT ends the block if it was sent before a 40003 came: see docs/transactions.md.
             doubts = [other for other in steps[: index + 1 - ready["statements"]] if other.get("error") == "40003"]
             ended |= step["op"] == "commit" and bool(doubts) and step["sent"] < doubts[0]["answered"]
             if ready["status"] != ("I" if ended else "E" if failed else "T"):

@@ -9,7 +9,7 @@ Since then a page that the kernel has in its cache is read on the serving thread
 
 ## At full size
 
-[docs/scale.md](../docs/scale.md#month-end-from-cold) has the command. To save time we loaded once, gave each run a copy of that bucket and new nodes, and built without link-time optimisation.
+[runs-at-scale.md](runs-at-scale.md#month-end-from-cold) has the command. To save time we loaded once, gave each run a copy of that bucket and new nodes, and built without link-time optimisation.
 The machine had 32 cores and ran nothing else. Bucket and disks were files in memory. Each run places the databases anew, so the busiest node's share differs.
 
 | Nodes | The worst kind's p99 in each 5 s, ms | Under 250 ms from | Node CPU afterwards | Peak resident, MiB |
@@ -52,5 +52,5 @@ The first three rows are of the later build with the earlier prefetcher. With da
 
 ## The soak
 
-[An hour](../docs/scale.md#an-hour) on `5f7d509` was level in memory, objects and bytes, and missed two bars: the decisions stored, and the takeover at its end, 8.3 s against 2.4. The machine's load average had gone from 39 to 95 meanwhile.
+[An hour](runs-at-scale.md#an-hour) on `5f7d509` was level in memory, objects and bytes, and missed two bars: the decisions stored, and the takeover at its end, 8.3 s against 2.4. The machine's load average had gone from 39 to 95 meanwhile.
 A second run of 42 minutes, on a later build and at a higher priority, met every bar, with takeovers of 1.4 and 1.3 s. So we blame the machine, though the two runs differ in more than that.

@@ -5,7 +5,7 @@
 
 **The cause.** The story shows that a panic frees its locks by demanding that the next writes take under 400 ms. That supposes that nothing else keeps writers waiting, and it is the
 only story that sets this limit beside the usual workload. One in fifteen of that workload's transactions arrives whole and has a ROLLBACK TO. After a conflict it now runs again with
-precedence, and [the other writers wait](../docs/clients.md#what-a-transaction-costs). We traced all seven seeds. In each, the write was waiting in `Locker::rehearse` for one such
+precedence, and [the other writers wait](../docs/transactions.md#whole-transactions). We traced all seven seeds. In each, the write was waiting in `Locker::rehearse` for one such
 bystander, which had precedence for 350 ms or more, and not for a lock. The panic had no part in it.
 
 **Why the node is unchanged.** That wait is how a whole transaction avoids a conflict, and it lasts a round trip for each step. A shorter rerun, or precedence only from the third run,

@@ -25,7 +25,7 @@ What each was, what found it, and the fix.
 | On a starved machine `status` said that running nodes do not answer, because it seeded its random generator within their two seconds | Four tests that ask who owns a database: [tests-that-passed-by-luck.md](tests-that-passed-by-luck.md) | It seeds first |
 | **200 nodes collapsed after two kills at 90,000 tx/s, and did not recover when the load ended** | `bench`, at `875ec2f` | Fewer verdicts are forced: [forcing-storms.md](forcing-storms.md) |
 | Three of 800 databases were out for 31-32 s, while a machine that had lost over half its time to its host kept dropping out | `chaos --addresses` on 200 nodes, at `875ec2f`: promise 5 | **None aimed at it.** We did not establish that they were on that machine |
-| After a full restart, 115 of 800 databases were out for up to 48 s, while a bucket of three servers left requests unanswered | The same, at `e128c29` | **None.** With six servers it was 9 s. See [docs/fleet.md](../docs/fleet.md#faults) |
+| After a full restart, 115 of 800 databases were out for up to 48 s, while a bucket of three servers left requests unanswered | The same, at `e128c29` | **None.** With six servers it was 9 s. See [runs-on-separate-machines.md](runs-on-separate-machines.md#faults) |
 | **200 nodes never recovered from a split, while one bucket server was starved** | The same, at `ce5be55` | Slow work is no longer repeated by everyone: [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md), which also lists the stalls found in its reviews |
 | After a machine was destroyed, 13 of 800 databases were out for up to 36 s, while machines had no ports left for a starved bucket | The same on 100 nodes, at `5e29a43`: promise 5 | Requests that lose a race [keep their connections](recovering-on-a-weak-bucket.md#ports). Of two more runs, one was stopped before the checker had finished, and one passed, with an unexplained 27.8 s in the split |
 

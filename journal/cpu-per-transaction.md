@@ -42,7 +42,7 @@ The first fix broke partial indexes, which SQLite matches by looking at bound va
 
 On a quiet 32-core EPYC, alternately, `bench --nodes 8 --rate 60000,100000,120000,140000 --duration 25s --warm-up 3s --patience 2s` cost
 269, 262 and 260 µs at 60,000 for `b3149c8`, and 241, 236 and 241 for `c4507b8`, which has those four and no LTO. Dropping the fourth left no margin, so
-we took thin LTO after all. [docs/performance.md](../docs/performance.md) has the result.
+we took thin LTO after all. [runs-on-one-machine.md](runs-on-one-machine.md) has the result.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Benchmarks of earlier builds
 
-Newest first, and all measured. [docs/performance.md](../docs/performance.md) has the workload and the current figures. At the time `./optimize` made a
+Newest first, and all measured. [runs-on-one-machine.md](runs-on-one-machine.md) has the workload and the current figures. At the time `./optimize` made a
 profile-guided binary, and `cargo build --release` did not.
 
 ## After the out-of-order log
@@ -44,7 +44,7 @@ fewer snapshots. **No rate has been shown for the full 150 s in three runs.** Th
 
 ### Other cases
 
-Measured once, and not against the old build: with a fee row in every payment (`--merchants 4000 --rate 60000 --fee`), the slowest p99 was 181 ms. On [200 machines](../docs/fleet.md#restarting-200-machines)
+Measured once, and not against the old build: with a fee row in every payment (`--merchants 4000 --rate 60000 --fee`), the slowest p99 was 181 ms. On [200 machines](runs-on-separate-machines.md#restarting-200-machines)
 there were 115 PUTs per 1,000. `executemany` of 10,000 rows with a serial key takes [0.6 to 0.7 s](batches-and-timeouts.md), where it timed out after 60.
 
 **The rest of this page is older.** Its figures are of `a4399f5`, unless another build is named.
@@ -69,7 +69,7 @@ is 222-232 ms, against 204-249. At `d6c2b5e`, which hedges a little sooner, thre
 reads and writes 203-213 against 218-233, and 261-272 µs against 246-251.
 
 Beside hostile tenants (`chaos --hostile 4 --duration 15s`), the honest merchants' p99 was 1.05, 1.05 and 1.06 times the calm one, with a bar of 1.5. No node died, takeovers
-took 1.2 to 1.5 s, and nodes of 512 MiB held 774 at most. [scale.md](../docs/scale.md#more-than-it-can-carry) has overload and a finite bucket. Refusals under overload now come later than
+took 1.2 to 1.5 s, and nodes of 512 MiB held 774 at most. [scale.md](runs-at-scale.md#more-than-it-can-carry) has overload and a finite bucket. Refusals under overload now come later than
 the table of bars says.
 
 ## The number, before
@@ -91,7 +91,7 @@ Part of the gain over `first-version` is in the local bucket, which [used to sta
 
 ## Against the bars
 
-These are from an Intel Xeon, and sum up [the suite's tables](../docs/performance.md#results).
+These are from an Intel Xeon, and sum up [the suite's tables](suite.md#results).
 
 | Bar | Result | |
 |---|---|---|
@@ -120,7 +120,7 @@ against our 6,000.
 
 ## On separate machines
 
-At 60,000 tx/s, with `ce5be55`. [fleet.md](../docs/fleet.md) has the machines, higher rates, faults, **a collapse whose cure has been tried on only 100 nodes**, and what this means for 4 TB and 1,000 nodes.
+At 60,000 tx/s, with `ce5be55`. [fleet.md](runs-on-separate-machines.md) has the machines, higher rates, faults, **a collapse whose cure has been tried on only 100 nodes**, and what this means for 4 TB and 1,000 nodes.
 
 | Nodes | Machines | Worst p99 (ms) | PUTs per 1,000 | Requests, an hour | Highest rate kept up with |
 |---:|---:|---:|---:|---:|---:|
@@ -128,14 +128,14 @@ At 60,000 tx/s, with `ce5be55`. [fleet.md](../docs/fleet.md) has the machines, h
 | 50 | 25 | 204 | 102 | $111 | 150,000 or more |
 | 200 | 25 | **272** | 188 | $206 | 90,000 |
 
-![200 nodes through six faults, in the run that recovered](../docs/plots/fleet-faults.svg)
+![200 nodes through six faults, in the run that recovered](plots/fleet-faults.svg)
 
 ## How far to trust these
 
 - **The data fits in memory.** When the pages being written did not, six nodes committed 26,000 tx/s where they had held 55,000: see
   [the journal](snapshots-under-pressure.md).
 - **Most cases ran once, for 8-45 s.** Only `month-end` and the runs under "The number" hold all of snapshots and collection. The
-  exact flags are [under those tables](../docs/performance.md#the-commands), where the last of a repeated flag counts. The suite's own defaults are longer.
+  exact flags are [under those tables](suite.md#the-commands), where the last of a repeated flag counts. The suite's own defaults are longer.
 - **The machine's host had other tenants,** and CPU for the same load varies from 206 to 268 µs between cases. Other work took up to
   a few cores during `zipf`, `payouts`, `month-end` and the side-by-side runs.
 - **The failed run at 120,000** made 358,118 retries and left a database unanswered for 18 s. It may have been [a wave of aborts](waves-of-aborts.md), since cured.
@@ -149,7 +149,7 @@ The trade-offs are in the journal: [early release](early-release.md),
 
 ## Restarting every node
 
-These came before the runs in [docs/scale.md](../docs/scale.md#restarting-every-node), which describes the case.
+These came before the runs in [runs-at-scale.md](runs-at-scale.md#restarting-every-node), which describes the case.
 
 Since the second table, [misses are smaller, connections are shared by need, and background work gives way](where-a-restart-waits.md). These are the runs from the sharing of
 connections on, each on the build of its moment, with `--node-flags "--threads 2"` but for the last. No node was fenced, and every answer was right. The last was stopped after 43 s, beside a compiler, and was not audited.
@@ -183,7 +183,7 @@ bucketbound scale restart --nodes 5 --merchants 4000 --size 1GB --rate 3000 --as
 ```
 
 The builds were without LTO. The smaller runs shared the machine, and all but the one that began with the slow sixth came before the last changes to the prefetcher and to reading large chunks of log. The run that stopped for the busiest database was not audited. In the
-others every answer was right. 200 nodes were not run at full size on one machine, and [on 200 machines they failed](../docs/fleet.md#restarting-200-machines).
+others every answer was right. 200 nodes were not run at full size on one machine, and [on 200 machines they failed](runs-on-separate-machines.md#restarting-200-machines).
 
 - **With empty disks,** half of the databases had answered after 12.6 s, and the load's queue was 19 s long at the most. What was given up is 0.15% of what was offered until it had caught up.
   The nodes fetched 640 MB of manifests, 710 MB of logs and 11.4 GB of pages. Before this work the same case took 75 s, and gave up a million.

@@ -45,7 +45,7 @@ builds in turn, gave 97, 105 and 139 Âµs a create before, and 114, 101 and 146 Â
 
 ## The benchmarks
 
-`scale bulk`, `scale overload` and `scale squeeze` are described in [docs/scale.md](../docs/scale.md#more-than-it-can-carry). With old nodes, at small sizes:
+`scale bulk`, `scale overload` and `scale squeeze` are described in [runs-at-scale.md](runs-at-scale.md#more-than-it-can-carry). With old nodes, at small sizes:
 
 | `bucketbound scale ... --merchants 50 --node-binary OLD` | Result |
 |---|---|

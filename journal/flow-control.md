@@ -112,4 +112,4 @@ So ten are gone or merged, and the rest remain. Named time constants in `bucket`
 - A bucket that suddenly answers in half a second looks like a queue until the baseline has followed it, which takes a few seconds. Writers wait meanwhile.
 - On a link that stays too narrow, latency settles near a second, and not near the 400 ms that we aim for at first.
 - Requests wait in our queue with no bound but that on clients' connections.
-- The figures for whole clusters, old against new, are in [docs/scale.md](../docs/scale.md#more-than-it-can-carry).
+- The figures for whole clusters, old against new, are in [runs-at-scale.md](runs-at-scale.md#more-than-it-can-carry).

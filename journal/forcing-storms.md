@@ -27,7 +27,7 @@ Simulated, on ten nodes or three, where each rule can be switched off alone. The
 | `few_go_to_the_bucket_for_a_stall`: records read, 20 seeds | 4-18 | 254-1,250 (`--broken nothing-in-hand`) |
 | `a_long_chain_is_decided_at_once`: median ms to decide 22 links, 1,029 seeds | 113 | 266 (`--broken no-teller`) |
 
-On 200 nodes, ten to a machine, with three bucket servers and three generators, at 90,000 tx/s with the two kills. The commands are those of [docs/fleet.md](../docs/fleet.md#running-it-yourself), with `--duration 45s --patience 10s`.
+On 200 nodes, ten to a machine, with three bucket servers and three generators, at 90,000 tx/s with the two kills. The commands are those of [runs-on-separate-machines.md](runs-on-separate-machines.md#running-it-yourself), with `--duration 45s --patience 10s`.
 `ebbe8f4` has a switch, `OFF=hand,walks,teller`. **One run each, in this order, and hosts withheld up to half of some machines' time,** so only the last column says much.
 
 | Build | Committed | Worst p99 (ms) | Given up | Forced as overdue |
@@ -52,5 +52,5 @@ Left as it is: a coordinator whose clock runs at a tenth of the rate can hold ot
 
 ## What this did not cure
 
-Successors could still storm a weak bucket, and [one run](../docs/fleet.md#the-run-that-collapsed) never recovered. [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md) has that.
+Successors could still storm a weak bucket, and [one run](runs-on-separate-machines.md#the-run-that-collapsed) never recovered. [recovering-on-a-weak-bucket.md](recovering-on-a-weak-bucket.md) has that.
 It also replaced the limit of four walks, and put an end to how long a transaction may be in hand.

@@ -23,7 +23,7 @@ memory, 6% the page store, 4% the scanner, 1% encryption. Seven transactions in 
 `bucketbound bench --nodes 4 --merchants 10000 --rate 20000`, two runs each: 1.45 and 1.54 writes to
 peers per transaction before, 0.56 and 0.44 after. That machine was too busy to show a change in CPU
 (149 and 179 µs before, 158 and 153 after), and the change was never timed by itself on a quiet one.
-[docs/performance.md](../docs/performance.md) compares the whole of this version with the first.
+[runs-on-one-machine.md](runs-on-one-machine.md) compares the whole of this version with the first.
 
 ## Payments too
 

@@ -58,7 +58,7 @@ These were reasoned out, and not built.
 
 ## A bucket that is erratic for everyone
 
-On [200 machines](../docs/fleet.md) one of ten bucket servers was overloaded. All 200 nodes reported stalls, and about 90 healthy ones were replaced, which fed the overload. A judge needed only
+On [200 machines](runs-on-separate-machines.md) one of ten bucket servers was overloaded. All 200 nodes reported stalls, and about 90 healthy ones were replaced, which fed the overload. A judge needed only
 two lucky moments, and had a new chance with every report. Now a node that has itself reported a stall in the last 4 s does not judge.
 Simulated: `the_bucket_is_erratic_for_everyone` lost a lease in 19 of 100 seeds without that, and in none of 60 with it. **It has not been tried on those machines.**
 

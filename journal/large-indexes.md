@@ -30,7 +30,7 @@ The sort goes to a file without a name in `--cache-dir`. We trust nothing on tha
 - Such a transaction takes the lock without a rehearsal, so a slow one holds it until its `statement_timeout`.
 - The simulator has one thread, so it never takes this path. `cargo test -p pages --test spill` and real processes do.
 
-[docs/scale.md](../docs/scale.md#one-very-large-database) has the figures.
+[runs-at-scale.md](runs-at-scale.md#one-very-large-database) has the figures.
 
 ## What we got wrong
 

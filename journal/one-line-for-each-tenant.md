@@ -27,7 +27,7 @@ it is a limit that the administrator sets for a database, and holds on an idle n
 |---|---|---|
 | Does each of the platform's databases take turns at admission? | No, they keep their order of arrival | A database with a twentieth of the load would hold the whole backlog of every burst, and wait twenty times as long |
 | Does an owner make a tenant in debt wait? | No, its statements move to the tenants' threads, as before | The platform's busiest database would be held to a fifth of a thread |
-| Are brief transactions charged? | No | A merchant could not use an idle node. The price is in [security.md](../docs/security.md#still-open) |
+| Are brief transactions charged? | No | A merchant could not use an idle node. The price is in [docs/limits.md](../docs/limits.md#sharing-a-node) |
 
 Under overload a queue now refuses its newest waiter and not its oldest, since that one belongs to the tenant with most waiting. So refusals come sooner. Measured on a busy
 machine, twice each, with `bench --nodes 2 --merchants 2000 --node-flags "--threads 1" --connections 6000 --rate 40000 --retries 0 --patience 1s --duration 5s --warm-up 2s`:

@@ -109,7 +109,7 @@ Two things had to move.
 | One an hour | 46 TB | $35 | 1.9 GB |
 | One a day | 8 TB | $6 | 45 GB |
 
-That is thirteen times the data, and about 3% of that day's bill for requests. It rests on the [10 KB uploaded a transaction](../docs/scale.md#4-tb-on-paper), and on exponential lives, which probably
+That is thirteen times the data, and about 3% of that day's bill for requests. It rests on the [10 KB uploaded a transaction](runs-at-scale.md#4-tb-on-paper), and on exponential lives, which probably
 understate what thinning saves. The way to shrink it is to upload less.
 
 ## Deleting
@@ -133,7 +133,7 @@ A node goes round its open shards 24 times in a retention, but at most every 10 
 most storms use, the horizon follows the node's own clock, and a snapshot's predecessor goes within a fraction of a second.
 
 After a change of membership, each node also walks through the names, and opens those of its own that have a second manifest and no owner. That takes a quarter of the retention, between 30 s and six hours.
-[The guide](../docs/the-past.md#erase-a-merchant-for-good) says how to erase a merchant.
+[The guide](../docs/history.md#erase-a-merchant-for-good) says how to erase a merchant.
 
 What we got wrong:
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 200 nodes](../docs/fleet.md#the-run-that-collapsed), a split came while one bucket server was starved, and the cluster never recovered, not even when the load had ended
+[On 200 nodes](runs-on-separate-machines.md#the-run-that-collapsed), a split came while one bucket server was starved, and the cluster never recovered, not even when the load had ended
 and the server had its processors back.
 
 **Our first reading was half of it.** We blamed walks: each of 200 executors reads the same undecided records. But over a quarter of the failures logged late in that run were for *logs*, and each log
@@ -80,7 +80,7 @@ With `--slow-tail 0.5` at 60,000 they had 303, 278 and 268 ms, against 279, 283 
 
 ## Ports
 
-On [separate machines](../docs/fleet.md#after-the-cure), `5e29a43` did not collapse, but 13 databases were out for up to 36 s. The nodes' requests were failing for want of a port, 25 nodes to a machine, and live nodes lost their leases.
+On [separate machines](runs-on-separate-machines.md#after-the-cure), `5e29a43` did not collapse, but 13 databases were out for up to 36 s. The nodes' requests were failing for want of a port, 25 nodes to a machine, and live nodes lost their leases.
 HTTP/1 abandons a request by closing its connection, whose port then rests for a minute, and on an uneven bucket up to a fifth of requests are copied. That is our reading; we did not count ports there.
 
 Now a loser has 3 s to finish. With `bench --nodes 8 --merchants 400 --rate 20000 --connections 2000 --slow-tail 10 --duration 12s --warm-up 1s`, the machine opened 4,817 connections where it had opened 9,547,

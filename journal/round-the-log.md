@@ -38,7 +38,7 @@ One run each at `1190d44`, on 32 idle cores, with 8 nodes, 400 connections, and 
 | `--size 600MB --by insert --transaction 100KB` | 72.6 MB/s | 1.05 | 218 ms |
 | `--size 400MB --by insert --transaction 20KB` | 54.7 MB/s | **1.94, with snapshots still due** | 319 ms |
 
-[docs/scale.md](../docs/scale.md#more-than-it-can-carry) has the repeated runs.
+[runs-at-scale.md](runs-at-scale.md#more-than-it-can-carry) has the repeated runs.
 
 ## What it costs
 

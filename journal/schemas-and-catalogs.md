@@ -8,7 +8,7 @@ tools happened to read, so each new tool failed on its first query.
 
 ## Names
 
-What `a.t` means now depends on the connection: see [clients.md](../docs/clients.md#which-database). The scanner is told which kind it serves. On a
+What `a.t` means now depends on the connection: see [docs/tenants.md](../docs/tenants.md#names). The scanner is told which kind it serves. On a
 connection to `postgres` it lifts the database's name out of the text, as before, so plans are still shared between merchants. On any other it
 leaves two-part names alone, and the binder looks them up among the database's own schemas. So no two-part name can leave the database,
 whatever the binder gets wrong.

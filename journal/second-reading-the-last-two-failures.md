@@ -4,7 +4,7 @@ The reader wrote none of them.
 
 ## The story about panics was wrong, and its replacement is as strict
 
-[It timed writes behind a rerun.](bug-a-story-timed-writes-behind-a-rerun.md) No document promises a write in 400 ms, and [clients.md](../docs/clients.md#what-a-transaction-costs)
+[It timed writes behind a rerun.](bug-a-story-timed-writes-behind-a-rerun.md) No document promises a write in 400 ms, and [docs/transactions.md](../docs/transactions.md#whole-transactions)
 says that writers wait for a rerun. That wait is new, and is a recorded cost of a fix. We planted three leaks, each of which kept a lock for a second after a panic:
 
 | Planted | Seeds that failed the old story | The new story |

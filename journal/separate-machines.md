@@ -1,6 +1,6 @@
 # What changed when the nodes left one machine
 
-All figures are measured. [docs/fleet.md](../docs/fleet.md) has the machines, the commands and the latest runs.
+All figures are measured. [runs-on-separate-machines.md](runs-on-separate-machines.md) has the machines, the commands and the latest runs.
 
 ## Measuring needed three things
 
@@ -66,7 +66,7 @@ But while it travels, new payments lock a doomed quiet database, and then prepar
 were aborted come back within milliseconds, to the same databases, which is the fuel. That path is our reading of the code and of these counts.
 
 We added counters to `e4f2a35`, for each lock's holders and each abort's cause, and ran 198 nodes, eleven to an 8-core machine, with three bucket servers and three
-generators. The commands are those of [docs/fleet.md](../docs/fleet.md#running-it-yourself), with `--threads 2` for the nodes, and `--duration 50s --patience 10s`.
+generators. The commands are those of [runs-on-separate-machines.md](runs-on-separate-machines.md#running-it-yourself), with `--threads 2` for the nodes, and `--duration 50s --patience 10s`.
 Twice in each run, eight nodes were killed and started again. These are all the runs, in order. They are for diagnosis, and the miss stands.
 
 | Offered | Build | Committed | Worst p99 (ms) | Given up | Jam |

@@ -67,7 +67,7 @@ The output of the runs that tried these one at a time was lost, so we give only 
 
 ## Where that leaves us
 
-[docs/performance.md](../docs/performance.md#the-number) has every run of `0f62c2a` beside `4406a42`, and the commands. A transaction costs 185-191 µs against 275-279 at 60,000 tx/s, and 171-172 against 201-202 at 120,000.
+[runs-on-one-machine.md](runs-on-one-machine.md#the-number) has every run of `0f62c2a` beside `4406a42`, and the commands. A transaction costs 185-191 µs against 275-279 at 60,000 tx/s, and 171-172 against 201-202 at 120,000.
 Offered 180,000 for 10 s, 144,000 and 161,000 commit, against 112,000 and 117,000.
 
 **We claim 120,000, and miss 160,000.** The rule was fixed beforehand: the lowest of the rates that three rounds held. Those were 140,000, 120,000 and 120,000.

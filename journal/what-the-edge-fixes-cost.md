@@ -30,7 +30,7 @@ The 10.2 s is not one wait. No transaction of that command can take over 7 s, wh
 and a quiet merchant may not be asked again for seconds.
 
 What needs explaining is a queue of 2 s. The generator gives up a transaction that has waited that long for a connection, and 30,569 are a quarter of a second of the load. A build from before the fixes had
-[the same p99 of just over 2 s](../docs/performance.md) when it waited long for the host's processors. None of the three later runs, on a quieter host, gave anything up. That points to a shortage of processors, which
+[the same p99 of just over 2 s](runs-on-one-machine.md) when it waited long for the host's processors. None of the three later runs, on a quieter host, gave anything up. That points to a shortage of processors, which
 the fixes made more likely, but does not prove it. We have not shown it in the simulator.
 
 ## After the harder fixes

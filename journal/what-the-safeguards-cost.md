@@ -54,4 +54,4 @@ the old, which flatters the shares. The search is coarse, in steps of 30%.
 
 - The processor time, and the payments' slow tail.
 - A session could refuse before it scans, which might halve the cost. We did not try: a refused BEGIN must not let the rest of its pipeline commit piecemeal.
-- The misses behind a finite bucket, which [docs/scale.md](../docs/scale.md#more-than-it-can-carry) lists. The worst is a lease lost in one squeeze of three.
+- The misses behind a finite bucket, which [runs-at-scale.md](runs-at-scale.md#more-than-it-can-carry) lists. The worst is a lease lost in one squeeze of three.

@@ -7,8 +7,8 @@ DATABASES, RATE, ZIPF = 40_000, 60_000, 0.8
 ENTRIES_PER_TRANSACTION = 0.4 + 2 * 0.1
 ENTRY_BYTES = 540  # Before compression. Fitted to the busiest merchant's snapshot every 4 s.
 SNAPSHOT_AFTER, SNAPSHOT_BYTE_SECONDS = 150, 8 << 20  # The node's defaults.
-LOG_PUTS = 14.0 / 1000 * RATE  # docs/performance.md, on 8 nodes, in runs too short for many snapshots.
-UPLOADS, LIVE_BYTES = 600e6, 6.7e12  # docs/scale.md, "4 TB, on paper".
+LOG_PUTS = 14.0 / 1000 * RATE  # Measured on 8 nodes, in runs too short for many snapshots.
+UPLOADS, LIVE_BYTES = 600e6, 6.7e12  # docs/deploy.md, "Cost".
 DOLLARS_PER_BYTE_DAY, ROUND_TRIP = 0.023 / 1e9 / 30, 0.05
 HOUR, DAY = 3600, 86_400
 

@@ -69,7 +69,7 @@ enum Command {
     #[command(args_override_self = true)]
     #[cfg(feature = "lab")]
     Bench(Box<bench::Args>),
-    /// Run the benchmark cases, and write their tables and plots into docs/performance.md
+    /// Run the benchmark cases, and write their tables and plots into journal/suite.md
     #[cfg(feature = "lab")]
     Suite(lab::suite::Args),
     /// Measure what must not depend on the size of a database, their number, or the cluster's age

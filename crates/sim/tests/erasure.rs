@@ -1,4 +1,4 @@
-//! What the bucket still holds of a merchant, long after it was erased as `docs/the-past.md` says.
+//! What the bucket still holds of a merchant, long after it was erased as `docs/history.md` says.
 
 mod one_node;
 

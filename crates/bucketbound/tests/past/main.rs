@@ -1,4 +1,4 @@
-//! What docs/the-past.md tells users to do, done on real processes.
+//! What docs/history.md tells users to do, done on real processes.
 
 #[path = "../common/mod.rs"]
 mod common;

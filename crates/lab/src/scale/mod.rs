@@ -3,7 +3,7 @@
 //!
 //! Each case runs real processes over the local bucket, checks every answer, and holds its figures
 //! against their bars. A wrong answer is an error. A missed bar is only reported, since it may say
-//! more about the machine than about the system. `docs/scale.md` has the results.
+//! more about the machine than about the system. `journal/runs-at-scale.md` has the results.
 
 mod cold;
 mod documents;

@@ -1,4 +1,4 @@
-//! The cases behind `docs/performance.md`. Each is one `bench` command that anyone can type.
+//! The cases behind `journal/suite.md`. Each is one `bench` command that anyone can type.
 
 pub struct Case {
     pub name: &'static str,

@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(value_parser = PossibleValuesParser::new(CASES.iter().map(|case| case.name)))]
     cases: Vec<String>,
     /// The document to write the tables into. Reports and plots go in a directory of the same name
-    #[arg(long, env = "BUCKETBOUND_DOCUMENT", default_value = "docs/performance.md", value_name = "FILE")]
+    #[arg(long, env = "BUCKETBOUND_DOCUMENT", default_value = "journal/suite.md", value_name = "FILE")]
     document: PathBuf,
     /// Runs of each case [default: 3 for the systems that are compared, otherwise 1]
     #[arg(long, env = "BUCKETBOUND_REPEATS")]

@@ -1,4 +1,6 @@
-# On separate machines
+# Runs on separate machines
+
+These runs are of earlier builds. [The manual](../docs/performance.md) has the current figures.
 
 The month-end workload over 40,000 databases, with nodes, bucket and load generators on machines of their own. The build is `ce5be55`, except [where we say](#after-the-cure).
 **We could get 38 machines, so 200 nodes ran eight to a machine,** except in [one later run](#restarting-200-machines). Nothing here ran on real S3. Every run was made once.
@@ -42,7 +44,7 @@ A p99 is over all generators' histograms, and runs from when a transaction was d
 ![200 nodes at 60,000 tx/s for 170 s. Latencies are the slowest generator's](plots/fleet-200.svg)
 
 **More nodes than the load needs make it dearer, and no faster.** A thin log waits up to 30 ms for company where a busy one waits 10, and a payment
-waits for two logs and a record. [Other pacing](../journal/pacing-thin-logs.md) gains little.
+waits for two logs and a record. [Other pacing](pacing-thin-logs.md) gains little.
 
 **The ceiling of 200 nodes is about 110,000 tx/s.** There, tries are refused after a second or two, and writes wait longer than reads, which points at the busiest
 databases' locks. Each of those nodes had two threads on a crowded machine. We did not confirm it. Eight and fifty nodes were not offered more than 150,000.
@@ -77,10 +79,10 @@ We ran the same faults once more, with the two machines really destroyed. This t
 faults. In the split, requests to the bucket began to fail, throughput fell to about 3,000 tx/s, and nodes were fenced for late heartbeats. **It did not recover,** after the full
 restart, or in the 90 s after the host had relented. Neither the audit nor the checker could finish, so that run's answers are unchecked.
 
-Once recovering a log took over 5 s, every node that wanted it began it too, and each walked the same undecided records. [The journal](../journal/recovering-on-a-weak-bucket.md) has how we reproduced that
+Once recovering a log took over 5 s, every node that wanted it began it too, and each walked the same undecided records. [The journal](recovering-on-a-weak-bucket.md) has how we reproduced that
 on one machine, where the old build collapsed in four runs of four, and the cure, with which it recovers in 35 to 40 s.
 
-Earlier builds failed too. With only three bucket servers, a full restart left databases out for 48 s. [bugs-found.md](../journal/bugs-found.md) lists each run.
+Earlier builds failed too. With only three bucket servers, a full restart left databases out for 48 s. [bugs-found.md](bugs-found.md) lists each run.
 
 ### After the cure
 
@@ -97,7 +99,7 @@ By then we could get only seven machines. So this is `5e29a43`, without LTO, on 
 It recovered each time. Promises 1 to 4 held over 393,606 commits, and the books were off by nothing. **Promise 5 did not:** 13 databases were out for over 30 s, and 8,002 of the load's 2.7 million transactions were given up.
 The machines had run out of ports for their connections to the bucket.
 
-`a663cdd` [closes fewer](../journal/recovering-on-a-weak-bucket.md#ports). With it, the same faults on seven other machines left **none of the 40,000 unanswered for more than 20.0 s.** No machine ran out of ports, 6 transactions
+`a663cdd` [closes fewer](recovering-on-a-weak-bucket.md#ports). With it, the same faults on seven other machines left **none of the 40,000 unanswered for more than 20.0 s.** No machine ran out of ports, 6 transactions
 were given up after 30 s, and the audit found every acknowledged write. **But that run has no verdict from the checker:** we stopped the recorder a minute after its load had ended, before it had finished.
 
 So we ran it once more, and waited. **The checker passed all five promises** over 429,968 commits, and the audit balanced. But the longest outage of the 800 was 27.8 s, in the split, where we expect 15 and have no explanation.
@@ -105,7 +107,7 @@ By the generator's measure, which overstates, one of the 40,000 went unanswered 
 
 ## Restarting 200 machines
 
-200 nodes of 2 cores, each on its own machine, with ten bucket servers and ten generators of 6 cores, and 18,000 connections. The build had [the work on restarts](../journal/restarting-over-real-data.md) but for
+200 nodes of 2 cores, each on its own machine, with ten bucket servers and ten generators of 6 cores, and 18,000 connections. The build had [the work on restarts](restarting-over-real-data.md) but for
 its last change to the prefetcher. It was without LTO, and had counters added. We had the machines for nine minutes, so there was one try, and **it failed.**
 
 1. **Loading 33 GB failed.** Six of the ten loaders were refused, or lost a node, for over a minute. One bucket server, which has 14.5% of the keys, was saturated, and 30 nodes were replaced for being slow to reach it.
@@ -117,7 +119,7 @@ its last change to the prefetcher. It was without LTO, and had counters added. W
    The same bucket server was saturated again, and passed its limit of 20,000 open files. It is named in 995 of the 1,033 failed requests that the nodes logged. 61 nodes were replaced for being slow.
 
 Neither the audit nor the checker had finished when our time ran out, so **that run's answers are unchecked.** The server's limit was its machine's network, and S3 has no such single server.
-But one slow part of a bucket should not cost the rest their service, or nodes their leases, and that is [not mended](../journal/restarting-over-real-data.md#left).
+But one slow part of a bucket should not cost the rest their service, or nodes their leases, and that is [not mended](restarting-over-real-data.md#left).
 
 A rehearsal, at a twentieth of the size and with an earlier state of the same work, passed. It had ten nodes of one core and two bucket servers, with 2,000 databases and 1.65 GB, at 3,000 tx/s. In two restarts with empty
 disks no database went unanswered for more than 7.5 s, nothing was given up, the checker passed all five promises, and the books were off by nothing.

@@ -1,4 +1,6 @@
-# Scale
+# Runs with large data, overload and restarts
+
+These runs are of earlier builds. [The manual](../docs/performance.md) has the current figures.
 
 Nothing that a node does should cost in proportion to a database's size, the number of idle databases, or the age of
 the cluster. `bucketbound scale CASE` measures that on real processes, over the local bucket at 20-80 ms with S3's
@@ -24,22 +26,22 @@ Most figures are from one run, and all from before nodes kept history. `soak` no
 
 ## Misses and worse runs
 
-A miss does not move its bar. Those that break a promise are open bugs, among the [known issues](../README.md#known-issues).
+A miss does not move its bar. Those that break a promise are open bugs, among the [known issues](../docs/limits.md).
 
 - **A backfill makes its own database wait** for up to 1.4 s, and an index stops its writers for as long as it takes to build.
 - **`restart` needs the cores.** While the nodes starved the local bucket it took 55.8 s, and earlier tries never finished:
-  see [the journal](../journal/two-hundred-nodes-on-one-machine.md).
+  see [the journal](two-hundred-nodes-on-one-machine.md).
   On ten shared cores it missed its bar too. With all 32 to itself, and 200 nodes over nearly empty databases at 10,000 tx/s, `564378d` met every bar, and no database left the load unanswered for over 10.6 s.
 - **So do `serve` and `soak`.** With two or three cores to share, even traffic fell to between 1,500 and 2,400 tx/s and waited
   for seconds. If that lasts, the run fails, when some transaction has spent 60 s on a few refusals and the queue for
-  connections: see [the journal](../journal/cold-parts.md). No answer was wrong.
+  connections: see [the journal](cold-parts.md). No answer was wrong.
 - `idle` once counted 1.01, during a `restart` on the same machine.
 
 ## Restarting every node
 
 `scale restart` kills all nodes at once under month-end load, over a bucket of 200 MB/s and 4,000 connections. It then asks each database for a row, while the load goes on. The aim is that no database
-is out for over 20 s and that nothing is given up, or 30 s with a sixth of the keys behind a tenth of the link. [Promise 5](guarantees.md#5-a-database-whose-owner-dies-serves-again-within-30-seconds) allows 30 s in every round.
-**One restart keeps it. That a second restart, or the slow sixth, breaks it for a few databases is an open bug:** see the [known issues](../README.md#known-issues).
+is out for over 20 s and that nothing is given up, or 30 s with a sixth of the keys behind a tenth of the link. [Promise 5](../docs/guarantees.md#5-a-database-whose-owner-dies-serves-again-within-30-seconds) allows 30 s in every round.
+**One restart keeps it. That a second restart, or the slow sixth, breaks it for a few databases is an open bug:** see the [known issues](../docs/limits.md).
 
 ```sh
 bucketbound scale restart --rounds empty,twice,slow --round-limit 120s --dir /dev/shm/restart    # 10 minutes of 32 cores, and 80 GB of memory
@@ -60,12 +62,12 @@ The run was stopped before its audit. Runs at a tenth of the size balanced their
 
 - **The load's own queue is most of each outage.** At its longest it was 13, 20 and 25 s. A transaction that is refused, because its database took over 4 s to open, waits in that queue twice. That is what passes 30 s, for a database that is seldom used: two in the second round, and 584 in the third, most of them once the load had fallen behind again.
 - **With the slow sixth,** 16 of the 50 logs lay on it, the busiest node's among them. Once the snapshots that had been put off began, its uploads were full, and the cluster fell to between 13,000 and 25,000 tx/s. Segments have since learnt to avoid a slow server, which this run does not show.
-- [The journal](../journal/bug-a-restart-waited-twice.md) says where the time went, what was changed, and what is left.
+- [The journal](bug-a-restart-waited-twice.md) says where the time went, what was changed, and what is left.
 - **On their old disks,** at a tenth of the size and with an earlier build, nodes fetched 7% of the snapshots' bytes again, against a bar of 10%. Nearly all of that was manifests.
-- **A first read** takes 2 round trips and 31 KB, and **a first payment** 4 and 69 KB, [on databases of 4 MB](../journal/takeover-in-one-round-trip.md#measured) in the simulator. One row takes
-  [4 trips and 97 KiB at 1 GB](../journal/first-answers-first.md), and a row behind an index 6 and 175 KiB.
+- **A first read** takes 2 round trips and 31 KB, and **a first payment** 4 and 69 KB, [on databases of 4 MB](takeover-in-one-round-trip.md#measured) in the simulator. One row takes
+  [4 trips and 97 KiB at 1 GB](first-answers-first.md), and a row behind an index 6 and 175 KiB.
 
-200 nodes were not run at this size on one machine. [fleet.md](fleet.md#restarting-200-machines) has them on separate machines, and [the journal](../journal/earlier-benchmarks.md#restarting-every-node) has earlier and smaller runs.
+200 nodes were not run at this size on one machine. [runs-on-separate-machines.md](runs-on-separate-machines.md#restarting-200-machines) has them on separate machines, and [the journal](earlier-benchmarks.md#restarting-every-node) has earlier and smaller runs.
 
 ## Month-end from cold
 
@@ -87,9 +89,9 @@ These are three runs of `0c82edf` on a quiet machine, without link-time optimisa
 So the bar holds from 25 s in every run, and from 20 s only if the busiest node's share is small enough. Nothing was given up. Only the third run was audited, and its books balanced.
 With `--threads 4`, and before the last changes, three runs of five needed 30 s or more.
 
-**A cold node now stays within its 320 MiB.** Two such nodes with 1.5 million customers, offered 5,000 tx/s, [peaked at 256 and 277](../journal/bug-cold-transactions-hold-too-much.md). The full size has not been run again.
+**A cold node now stays within its 320 MiB.** Two such nodes with 1.5 million customers, offered 5,000 tx/s, [peaked at 256 and 277](bug-cold-transactions-hold-too-much.md). The full size has not been run again.
 
-A transaction uploads about 10 KB, since nearly every write dirties pages of its own. All the runs, and what limited them, are in [the journal](../journal/beyond-memory.md).
+A transaction uploads about 10 KB, since nearly every write dirties pages of its own. All the runs, and what limited them, are in [the journal](beyond-memory.md).
 **The disks were files in memory.** Where the kernel does not have a page, a real disk's read makes the transaction start again, and that has not been measured at this size.
 
 ## One very large database
@@ -102,7 +104,7 @@ at 1,600 tx/s on rows anywhere in it, beside 60 small neighbours whose p99 by th
 | Loading 21 million rows | 407 s | | | 191 ms | 930 |
 | Serving | | 370 ms | 0.60 s | 194 ms | 956 |
 | Backfilling 300 MB, four batches of 2,000 rows at a time | 32 s | 1,106 ms | **1.39 s** | 221 ms | 969 |
-| [Indexing](../journal/large-indexes.md) two columns, with only reads offered | 198 s | 189 ms | 0.49 s, but **writers wait throughout** | 207 ms | 1,045 |
+| [Indexing](large-indexes.md) two columns, with only reads offered | 198 s | 189 ms | 0.49 s, but **writers wait throughout** | 207 ms | 1,045 |
 | Its owner leaves | | 1,153 ms | 1.80 s | 462 ms | 949 |
 | Its owner is killed | | 1,332 ms | 2.03 s | 792 ms | 871 |
 
@@ -147,7 +149,7 @@ xychart-beta
     line [3.6, 6.8, 9.9]
 ```
 
-A [first answer](../journal/first-answers-first.md) does grow, with the depth of the trees and the size of the manifest. These are counts on a simulated clock:
+A [first answer](first-answers-first.md) does grow, with the depth of the trees and the size of the manifest. These are counts on a simulated clock:
 
 ```mermaid
 xychart-beta
@@ -193,7 +195,7 @@ A later build ran the same for 42 minutes, at a higher priority than the machine
 
 ## More than it can carry
 
-The local bucket can be made [finite](../journal/finite-bucket.md), wherever there is `--latency` (but not for `bench --postgres`): `--bandwidth 80MB`,
+The local bucket can be made [finite](finite-bucket.md), wherever there is `--latency` (but not for `bench --postgres`): `--bandwidth 80MB`,
 `--request-limit 150`, `--connection-limit 500`. To change that while it runs, send `PUT /_faults` a body such as
 `{"capacity": {"bandwidth": 8000000, "request_limit": 150}}`. A limit that is left out goes back to its flag, and 0 lifts it.
 `GET /_stats` counts `bytes_received`, `bytes_sent`, `connections`, `peak_connections` and `refused_connections`.
@@ -221,7 +223,7 @@ The very first run had the full `--settle`, so its bytes include the snapshots. 
 | `scale` | Committed (tx/s) | Of the peak | 40001 after (p50, ms) | Usual p99 back in (s) | Leases lost | The old nodes |
 |---|---|---|---|---|---|---|
 | `overload --search-from 10000 --duration 10s` | 10,658, 9,321, 13,014 | **86, 79**, 113% | **815, 899, 656** | 5, 5, 4 | 0 | 49, 59 and 75% of peaks that were a fifth higher |
-| The same, [with the batches that we then chose](../journal/what-the-safeguards-cost.md#overload-goodput-or-prompt-refusals) | 11,848, 11,197, 13,230 | 95, 93, 103% | **733, 751, 602** | Not kept | Not kept | |
+| The same, [with the batches that we then chose](what-the-safeguards-cost.md#overload-goodput-or-prompt-refusals) | 11,848, 11,197, 13,230 | 95, 93, 103% | **733, 751, 602** | Not kept | Not kept | |
 | `overload --bandwidth 2MB --search-from 1600` | 4,673, 4,159, 3,674 | 151, 143, 120% | **516, 559, 464** | 5, 5, **9** | 0 | Could not carry the first 1,600 tx/s |
 | `squeeze`, at 5,000 tx/s | 1,348, 1,461, 1,001 | | 452, 455, 412 | 2, 2, 2 | 0, 0, **1** | 14 tx/s, 7 leases lost |
 | `squeeze --to-requests 150` | 4,939, 4,936, 4,924 | | 670, 486, 461 | 3, 2, 2 | 0 | 2,227 tx/s |
@@ -238,7 +240,7 @@ In the squeeze to a tenth, some database went unanswered for 13, 11 and **61 s**
 | `bulk --settle 0` | 67 MB/s stored, 1.05 sent a byte, no loader errors, month-end's worst p99 **2,251 ms** | **3.0** |
 | The same at 20 MB/s | 17 MB/s, 1.09, **1** error, **1,215 ms** | 2.0 |
 
-In those builds a database could wait out a whole squeeze, behind one large batch of its node's log. [That is fixed](../journal/bug-one-batch-outlasted-a-squeeze.md), and one run since had a longest outage of 10 s.
+In those builds a database could wait out a whole squeeze, behind one large batch of its node's log. [That is fixed](bug-one-batch-outlasted-a-squeeze.md), and one run since had a longest outage of 10 s.
 Month-end is late only in the first two to four seconds of a load, while 400 connections each send a megabyte. It depends on having processors to spare. In alternate runs of
 `scale bulk --settle 0 --size 1GB`, payments' p99 on that crowded machine was **717, 1,029 and 1,123 ms**, against **595, 593 and 906** for `4406a42`. Once the machine was quiet, `1c42cdc` gave
 221 and 265 ms against 475 and 395, and stored 74 MB/s against 71.
@@ -255,7 +257,7 @@ and the overload of the bucket took **7 s** to pass. Also plotted: [the old node
 
 - A dropped database of 200 MB had left the bucket when we looked, three minutes later.
 - Of four dead incarnations, only seals and final truncation points were left.
-- A result or a transaction that is over [its limit](sql.md#limits) is refused, and the node carries on.
+- A result or a transaction that is over [its limit](../docs/sql.md#limits) is refused, and the node carries on.
 
 ## 4 TB, on paper
 
@@ -267,7 +269,7 @@ and the overload of the bucket took **7 s** to pass. Also plotted: [the old node
 | Disk | **500 GB a node.** It keeps whole objects, dead pages too, and fetches ahead into nine tenths | The same |
 | Memory | **`--memory 20GiB`**, on a machine of 32 GB | For a node's 250 GB: 1.6 GB of interior pages, up to 1.5 GB of page index, 1 GB for the disk's directory, and up to 5 GB of changes |
 | Uploads at the peak | 600 MB/s, or 38 MB/s a node | 10 KB a transaction |
-| Requests at the peak | **About $60 an hour** | $40 for logs and decisions, between [8 and 50 nodes' figures](fleet.md#capacity-and-cost). $20 for a snapshot of each database every 100 s, at three PUTs |
+| Requests at the peak | **About $60 an hour** | $40 for logs and decisions, between [8 and 50 nodes' figures](runs-on-separate-machines.md#capacity-and-cost). $20 for a snapshot of each database every 100 s, at three PUTs |
 | With disks that hold a tenth | Up to 128,000 GETs a second more, or $185 an hour, and a p99 of 300 to 450 ms | `serve` |
 | Filling empty disks | 25 to 40 minutes and $2 to $3, with a p99 like that meanwhile. On 200 nodes, three minutes. **So start the nodes well before month-end** | 170 MB/s a node, and a database is fetched only once it has been used |
 | The busiest merchant, 110 GB | 37 minutes to load, 18 for an index, and over three hours for a backfill | The run at 20 GB |
