@@ -1,6 +1,7 @@
 # Journal
 
-One entry for each decision: the problem, what we tried and measured, and what we got wrong.
+One entry for each decision, bug or check: the problem, what we tried and measured, and what we got wrong. [CONTRIBUTING.md](../CONTRIBUTING.md#write-in-the-journal) says how to add one.
+A bug counts as open while any part of it is, and a decision as current while most of it stands.
 
 Entries keep the words of their day. The code has since taken the ones that database engineers already use:
 
@@ -19,362 +20,358 @@ Entries keep the words of their day. The code has since taken the ones that data
 | door; detour | admission queue; relay |
 | goes round the log | bypasses the log |
 
-## Committing
+<!-- journal/index writes the rest of this file. -->
 
-- [An answer waits for two things, and shards keep no lists of waiters](tickets.md)
-- [Answers need a proof, and `pg_database` joins the order](proven-answers.md)
-- [A log that acknowledges out of order, and reads that do not wait for the tip](out-of-order-log.md)
-- [Splitting the node into parts](splitting-the-node.md)
-- [Releasing a lock at the prepare, not at the verdict](early-release.md)
-- [Deciding a chain of payments at once](chains-of-verdicts.md)
-- [The owner says how busy a shard is, and everyone locks in that order](lock-order.md)
-- [A lock that outlives its version runs again](waves-of-aborts.md)
-- [A verdict that its coordinator has in hand is not forced](forcing-storms.md)
-- [One decision log, in place of chained records](one-decision-log.md)
-- [Transactions that fight over a row take turns](turns.md)
-- [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md)
-- [Leased reads, and a takeover that waits only for those who used them](leased-reads.md)
-- [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md)
-- [A transaction across databases that was refused for 60 s](cold-parts.md)
-- [An attack on the new core](attacking-the-core.md)
+## Decisions
 
-## Taking over
+| Area | Entry | Status |
+|---|---|---|
+| committing | [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md) | current |
+| committing | [A transaction across databases that was refused for 60 s](cold-parts.md) | current |
+| committing | [Releasing a lock at the prepare, not at the verdict](early-release.md) | current |
+| committing | [Leased reads, and a takeover that waits only for those who used them](leased-reads.md) | current |
+| committing | [The owner says how busy a shard is, and everyone locks in that order](lock-order.md) | current |
+| committing | [One decision log, in place of chained records](one-decision-log.md) | current |
+| committing | [A log that acknowledges out of order, and reads that do not wait for the tip](out-of-order-log.md) | current |
+| committing | [Answers need a proof, and `pg_database` joins the order](proven-answers.md) | current |
+| committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
+| committing | [Splitting the node into parts](splitting-the-node.md) | current |
+| committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
+| committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | current |
+| committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
+| committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
+| committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
+| ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
+| ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
+| ownership | [A busy database moves only if its node is strained](moving-for-load.md) | current |
+| ownership | [Restarting over real data](restarting-over-real-data.md) | current |
+| ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | current |
+| ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
+| ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
+| ownership | [How many takeovers at once](many-takeovers-at-once.md) | replaced |
+| failover | [A second for bystanders, with room to spare](bystanders.md) | current |
+| failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
+| failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
+| failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
+| failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
+| bucket | [Bad luck is not congestion](bad-luck-is-not-congestion.md) | current |
+| bucket | [Deletes go a hundred keys at a time](deleting-in-small-batches.md) | current |
+| bucket | [One scheduler for the bucket, and writers who wait for it](flow-control.md) | current |
+| bucket | [Large transactions go round the log](round-the-log.md) | current |
+| bucket | [Two windows, and no wait that a measurement can stretch](two-windows.md) | current |
+| bucket | [The batch window, log depth and resends](window-depth-and-resends.md) | current |
+| bucket | [When to send a bucket request again](resending-overdue-requests.md) | replaced |
+| storage | [When the busy rows exceed memory](beyond-memory.md) | current |
+| storage | [First answers first](first-answers-first.md) | current |
+| storage | [Images, and connections that belong to no database](images-and-shared-connections.md) | current |
+| storage | [Building an index that is larger than memory](large-indexes.md) | current |
+| storage | [Counting memory where it really goes](memory-budget.md) | current |
+| storage | [Collecting pages, and testing that it is safe](page-garbage.md) | current |
+| storage | [Finding all of a transaction's missing pages in one run](scouting.md) | current |
+| storage | [The layout of a snapshot](snapshot-layout.md) | current |
+| storage | [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md) | current |
+| storage | [Spare root pages, in place of auto-vacuum](spare-root-pages.md) | current |
+| history | [Checking the past, and asking the whole fleet](checking-the-past.md) | current |
+| history | [Copies that share pages, and backups of one moment](copies-and-backups.md) | current |
+| history | [Reading the past: timestamps, retention, copies and backups](reading-the-past.md) | current |
+| sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
+| sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
+| sql | [Which refusals to remove first](fewer-refusals.md) | current |
+| sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
+| sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |
+| sql | [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md) | current |
+| sql | [Planning without statistics](planning-without-statistics.md) | current |
+| sql | [Plans and connections belong to a schema, and each thread has its own](plans-by-schema.md) | current |
+| sql | [The client's node scans, and only the owner parses](scanning-without-parsing.md) | current |
+| sql | [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md) | current |
+| sql | [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md) | current |
+| sql | [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md) | current |
+| sql | [How a value is held in SQLite](storage-cells.md) | current |
+| sql | [How often a volatile call is evaluated](volatile-calls.md) | current |
+| sql | [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md) | current |
+| sql | [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md) | current |
+| sessions | [A session never reads a message twice after a commit, and is held to a model](a-model-of-a-session.md) | current |
+| sessions | [Advisory locks](advisory-locks.md) | current |
+| sessions | [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md) | current |
+| sessions | [Dumping and restoring a table in slices](dumping-in-slices.md) | current |
+| sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
+| sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
+| sessions | [Sessions run ahead, and go back on an error](sessions-run-ahead.md) | current |
+| sessions | [A bounded life for every request](overdue-requests.md) | replaced |
+| security | [A grant is for a database, not for its name](a-grant-is-for-one-database.md) | current |
+| security | [An account for every statement](an-account-for-every-statement.md) | current |
+| security | [Attacking the limits](attacking-the-limits.md) | current |
+| security | [One line for each tenant, and memory charged to whoever keeps it](one-line-for-each-tenant.md) | current |
+| security | [Rights outlast an outage of the roles](rights-outlast-an-outage.md) | current |
+| security | [Roles are rows, cached under one generation](roles-in-a-database.md) | current |
+| security | [Sharing a node among tenants](sharing-a-node.md) | current |
+| security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
+| security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
+| operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
+| operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
+| operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
+| speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
+| speed | [The first whole version](first-version.md) | current |
+| speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
+| speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
+| speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | current |
+| speed | [PostgreSQL as a rival](postgres-as-a-rival.md) | current |
+| speed | [What changed when the nodes left one machine](separate-machines.md) | current |
+| speed | [The ceiling was set by stalls, not by CPU](stalls.md) | current |
+| speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
+| speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
+| speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
+| speed | [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md) | replaced |
+| testing | [Faults on real processes](chaos.md) | current |
+| testing | [A bucket that is finite](finite-bucket.md) | current |
+| testing | [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md) | current |
+| testing | [A checker that knows only what clients saw](history-checker.md) | current |
+| testing | [A load generator that is cheap, honest, and checks every answer](load-generator.md) | current |
+| testing | [The local bucket, and local clusters](local-bucket.md) | current |
+| testing | [The mistakes live in a patched copy, not in the code that ships](mistakes-as-edits.md) | current |
+| testing | [Simulating the real node](simulation.md) | current |
+| testing | [Deliberate mistakes, to test the tests](testing-the-tests.md) | current |
+| testing | [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md) | current |
+| release | [Samples of old formats, made by the builds that wrote them](samples-of-old-formats.md) | current |
 
-- [One node winds a dead log up for everyone](winding-up-a-log.md)
-- [Recovering while the claim is made](cold-takeovers.md)
-- [A takeover in one round trip](takeover-in-one-round-trip.md)
-- [Restarting over real data: shorter logs, longer rationing, and scarce connections](restarting-over-real-data.md)
-- [Where a mass restart waits: whole frames, idle connections, and uploads to a slow server](where-a-restart-waits.md)
-- [How many takeovers at once](many-takeovers-at-once.md)
-- [A slow recovery must not make more work](recovering-on-a-weak-bucket.md)
-- [A node is judged by its work, and by its peers](judged-by-its-work.md). It replaces the patience of the entry above
-- [A second for bystanders, with room to spare](bystanders.md)
-- [What the core could lose, and what it could not](a-smaller-core.md)
-- [Two nodes that are cut from each other talk through a third](detours.md)
-- [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md)
+## Open bugs
 
-## The bucket
+| Area | Entry | Status |
+|---|---|---|
+| committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
+| committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
+| committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | open |
+| ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
+| ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | open |
+| ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
+| failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | open |
+| failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | open |
+| failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
+| bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | open |
+| storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
+| storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
+| history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
+| sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
+| sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
+| sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
+| sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | open |
+| sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
+| security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | open |
+| security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
+| security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
 
-- [Bad luck is not congestion](bad-luck-is-not-congestion.md): why lost requests went unhedged
-- [Two windows, and no wait that a measurement can stretch](two-windows.md). It replaces the limits and the rules for repeats in the next entry
-- [One scheduler for the bucket, and writers who wait for it](flow-control.md). It replaces the rules for resending below, and the throttles of "Taking over"
-- [Large transactions go round the log](round-the-log.md)
-- [When to send a request again](resending-overdue-requests.md)
-- [The batch window, log depth and resends, against the bill](window-depth-and-resends.md)
-- [Why deletes go a hundred keys at a time](deleting-in-small-batches.md)
+## Fixed bugs
 
-## Pages
+| Area | Entry | Status |
+|---|---|---|
+| committing | [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md) | fixed |
+| committing | [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md) | fixed |
+| committing | [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md) | fixed |
+| committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
+| committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
+| committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
+| committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
+| committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
+| committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
+| ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
+| ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
+| ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
+| ownership | [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md) | fixed |
+| ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
+| ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
+| ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
+| failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
+| failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
+| failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
+| failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
+| failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
+| failover | [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md) | fixed |
+| failover | [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md) | fixed |
+| failover | [After minutes without a listing, healthy nodes gave each other up](bug-heartbeats-wrapped-while-nobody-listed.md) | fixed |
+| failover | [The larger side of a healed split refused every client](bug-larger-side-stays-cordoned.md) | fixed |
+| failover | [A node whose large uploads were lost kept its database out for minutes](bug-lost-large-uploads-keep-a-database-out.md) | fixed |
+| failover | [Nobody removed a dead node's mark](bug-nobody-removed-a-dead-nodes-mark.md) | fixed |
+| failover | [One node behind a firewall, or with a racing clock, fenced all the others](bug-one-node-fences-all-the-others.md) | fixed |
+| failover | [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md) | fixed |
+| failover | [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md) | fixed |
+| failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
+| bucket | [A failed renewal of credentials failed requests](bug-a-failed-renewal-of-credentials-failed-requests.md) | fixed |
+| bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
+| bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
+| bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
+| bucket | [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md) | fixed |
+| bucket | [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md) | fixed |
+| bucket | [After an outage, lost uploads took turns to probe, five seconds apart](bug-lost-uploads-took-turns-to-probe.md) | fixed |
+| bucket | [One batch of a log kept its databases out for much of a squeeze](bug-one-batch-outlasted-a-squeeze.md) | fixed |
+| bucket | [One large write in the log kept small ones out](bug-one-large-write-kept-small-ones-out.md) | fixed |
+| bucket | [One key that could not be deleted stopped its deleter](bug-one-undeletable-key-stopped-every-deleter.md) | fixed |
+| bucket | [Reading a dead node's long log crowded everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md) | fixed |
+| bucket | [A key that we had not written could kill every node](bug-stray-keys-stop-nodes.md) | fixed |
+| bucket | [Uploads carried no digest](bug-uploads-carried-no-digest.md) | fixed |
+| storage | [A bulk load outgrew a small node](bug-a-bulk-load-outgrew-a-small-node.md) | fixed |
+| storage | [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md) | fixed |
+| storage | [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md) | fixed |
+| storage | [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md) | fixed |
+| storage | [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md) | fixed |
+| storage | [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md) | fixed |
+| storage | [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md) | fixed |
+| storage | [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md) | fixed |
+| storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
+| history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
+| history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
+| history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
+| history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
+| history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
+| history | [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md) | fixed |
+| history | [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md) | fixed |
+| history | [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md) | fixed |
+| history | [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md) | fixed |
+| history | [A login with `as_of=now` read 1970](bug-login-as-of-now-read-1970.md) | fixed |
+| history | [After every node had restarted, a moment from now() could hold a later write](bug-now-holds-a-write-after-a-restart.md) | fixed |
+| history | [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md) | fixed |
+| history | [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md) | fixed |
+| history | [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md) | fixed |
+| history | [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md) | fixed |
+| sql | [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md) | fixed |
+| sql | [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md) | fixed |
+| sql | [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md) | fixed |
+| sql | [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md) | fixed |
+| sql | [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md) | fixed |
+| sql | [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md) | fixed |
+| sql | [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md) | fixed |
+| sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
+| sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
+| sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
+| sql | [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md) | fixed |
+| sql | [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md) | fixed |
+| sql | [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md) | fixed |
+| sql | [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md) | fixed |
+| sql | [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md) | fixed |
+| sql | [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md) | fixed |
+| sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
+| sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
+| sql | [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md) | fixed |
+| sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
+| sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
+| sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
+| sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
+| sql | [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md) | fixed |
+| sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
+| sql | [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md) | fixed |
+| sql | [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md) | fixed |
+| sql | [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md) | fixed |
+| sql | [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md) | fixed |
+| sql | [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md) | fixed |
+| sql | [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md) | fixed |
+| sql | [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md) | fixed |
+| sql | [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md) | fixed |
+| sql | [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md) | fixed |
+| sql | [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md) | fixed |
+| sql | [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md) | fixed |
+| sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
+| sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
+| sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
+| sql | [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md) | fixed |
+| sql | [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md) | fixed |
+| sql | [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md) | fixed |
+| sql | [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md) | fixed |
+| sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
+| sql | [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md) | fixed |
+| sql | [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md) | fixed |
+| sql | [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md) | fixed |
+| sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
+| sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
+| sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
+| sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
+| sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
+| sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
+| sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
+| sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
+| sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
+| sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
+| sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
+| sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
+| sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
+| sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
+| sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
+| sessions | [An advisory lock stayed with a session that could never release it](bug-lock-is-held-for-ever.md) | fixed |
+| sessions | [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md) | fixed |
+| sessions | [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md) | fixed |
+| sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
+| sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
+| sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
+| sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
+| security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
+| security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
+| security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
+| security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
+| security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
+| security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
+| security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
+| security | [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md) | fixed |
+| security | [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md) | fixed |
+| security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
+| security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
+| security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
+| operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
+| operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
+| operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
+| operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
+| operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
+| operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
+| operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
+| operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
+| operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
+| operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
+| speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
+| testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
+| testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
+| testing | [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md) | fixed |
+| testing | [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md) | fixed |
+| testing | [The comparisons with PostgreSQL passed requests that differed](bug-the-comparisons-passed-differences.md) | fixed |
+| testing | [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md) | fixed |
+| testing | [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md) | fixed |
+| testing | [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md) | fixed |
+| testing | [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md) | fixed |
 
-- [Images, and SQLite connections that belong to no database](images-and-shared-connections.md)
-- [The layout of a snapshot](snapshot-layout.md)
-- [First answers first: small manifests, single pages, and prefetching with what is left](first-answers-first.md)
-- [Finding all of a transaction's missing pages in one run](scouting.md)
-- [Spare root pages, in place of auto-vacuum](spare-root-pages.md)
-- [When the busy rows exceed memory](beyond-memory.md)
-- [Building an index that is larger than memory](large-indexes.md)
-- [Collecting pages, and testing that it is safe](page-garbage.md)
+## Checks and measurements
 
-## Designed, and not built
-
-- [Reading the past: timestamps, retention, copies and backups](reading-the-past.md)
-- [Copies that share pages, and backups of one moment](copies-and-backups.md)
-- [Checking the past, and asking the whole fleet](checking-the-past.md)
-
-## SQL and sessions
-
-- [The client's node scans, and only the owner parses](scanning-without-parsing.md)
-- [Plans and connections belong to a schema](plans-by-schema.md)
-- [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md)
-- [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md)
-- [How a value is held in SQLite](storage-cells.md)
-- [Sessions run ahead, and go back on an error](sessions-run-ahead.md)
-- [A session never reads a message twice after a commit, and is held to a model](a-model-of-a-session.md)
-- [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md)
-- [Planning without statistics](planning-without-statistics.md)
-- [Round trips that savepoints and sequences did not need](needless-round-trips.md)
-- [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md)
-- [A second look at connections, sequences and types](a-second-look-at-the-edges.md)
-- [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md)
-- [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md)
-- [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md)
-- [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md)
-- [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md)
-- [Advisory locks](advisory-locks.md)
-- [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md)
-- [Dumping and restoring a table in slices](dumping-in-slices.md)
-- [A second look at SQL answers: constants, collations, and the parts of a WITH](a-second-look-at-answers.md)
-- [How often a volatile call is evaluated](volatile-calls.md)
-- [Which refusals to remove first](fewer-refusals.md)
-
-## Speed and scale
-
-- [The first whole version, and where its time went](first-version.md)
-- [The ceiling was set by stalls, not by CPU](stalls.md)
-- [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md)
-- [What the safeguards cost, and what we won back](what-the-safeguards-cost.md)
-- [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md)
-- [Transactions wait a little to share a write to a peer](gathering-peer-writes.md)
-- [New work waits at the door, and not in the scheduler](overload.md)
-- [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md)
-- [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md)
-- [Counting memory where it really goes](memory-budget.md)
-- [200 nodes on one machine](two-hundred-nodes-on-one-machine.md)
-- [What changed when the nodes left one machine](separate-machines.md)
-- [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md)
-- [A busy database moves only if its node is strained](moving-for-load.md)
-
-## Security and operations
-
-- [Roles are rows, cached under one generation](roles-in-a-database.md)
-- [A grant is for a database, not for its name](a-grant-is-for-one-database.md)
-- [Rights outlast an outage of the roles](rights-outlast-an-outage.md)
-- [The front door: strangers, dismissed roles and stored limits](the-front-door.md)
-- [An account for every statement](an-account-for-every-statement.md)
-- [Sharing a node among tenants](sharing-a-node.md)
-- [Attacking the limits, and counting what a session keeps](attacking-the-limits.md)
-- [One line for each tenant, and memory charged to whoever keeps it](one-line-for-each-tenant.md)
-- [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md)
-- [One deadline for a request, and one check for a link](one-deadline.md). It replaces [a bounded life for every request](overdue-requests.md)
-- [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md)
-- [Watching a cluster, and restarting it in turn](watching-and-restarting.md)
-- [`verify` and `export` write nothing to the bucket](verify-and-export.md)
-- [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md)
-
-## Testing
-
-- [Every bug that the fault tests found](bugs-found.md)
-- [A checker that knows only what clients saw](history-checker.md)
-- [Simulating the real node](simulation.md)
-- [Deliberate mistakes, and corrected tests reviewed](testing-the-tests.md)
-- [The mistakes live in a patched copy, not in the code that ships](mistakes-as-edits.md)
-- [Faults on real processes](chaos.md)
-- [Tests that passed by luck](tests-that-passed-by-luck.md)
-- [Fuzzing peers and objects through real nodes](fuzzing-peers-and-objects.md)
-- [A check of every promise, written from the documents alone](independent-check.md)
-- [The promises checked again, and service timed while a fault lasts](the-audit-after-the-new-protocol.md)
-
-## Measuring
-
-- [The local bucket, and local clusters](local-bucket.md)
-- [A bucket that is finite](finite-bucket.md)
-- [A load generator that is cheap, honest, and checks every answer](load-generator.md)
-- [Setting PostgreSQL up as a fair rival](postgres-as-a-rival.md)
-- [Benchmarks of earlier builds](earlier-benchmarks.md)
-
-## Bugs at the edges
-
-How the fixes were checked, and what they cost:
-
-- [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md)
-- [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md)
-- [A second reading of the fixes for `BETWEEN`, ordered aggregates and numbers that name a merchant](second-reading-three-slips.md)
-- [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md)
-- [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md)
-- [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md)
-- [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md)
-- [A second reading of moved tables, seats, guests and the timed tests](second-reading-moves-and-timed-tests.md)
-- [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md)
-- [A second reading of the fixes to names](second-reading-names.md)
-- [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md)
-- [A second reading of the fixes for sessions](second-reading-sessions.md)
-- [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md)
-- [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md)
-- [A second reading of the last changes after format 11](second-reading-the-last-test-changes.md)
-- [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md)
-- [A second reading of the translator's fixes](second-reading-the-translator.md)
-- [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md)
-- [A second reading of every old test that was changed, and of the promises](second-reading-every-changed-test.md)
-- [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md)
-- [The check after the fixes at the edges](the-check-after-the-edge-fixes.md)
-- [The check after the harder fixes](the-check-after-the-harder-fixes.md)
-- [The check after format 11](the-check-after-format-11.md)
-- [The last check](the-last-check.md)
-- [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md)
-
-One entry for each bug: how it showed, its cause, the fix and its test.
-
-- [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md)
-- [A bulk load outgrew a small node](bug-a-bulk-load-outgrew-a-small-node.md)
-- [A catalog query for one merchant quietly read another's, and found nothing](bug-a-catalog-filter-read-the-wrong-merchant.md)
-- [A change of type ran USING twice, and checked constraints half way](bug-a-change-of-type-ran-using-twice.md)
-- [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md)
-- [A key that was computed from constants lost its index](bug-a-computed-key-lost-its-index.md)
-- [A pooled connection went on reading the merchant that a catalog query had named](bug-a-connection-stuck-to-a-catalog.md)
-- [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md)
-- [A voter that had lost the bucket stalled bystanders twice](bug-a-cut-off-voter-was-waited-for-twice.md)
-- [One damaged database stopped every writer on its node, and could not be dropped](bug-a-damaged-database-stops-the-others.md)
-- [Clients that waited for a damaged decision heard only "run it again"](bug-a-damaged-decision-is-not-named.md)
-- [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md)
-- [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md)
-- [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md)
-- [A deferrable arbiter failed rows that never got to it](bug-a-deferrable-arbiter-failed-too-early.md)
-- [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md)
-- [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md)
-- [From `postgres`, asyncpg's lookup of an array's type was refused](bug-a-drivers-lookup-of-types-was-refused.md)
-- [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md)
-- [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md)
-- [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md)
-- [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md)
-- [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md)
-- [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md)
-- [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md)
-- [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md)
-- [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md)
-- [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md)
-- [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md)
-- [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md)
-- [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md)
-- [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md)
-- [An endless recursion under LIMIT never ended inside IN](bug-a-limited-recursion-under-in-never-ended.md)
-- [A constant array of any length became a list](bug-a-long-constant-array-became-a-list.md)
-- [Losing one of a log's last batches, or a term's last decision, halved a payment with no error](bug-a-lost-last-object-halved-a-payment.md)
-- [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md)
-- [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md)
-- [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md)
-- [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md)
-- [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md)
-- [One lost object silently undid commits, though another showed the loss](bug-a-lost-object-gives-old-rows.md)
-- [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md)
-- [A name that the scanner missed was found in the wrong merchant](bug-a-missed-name-hit-another-merchant.md)
-- [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md)
-- [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md)
-- [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md)
-- [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md)
-- [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md)
-- [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md)
-- [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md)
-- [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md)
-- [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md)
-- [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md)
-- [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md)
-- [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md)
-- [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md)
-- [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md)
-- [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md)
-- [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md)
-- [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md)
-- [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md)
-- [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md)
-- [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md)
-- [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md)
-- [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md)
-- [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md)
-- [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md)
-- [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md)
-- [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md)
-- [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md)
-- [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md)
-- [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md)
-- [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md)
-- [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md)
-- [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md)
-- [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md)
-- [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md)
-- [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md)
-- [A view with `LIMIT ALL` could not be shown](bug-a-view-with-limit-all-could-not-be-shown.md)
-- [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md)
-- [Erased bytes stayed behind a long value, or came back with a late PUT](bug-erased-bytes-came-back.md)
-- [An index could depend on the time zone](bug-an-index-depended-on-the-time-zone.md)
-- [An oid was looked up in another merchant's catalog](bug-an-oid-was-read-in-another-merchant.md)
-- [Nobody removed a dead node's mark](bug-nobody-removed-a-dead-nodes-mark.md)
-- [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md)
-- [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md)
-- [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md)
-- [An orphan that a replica had stored was updated unchecked](bug-an-unchecked-orphan-was-updated.md)
-- [A collation ordered a cell that it could not read](bug-an-unreadable-cell-was-put-in-order.md)
-- [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md)
-- [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md)
-- [A statement's own cascade deleted the row that it had written, and orphans committed](bug-cascade-deleted-a-row-of-its-own-statement.md)
-- [Cold transactions together held any amount of pages](bug-cold-transactions-hold-too-much.md)
-- [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md)
-- [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md)
-- [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md)
-- [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md)
-- [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md)
-- [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md)
-- [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md)
-- [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md)
-- [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md)
-- [Expiry deleted pages that an acknowledged copy had pinned](bug-expiry-deletes-pinned-pages.md)
-- [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md)
-- [Four lost objects stopped every backup](bug-four-lost-objects-stop-every-backup.md)
-- [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md)
-- [After minutes without a listing, healthy nodes gave each other up](bug-heartbeats-wrapped-while-nobody-listed.md)
-- [`export` and `verify` read a killed backup half installed](bug-killed-backup-read-half-installed.md)
-- [The larger side of a healed split refused every client](bug-larger-side-stays-cordoned.md)
-- [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md)
-- [An advisory lock stayed with a session that could never release it](bug-lock-is-held-for-ever.md)
-- [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md)
-- [A login with `as_of=now` read 1970](bug-login-as-of-now-read-1970.md)
-- [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md)
-- [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md)
-- [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md)
-- [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md)
-- [A node whose large uploads were lost kept its database out for minutes](bug-lost-large-uploads-keep-a-database-out.md)
-- [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md)
-- [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md)
-- [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md)
-- [A transaction that made a sequence and drew from it conflicted with every other definition](bug-new-sequence-conflicts-with-any-definition.md)
-- [After every node had restarted, a moment from now() could hold a later write](bug-now-holds-a-write-after-a-restart.md)
-- [`SELECT now()` named a moment that lacked acknowledged commits](bug-now-lacked-acknowledged-commits.md)
-- [`SELECT now()` overlooked a node that had just joined](bug-now-overlooked-a-new-node.md)
-- [One batch of a log kept its databases out for much of a squeeze](bug-one-batch-outlasted-a-squeeze.md)
-- [One large write in the log kept small ones out](bug-one-large-write-kept-small-ones-out.md)
-- [One node behind a firewall, or with a racing clock, fenced all the others](bug-one-node-fences-all-the-others.md)
-- [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md)
-- [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md)
-- [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md)
-- [Any session could read and change another's temporary tables](bug-others-temporary-tables.md)
-- [Our own dumps did not restore](bug-our-own-dumps-did-not-restore.md)
-- [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md)
-- [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md)
-- [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md)
-- [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md)
-- [A sequence's past changed when its database changed owner](bug-past-of-a-sequence-changes.md)
-- [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md)
-- [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md)
-- [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md)
-- [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md)
-- [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md)
-- [Reading a dead node's long log crowded everything else off a narrow link](bug-reading-a-long-log-crowds-a-narrow-link.md)
-- [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md)
-- [After an outage, lost uploads took turns to probe](bug-lost-uploads-took-turns-to-probe.md)
-- [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md)
-- [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md)
-- [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md)
-- [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md)
-- [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md)
-- [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md)
-- [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md)
-- [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md)
-- [A key that we had not written could kill every node](bug-stray-keys-stop-nodes.md)
-- [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md)
-- [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md)
-- [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md)
-- [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md)
-- [The comparisons with PostgreSQL passed requests that differed](bug-the-comparisons-passed-differences.md)
-- [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md)
-- [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md)
-- [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md)
-- [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md)
-- [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md)
-- [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md)
-- [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md)
-- [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md)
-- [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md)
-- [Two tests failed on the fixed build for mistakes of their own](bug-two-tests-misjudged-the-fixes.md)
-- [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md)
-- [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md)
-- [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md)
-- [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md)
-- [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md)
-- [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md)
-- [`verify` passed a copy whose past could not be read](bug-verify-overlooked-a-copys-origin.md)
-- [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md)
-- [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md)
-- [A constant that fails did not stop a write, if it was in a subquery](bug-a-failing-constant-did-not-stop-a-write.md)
-- [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md)
-- [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md)
-- [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md)
-- [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md)
-- [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md)
+| Area | Entry | Status |
+|---|---|---|
+| committing | [An attack on the new core](attacking-the-core.md) | done |
+| sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
+| sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
+| speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
+| speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
+| speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
+| speed | [Runs on separate machines](runs-on-separate-machines.md) | done |
+| speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
+| speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
+| testing | [Bugs found by the fault tests](bugs-found.md) | done |
+| testing | [An independent check](independent-check.md) | done |
+| testing | [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md) | done |
+| testing | [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md) | done |
+| testing | [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md) | done |
+| testing | [A second reading of every old test that was changed, and of the promises](second-reading-every-changed-test.md) | done |
+| testing | [A second reading of the fixes for lost objects and erasure that came with format 11](second-reading-format-11.md) | done |
+| testing | [A second reading of the fixes for stalls, judges and sealed terms](second-reading-liveness.md) | done |
+| testing | [A second reading of purges, and of the fixes for lost objects](second-reading-losses-and-purges.md) | done |
+| testing | [A second reading of moved tables, seats, guests and the timed tests](second-reading-moves-and-timed-tests.md) | done |
+| testing | [A second reading of the fixes to names, and of the stricter comparisons](second-reading-names-and-comparisons.md) | done |
+| testing | [A second reading of the fixes to names](second-reading-names.md) | done |
+| testing | [A second reading of reruns, and of how a node is shared](second-reading-reruns-and-sharing.md) | done |
+| testing | [A second reading of the fixes for sessions](second-reading-sessions.md) | done |
+| testing | [A second reading of the tests for sick nodes and restarts](second-reading-sick-nodes-and-restarts.md) | done |
+| testing | [A second reading of the fixes for lost, damaged and stray objects](second-reading-storage.md) | done |
+| testing | [A second reading of the last changes after format 11](second-reading-the-last-test-changes.md) | done |
+| testing | [A second reading of a replaced story, a seed left open, and three late fixes](second-reading-the-last-two-failures.md) | done |
+| testing | [A second reading of the translator's fixes](second-reading-the-translator.md) | done |
+| testing | [A second reading of the fixes for `BETWEEN`, ordered aggregates and numbers that name a merchant](second-reading-three-slips.md) | done |
+| testing | [A second reading of the fixes for time, narrow links and restarts](second-reading-time-and-restarts.md) | done |
+| testing | [Tests that passed by luck](tests-that-passed-by-luck.md) | done |
+| testing | [The audit, after the protocol changed](the-audit-after-the-new-protocol.md) | done |
+| testing | [The check after format 11](the-check-after-format-11.md) | done |
+| testing | [The check after the fixes at the edges](the-check-after-the-edge-fixes.md) | done |
+| testing | [The check after the harder fixes](the-check-after-the-harder-fixes.md) | done |
+| testing | [The last check](the-last-check.md) | done |

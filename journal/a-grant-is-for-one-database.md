@@ -1,5 +1,7 @@
 # A grant is for a database, not for its name
 
+Kind: decision. Area: security. Status: current.
+
 **Problem.** An outside review dropped a database, waited, and gave its name to another merchant. A request of the first merchant's that
 had begun earlier read and zeroed the new one's balance 68 s after the DROP, and an open transaction committed an INSERT there. Rights were
 checked once for each request, on the client's node, against a name. We had told operators to wait 4 s, which is how old a node's copy of the

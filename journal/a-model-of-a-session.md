@@ -1,5 +1,7 @@
 # A session never reads a message twice after a commit, and is held to a model
 
+Kind: decision. Area: sessions. Status: current.
+
 **Problem.** A payment was applied twice. The client sent `INSERT ...; BEGIN`, two UPDATEs and `COMMIT` as three queries, and
 the reply to the record's PUT was lost. A session that [runs ahead](sessions-run-ahead.md) reports an error on the first
 statement and reads on from there, as PostgreSQL would. That dropped the BEGIN, so the UPDATEs ran again, by themselves.

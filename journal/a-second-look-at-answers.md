@@ -1,5 +1,7 @@
 # A second look at SQL answers
 
+Kind: check. Area: sql. Status: done.
+
 ## The problem
 
 After [the first pass](checks-that-postgres-makes.md), PostgreSQL's regression scripts still showed 61 different answers. They were

@@ -1,5 +1,7 @@
 # A second look at connections, sequences and types
 
+Kind: check. Area: sessions. Status: done.
+
 The fixes to [sessions](a-model-of-a-session.md), [types](statements-keep-their-types.md), [proofs](proven-answers.md) and
 [sequences](sequences-outside-transactions.md) were read again, with the aim of breaking them. [The bugs](bugs-found.md#in-the-mending-of-those)
 lay where two fixes met. Counts are measured, as `cargo run -p sim -- --story NAME --seeds 0..40`, and times on a busy machine.

@@ -1,5 +1,7 @@
 # What the core could lose, and what it could not
 
+Kind: decision. Area: ownership. Status: current.
+
 ## The problem
 
 With the general rules in place ([peers judge a node by its work](judged-by-its-work.md), [no wait stretches](two-windows.md), [one deadline](one-deadline.md)), we expected

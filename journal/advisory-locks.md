@@ -1,5 +1,7 @@
 # Advisory locks
 
+Kind: decision. Area: sessions. Status: current.
+
 ## The problem
 
 Migration tools (Rails, Flyway, Prisma, golang-migrate) take `pg_advisory_lock` so that two deployments do not migrate at once, and

@@ -1,5 +1,7 @@
 # An account for every statement
 
+Kind: decision. Area: security. Status: current.
+
 ## The problem
 
 Any login could kill or freeze a node with a few hundred bytes of SQL (issue 13). One `LIKE` ran for minutes beyond any

@@ -1,5 +1,7 @@
 # An attack on the new core
 
+Kind: check. Area: committing. Status: done.
+
 The log that acknowledges out of order, joint snapshots without locks, leased reads, the predicted takeover and the decision log were all built within days. Someone who had
 written none of it then read it in order to break it. Those five held. Three faults around them kept a database, or a kind of payment, out for as long as they lasted,
 and one race between threads was closed unseen. The one bug that lost data was in the newest code, which builds a large index by spilling. It runs only on a thread that may block,

@@ -1,5 +1,7 @@
 # Attacking the limits
 
+Kind: decision. Area: security. Status: current.
+
 Once [the account](an-account-for-every-statement.md) and [the sharing of a node](sharing-a-node.md) were built, we read them in order to break
 them. Every figure is from one run against real processes with `--memory 512MiB` and one serving thread, on a machine with more work than cores.
 

@@ -1,5 +1,7 @@
 # Bad luck is not congestion
 
+Kind: decision. Area: bucket. Status: current.
+
 ## The problem
 
 The long storm failed in about three seeds of 50,000: a client waited 20 s. No answer was wrong. In each, the bucket lost, delayed or refused a large share of requests at random.

@@ -1,5 +1,7 @@
 # A batch reserves its sequence values at once, and each statement has its own timeout
 
+Kind: decision. Area: committing. Status: current.
+
 ## Sequence values
 
 **Problem.** Inside a transaction a statement that calls `nextval` stops, has its values reserved, and runs again. Statements that arrive together run

@@ -1,5 +1,7 @@
 # When the busy rows exceed memory
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 The customer's month-end begins cold, over data that no memory holds. Our stand-in is 400 databases of 20 million customers, about 11 GB, on 8 nodes of 256 MiB. From 20 s on, 30,000 tx/s should hold each kind's

@@ -1,5 +1,7 @@
 # A backup that had lost an object was served wrongly, or spoiled by the next
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** The test that loses each object in turn had never been given a backup's target, `cluster/key` or `cluster/format`. When it was:
 
 | Lost | What happened | Fix |

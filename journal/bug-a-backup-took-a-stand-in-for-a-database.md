@@ -1,5 +1,7 @@
 # A backup replaced its last good copy of a damaged database with an empty stand-in
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** A database was backed up, and then damaged. Someone sent `DROP DATABASE`, which failed. The next backup reported success, and a node on it refused that database with XX001.
 Its last good copy was gone, though a backup promises to fail rather than give that up.
 

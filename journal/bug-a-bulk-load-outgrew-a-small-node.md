@@ -1,5 +1,7 @@
 # A bulk load outgrew a small node
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** We promise that a node stays within `--memory` and a quarter. Four COPYs at once took one of 256 MiB to 406.
 
 **The causes.** We compared resident memory with the node's ledger under nine kinds of load.

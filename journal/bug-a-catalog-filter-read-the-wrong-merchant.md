@@ -1,5 +1,7 @@
 # A catalog query for one merchant quietly read another's, and found nothing
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** From `postgres`, `table_schema LIKE 'mill'`, `nspname = ANY($1)`, `table_schema::text = 'mill'` and `sequence_schema = 'mill'` gave no rows,
 and so did `\dt m*.*`. A tool would conclude that the merchant lacks the table.
 

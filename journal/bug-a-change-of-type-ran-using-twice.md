@@ -1,5 +1,7 @@
 # A change of type ran USING twice, and checked constraints half way
 
+Kind: bug. Area: sql. Status: fixed.
+
 Invoice numbers from `USING nextval(...)` began at 3, because a NOT NULL column was scanned for NULLs first. Columns that a `CHECK` or a
 foreign key ties together could not be converted, because each change was made and checked alone.
 

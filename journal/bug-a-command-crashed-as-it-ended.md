@@ -1,5 +1,7 @@
 # A command could crash as it ended
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** In the check of the promises, one command in about 1,500 did its work and then died of SIGSEGV. A node that had drained could do the same.
 
 **The cause.** The fault was in `pthread_detach`, which reads a thread's descriptor after it has let the thread go. On exit we told the runtime's threads to stop, and detached them.

@@ -1,5 +1,7 @@
 # A comparison of rows guarded a failing constant, and a column of a `WITH` did not
 
+Kind: bug. Area: sql. Status: open.
+
 **How it showed.** `UPDATE bills SET id = CASE WHEN (0, 1) > (0, 1) THEN 1 / 0 ELSE 2 END` went ahead, where PostgreSQL fails. The other way round,
 `WITH p AS (SELECT 0 AS d) UPDATE ... CASE WHEN d <> 0 THEN 1 / 0 END` got 0A000, where PostgreSQL goes ahead. We crossed some 230 guards with five places, and 26 kinds of `WITH` with three,
 and compared each with PostgreSQL 15. Of the first 1,320 statements, 56 were writes that went ahead only here, and 88 failed only here.

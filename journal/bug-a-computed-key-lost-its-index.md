@@ -1,5 +1,7 @@
 # A key that was computed from constants lost its index
 
+Kind: bug. Area: sql. Status: fixed.
+
 `WHERE active AND ref = lower(coalesce($1, ''))` read the whole table, and so did `ref = 'x' || (SELECT ...)`. Both had used the index on
 `ref` until [conditions were kept behind their guards](bug-values-that-no-row-needs-failed.md).
 

@@ -1,5 +1,7 @@
 # A pooled connection went on reading the merchant that a catalog query had named
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** After one query with `nspname = 'shop'`, a table called `pg_charges`, or a function beside `pg_typeof`, was read from `shop`
 whatever the path said, even after DISCARD ALL. `pg_dump -n shop postgres` succeeded with an incomplete dump.
 

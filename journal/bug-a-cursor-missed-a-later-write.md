@@ -1,5 +1,7 @@
 # A cursor gave rows that a later write had changed
 
+Kind: bug. Area: sessions. Status: fixed.
+
 A cursor's rows are made at `DECLARE`. PostgreSQL makes them at `FETCH`, so there a `VOLATILE` function sees what the transaction has
 written meanwhile, and `FOR UPDATE` skips the rows that it has changed.
 

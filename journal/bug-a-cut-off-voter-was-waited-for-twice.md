@@ -1,5 +1,7 @@
 # A voter that had lost the bucket stalled bystanders twice
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** `the_sequencer_is_cut_from_the_bucket`, seed 8: payments that touched none of that node's databases stalled for 1.26 s, of 1 allowed. One seed in 64 did, and none on a89d946.
 
 **The cause.** [The longer deadline for slow voters](bug-payments-miss-their-deadline-beside-a-slow-node.md). The node's first refusal marked it as slow. A payment that had just got its lock

@@ -1,5 +1,7 @@
 # A damaged batch or segment of a dead node kept all its databases out
 
+Kind: bug. Area: ownership. Status: open.
+
 **Cause.** Only that object said whose commits it held, so any database might have had one there.
 
 **Fix, in part.** Another object now says so too. Each batch names the databases of the one before it, and a truncation point has one bit for each database and segment. Recovery goes past an object that it cannot read

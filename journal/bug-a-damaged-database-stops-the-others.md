@@ -1,5 +1,7 @@
 # One damaged database stopped every writer on its node, and could not be dropped
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** A database whose snapshots could not read a page went on taking writes. Its changes filled the node's memory for changes that await a snapshot, and from then on
 every writer on the node got 40001, even after a restart. And a database that could not be opened could not be dropped either, so no backup could be made.
 

@@ -1,5 +1,7 @@
 # Clients that waited for a damaged decision heard only "run it again"
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** A node died just after a payment, whose decision was then damaged. None of its databases opened, and only one of them in every 10 s was told why.
 
 **Cause.** Each attempt to recover the log first waited 10 s for the decision, and those who waited for a failed attempt each made their own, in turn.

@@ -1,5 +1,7 @@
 # A rerun on a node that could not hear stalled a healthy database for 3 s
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** Once [`chaos` was held to its bars](tests-as-strict-as-the-promises.md), a one-way cut stalled a healthy owner's database for 2.2 s, of 2 allowed.
 The story that we then wrote, from reading, gives 3.1 to 3.3 s. We did not trace the first case beyond its times, which fit.
 

@@ -1,5 +1,7 @@
 # A tenant that had given its memory back could still lose its sessions
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** By reading. A pool that is overdrawn [recalls what its largest tenant holds](bug-a-dozen-tenants-took-a-pool.md). If that tenant's large result was read, and the pool stayed overdrawn by others,
 a few prepared statements were enough for it to remain the debtor. Its role then lost every session on the node, which freed next to nothing.
 

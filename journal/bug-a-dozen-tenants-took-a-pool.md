@@ -1,5 +1,7 @@
 # A dozen tenants could take a whole pool of memory
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** Two tenants took seven eighths of a pool, and ten more the eighth that is kept for the modest. Everyone else then got 53200 for anything that is counted.
 
 **Cause.** Only idle transactions ever gave memory back. No rule for granting can mend that: whoever comes first would have to be refused on an empty node.

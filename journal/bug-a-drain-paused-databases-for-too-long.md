@@ -1,5 +1,7 @@
 # A drain paused databases for over 2 s
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** A node that left on busy processors paused a database for 2.3 s. In the simulator, one with a hundred databases and a bucket of 300 requests a second paused them for 3.5 s.
 
 **The cause.** It stopped serving 128 databases at once, and their handovers then queued behind each other.

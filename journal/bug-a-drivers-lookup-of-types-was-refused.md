@@ -1,5 +1,7 @@
 # From `postgres`, asyncpg's lookup of an array's type was refused
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** The test of asyncpg got 0A000 for a parameter of type `bigint[]`.
 
 **The cause.** The [fix for catalog filters](bug-a-catalog-filter-read-the-wrong-merchant.md) refuses a query whose subquery hands a schema's name on, unless something says which database is meant.

@@ -1,5 +1,7 @@
 # A drop that is sent whole can conflict with a cluster's first role
 
+Kind: bug. Area: security. Status: open.
+
 This bug is open.
 
 **How it showed.** In `audit/run.py --bystanders --seed 96006`, before any fault, a transaction that dropped a database got 40001: `database "pg_access" was created meanwhile`. Nothing of it was kept.

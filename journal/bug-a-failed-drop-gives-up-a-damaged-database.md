@@ -1,5 +1,7 @@
 # A drop that could never commit gave up a damaged database, and its objects went at once
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** `DROP DATABASE shop; DROP ROLE nobody` failed, as it should. But `shop`, which lacked one object that could have been restored, had been given up.
 Within a round of expiry all its pages were deleted, whatever the retention.
 

@@ -1,5 +1,7 @@
 # A constant that fails did not stop a write, if it was in a subquery
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `DELETE FROM bills WHERE id NOT IN (SELECT id + 1 / 0 FROM holds)` emptied `bills` when `holds` was empty. PostgreSQL fails while it plans. The same went for a constant behind any test that
 was not a plain comparison, in a statement with a NULL parameter, in `CREATE TABLE AS`, and in an index, a check, a generated column or a `USING`.
 

@@ -1,5 +1,7 @@
 # A subquery gave a row although its HAVING was false
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `WITH w AS (TABLE f), alarm AS (SELECT 'many' FROM w HAVING count(*) > 100) SELECT ... WHERE EXISTS (SELECT FROM alarm)` found the alarm among three rows.
 It came in with [the leaving out of unread outputs](bug-values-that-no-row-needs-failed.md).
 

@@ -1,5 +1,7 @@
 # The storms' limit fell from 30 s to 20 when one of two faults ended
 
+Kind: bug. Area: testing. Status: fixed.
+
 **How it showed.** Seeds 7024808 and 7059450 of `storm` on a89d946. In each, two nodes had failed at once, one of them had come back, and a client had waited for 20 s.
 
 **Cause.** In the second, [the judge was slow](bug-errors-kept-a-judge-from-its-verdict.md), which is mended. But the check was wrong too. The promise is 30 s when two nodes fail at once,

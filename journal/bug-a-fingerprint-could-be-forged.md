@@ -1,5 +1,7 @@
 # A merchant could search for a schema with another's fingerprint
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** By reading. Nobody has made such a pair: it takes some 2^32 hashes for two schemas of one's own, and up to 2^64 to match another merchant's.
 
 **Cause.** Databases share a SQLite connection and its catalog if their fingerprints are equal, and a fingerprint was 64 bits of a hash that anyone could compute.

@@ -1,5 +1,7 @@
 # A forged number from a peer overflowed
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** `mutated_messages` runs ten seeds. Of its first 400, five panicked with "attempt to add with overflow". So any change to the peers' messages had about one chance in eight of failing `./test`.
 
 **The cause.** Two numbers from a peer were added to unchecked: the oid of a column's type (`sql/src/oids.rs`), and how many statements an overlay holds (`node/src/txn/overlay.rs`).

@@ -1,5 +1,7 @@
 # A gateway waits for a database's last owner
 
+Kind: bug. Area: ownership. Status: open.
+
 **Open.**
 
 **How it showed.** One partition in thirteen [stalled a healthy owner's database for 3.1 s](tests-as-strict-as-the-promises.md), where we promise 2. It came about when the last fault's victim took its databases back.

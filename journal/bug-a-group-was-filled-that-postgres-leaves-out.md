@@ -1,5 +1,7 @@
 # A pattern's group was filled where PostgreSQL leaves it out, or from another round
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `regexp_match('INV-12', '(?:INV|INV-)(-)?\d+')` gave `{-}`, and PostgreSQL `{NULL}`. `(a|ab|b)*` and `(b|)+` kept another round, and `a(b){0}` had no group.
 
 **Cause.** We refused a match if a group could begin or end later. But in PostgreSQL's match that group may take no part, and then there is nothing to compare. And a group

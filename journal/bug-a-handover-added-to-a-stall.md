@@ -1,5 +1,7 @@
 # A node that failed amid a handover stalled bystanders for up to 3.4 s
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** A node left just as the sequencer was paused. Payments that touched none of the sequencer's databases stalled for 1.1 to 3.4 s, of 1 allowed.
 
 **The causes, and their fixes.**

@@ -1,5 +1,7 @@
 # A database was stopped for a move while the link was full
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** Fifty seconds after a restart of every node, the second busiest database refused everything for 6.5 s. The load was 23 s behind by then, so each
 payment that it refused was given up, and that payment's other database counted as out for up to 55 s.
 

@@ -1,5 +1,7 @@
 # A hung cache disk kept a node from starting
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** The check of the promises put a pipe in place of a file in a node's cache folder. The node never started, and logged nothing. We promise that a hung cache costs only time.
 
 **The cause.** The cache's own files are opened on a thread that nobody waits for. But `node-id`, which lies beside them, was read and written on the way to starting, with no time limit.

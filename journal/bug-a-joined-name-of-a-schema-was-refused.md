@@ -1,5 +1,7 @@
 # From `postgres`, a catalog query was refused for joining a schema's name to a table's
 
+Kind: bug. Area: sql. Status: open.
+
 **How it showed.** `WHERE to_regclass(schemaname || '.' || tablename) IS NOT NULL` got 0A000, and so did the usual query of tables' sizes, whose subquery builds such names. Both had been answered before
 [catalog filters were made strict](bug-a-catalog-filter-read-the-wrong-merchant.md).
 

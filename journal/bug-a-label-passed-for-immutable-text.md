@@ -1,5 +1,7 @@
 # An index or a generated column could hold an enum's label as text
 
+Kind: bug. Area: sql. Status: fixed.
+
 PostgreSQL gives 42P17 for `e::text` there, since a label can be renamed. We accepted it, and so made dumps that it would not restore.
 
 The cast changes no cell, and passed for immutable. In a definition it now counts as stable, except inside a function, since an `IMMUTABLE`

@@ -1,5 +1,7 @@
 # An enum's new label could be used before it was committed
 
+Kind: bug. Area: sql. Status: fixed.
+
 `ALTER TYPE ... ADD VALUE 'sent'; INSERT ... 'sent'` in one transaction stored the row, where PostgreSQL gives 55P04. A migration that passed here failed there.
 
 Nothing told a new label from an old one. The catalog now lists those that the open transaction has added, and reading one as a value is 55P04. The commit

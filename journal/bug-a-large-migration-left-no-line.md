@@ -1,5 +1,7 @@
 # `migrate` could build a large index and leave no line in the ledger
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** A file that is too large for an ordinary transaction is claimed by marking the line of its first failure as applied. If a run with another folder applied a file in between,
 it deleted that line. The index was then built with no record, out of order, and a later run could build it again.
 

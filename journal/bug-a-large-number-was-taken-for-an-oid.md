@@ -1,5 +1,7 @@
 # A large number in a catalog query led it to the last statement's merchant
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** With `search_path = shop`, after a statement on `mill.t`, `SELECT ... FROM pg_sequences WHERE max_value = 2147483647` listed the sequences of `mill`.
 
 **Cause.** A query by oid follows the statement before it, and any number large enough passed for an oid unless it was a bound. Even `>=`, `<=` and `!=` were missed, since the scanner

@@ -1,5 +1,7 @@
 # A heartbeat that lands late prolongs a dead node's lease
 
+Kind: bug. Area: failover. Status: open.
+
 This bug is open.
 
 **How it showed.** In seeds 2003091 and 2081583 of `storm`, one of two nodes vanished, and its databases were out for over 30 s. No commit was lost.

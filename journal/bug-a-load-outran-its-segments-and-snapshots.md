@@ -1,5 +1,7 @@
 # On a narrow link, a load outran its segments and snapshots
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** `storm_on_a_finite_bucket` failed in seeds 1445, 20178, 20747 and 22563. In each, a node was shut down amid writes of 32 kB, on a link of 1 or 2 MB/s. It could not hand its database over in 25 s, and left
 megabytes of log. In 22563 a small database then refused its writes for 2 s on the node that had replayed them. That node's log was idle, so we take it that its memory for changes was full.
 

@@ -1,5 +1,7 @@
 # A log on a slow server kept its databases out
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** With 11 s added to every request for one node's log, whoever sent it, that node's databases were out for as long as the fault lasted.
 
 **The cause.** A node is replaced only by a peer that does better at the same request, and none did. Replacing it would not have kept promise 5 either: sealing the log takes a listing and one or two

@@ -1,5 +1,7 @@
 # Losing one of a log's last batches, or a term's last decision, halved a payment with no error
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** Two nodes died just after a payment between them, and the bucket lost the batch with one prepare. The payer had paid, and the payee had nothing. If it lost the
 decision instead, a log that had noted the commit kept it, and the other aborted it. Any other commit in a log's last 16 batches could be undone likewise.
 

@@ -1,5 +1,7 @@
 # Losing the newest lease or retention record brought back the one before
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** The bucket lost a database's newest lease while its witness was behind, and that epoch's commits were undone with no error. If it lost the newest retention record,
 the earlier period counted again, and history could expire by it. If that record was damaged, no database could be created.
 

@@ -1,5 +1,7 @@
 # Dropping a damaged template destroyed its sound copies
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** The bucket lost a template's manifest, which a copy had pinned. The copy had a manifest of its own, and was sound. The template could not be opened,
 so it was dropped. Its pages then expired, and the copy could no longer be read. A template that lost an older, pinned manifest would have done the same with no drop.
 

@@ -1,5 +1,7 @@
 # One lost object silently undid commits, though another showed the loss
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** The bucket lost one object of a stopped cluster: a database's newest manifest or newest lease, a truncation point, a batch (even an empty one),
 or a retention record. New nodes then served old rows, or no database, and `verify` often passed. A decision that was cut to 18 bytes passed for a seal.
 

@@ -1,5 +1,7 @@
 # Four coincidences let one lost object halve a payment
 
+Kind: bug. Area: committing. Status: open.
+
 **How it showed.** [Format 10](bug-a-lost-last-object-halved-a-payment.md) made objects speak of each other, and admitted four ways in which a loss still left one side of a payment, with no error.
 In each, some object or some living node knew better, or could have been made to.
 

@@ -1,5 +1,7 @@
 # A lost upload was not repeated for 19 s, though the link had become wide again
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** In `storm_on_a_finite_bucket` seed 1316, no bulk writer committed in the ten seconds after a squeeze.
 
 **The cause.** The reply to an upload of 528 kB was lost. Copies of a transfer back off to 10 and 20 s, so as to spare a narrow link, and only a prompt transfer ends that. Two copies of other transfers had gone

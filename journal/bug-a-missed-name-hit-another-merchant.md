@@ -1,5 +1,7 @@
 # A name that the scanner missed was found in the wrong merchant
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** With `search_path = shop`, `UPDATE mill.balances SET cents = fee(1000)` used the function of `mill`. So it went with types,
 sequences, names in parameters and in the queries of functions, later entries of DROP, `OWNED BY`, and `mill.public.t` on the connection of another
 merchant. An oid from one catalog, given to `setval`, set the sequence of another database. `ALTER TYPE shop.e SET SCHEMA public` did nothing.

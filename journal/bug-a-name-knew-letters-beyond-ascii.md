@@ -1,5 +1,7 @@
 # `upper` and `ILIKE` on a `name` knew letters beyond ASCII
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `upper('é'::name)` gave `É`, and PostgreSQL gives `é`.
 
 **Cause.** The type has collation `"C"` there, and had the default one here.

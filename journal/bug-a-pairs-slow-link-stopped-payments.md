@@ -1,5 +1,7 @@
 # In a cluster of two, one slow link could stop payments for as long as it lasted
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** The guarantees once made an exception for this. It had been taken out, but no test held the promise there: the simulator excuses both sides of an even split.
 In a new story, neither node committed a payment for 20 s in 22 seeds of 400, all with a round trip of 1.15 to 2.6 s.
 

@@ -1,5 +1,7 @@
 # A payment backed off just as a stall of the bucket ended
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** `connections_are_reset_under_a_chain` took up to 549 ms, of 500 allowed, in 4 of 2,000 runs.
 
 **The cause.** A payment that had been refused again and again for the stall had reached its longest pause between tries. When the term was sealed at last and it was aborted, it paused for that long once more.

@@ -1,5 +1,7 @@
 # A prompt node would not wait for slow voters that nobody would replace
 
+Kind: bug. Area: committing. Status: open.
+
 **How it showed.** In seed 1126 of `storm_of_sick_nodes`, four of seven nodes had 1.9 s added to each request to the bucket. A payment between two
 databases was refused with 40001 for 30 s.
 

@@ -1,5 +1,7 @@
 # A purge published a snapshot after the one that a handover's lease named
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** A node shut down in the middle of a [purge](bug-an-erased-merchant-stays.md). The next lease named snapshot 5 of its epoch, and the bucket had a snapshot 6.
 
 **Why that matters.** A successor lists the leases and the snapshots at once, and takes a listing that shows the lease's snapshot for a fresh one. So it could stand on snapshot 5, while an

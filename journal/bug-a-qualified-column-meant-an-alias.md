@@ -1,5 +1,7 @@
 # A column with a schema was read from an alias, so a DELETE of one row deleted all
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** In `DELETE FROM shop.orders WHERE EXISTS (SELECT 1 FROM shop.cancelled orders WHERE orders.id = shop.orders.id)` both sides meant
 the alias.
 

@@ -1,5 +1,7 @@
 # A racing clock is believed when the bucket's clock leaps
 
+Kind: bug. Area: failover. Status: open.
+
 **This is open.**
 
 **How it shows.** One node of three has a clock that runs 4.5 times too fast, and a link with 35 ms of lag. The bucket's clock, which had stood still, then leaps 43 s. That node replaced both of its healthy peers in 7 runs of 7,

@@ -1,5 +1,7 @@
 # A role that may read a database could not dump it
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** `pg_dump` failed with 42501, and so did a query with `(update IS TRUE)`.
 
 **Cause.** The scanner called every LOCK a write, and took a column called `update` for a statement.

@@ -1,5 +1,7 @@
 # A role that may only read took the turns of a merchant's writers
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** Twenty such sessions, which began their transactions with the same statement as the merchant, cut its commits from 208 to 8 in 15 s.
 
 **The cause.** After a conflict, transactions that begin with that statement take turns of half a second. A reader queued for them too.

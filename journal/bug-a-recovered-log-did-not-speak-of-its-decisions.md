@@ -1,5 +1,7 @@
 # A log's recovery kept a commit without saying that its decision was stored
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** Seed 548 of `the_bucket_loses_one_object` halved a payment with no error. One voter died, and its log was recovered. The other died before its log had heard of the commit, and the bucket
 lost the term's last decision.
 

@@ -1,5 +1,7 @@
 # A transaction that ran again waited behind the writers that were waiting for it
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** A merchant had 600 connections writing one row through a node of two threads, and one more sent whole transactions that had to run again. In 12 s, 579 plain writes and 4 of those 10 transactions
 got 40001, and the platform's writes to that database waited for 2.4 s. Without the one connection nothing was refused.
 

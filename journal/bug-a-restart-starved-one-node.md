@@ -1,5 +1,7 @@
 # After a restart of every node, one node's takeovers starved
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **This was only part of the cure.** [A later entry](bug-a-restart-waited-twice.md) has the rest, and the figures at full size.
 
 **How it showed.** `scale restart` kept databases out for 52 s in the round `twice`, and for 112 s in `slow`. Every figure below is from one run at a tenth of that size,

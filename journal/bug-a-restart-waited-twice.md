@@ -1,5 +1,7 @@
 # After a restart of every node, refused transactions waited twice
 
+Kind: bug. Area: ownership. Status: open.
+
 **This is only partly fixed.** At the full size of `scale restart`, the longest outage fell from 22 s to 13 with empty disks, from 52 to 36 in `twice`, and from 112 to 62 in `slow`. That is [one run](runs-at-scale.md#restarting-every-node).
 
 **Where the time goes.** A temporary line logged every request to the bucket, every takeover and every try that failed. No database waits long for its own takeover: most take under 2 s. It waits in the load's queue for a

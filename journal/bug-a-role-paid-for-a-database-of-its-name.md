@@ -1,5 +1,7 @@
 # A role paid for the platform's work on a database of its name
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** The platform kept much memory in sessions on the database `m`, and others overdrew the pool. The role `m`, which held nothing, lost all its sessions on that node.
 
 **The cause.** A tenant is known by its name, which is a role's, or a database's for the platform. Merchants' roles are often named after their databases, so the two shared memory, threads and turns.

@@ -1,5 +1,7 @@
 # A sealed term stopped large payments for good
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** The sequencer was 280 ms slow for 5 s. Afterwards every payment of 100 KB that it coordinated got 40001, until some small payment came by.
 While it stayed slow, it began term after term, and its peers sealed each: ten in 11 s, in one storm.
 

@@ -1,5 +1,7 @@
 # A search path of `shop--eu` paid `shop`
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** So did `shop;eu`, through `set_config` or at login, and `nextval` of `numbers--eu` drew from `numbers`. `SET search_path = local`
 reset the path, and `$user` was passed over.
 

@@ -1,5 +1,7 @@
 # Setting the search path to NULL succeeded, and kept the last merchant
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** `SELECT set_config('search_path', NULL, false)` gave NULL and changed nothing, where PostgreSQL resets the path. A pool whose driver writes
 values into the text would then pay the merchant of the request before.
 

@@ -1,5 +1,7 @@
 # A sequence that was read as a table missed what others had drawn
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** In a transaction, `last_value` stayed as it was at the snapshot, and others' draws then made COMMIT conflict. Outside one, it missed
 a value that had been given out in the last round trip.
 

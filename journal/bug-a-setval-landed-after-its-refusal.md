@@ -1,5 +1,7 @@
 # A `setval` could take effect after its 40001
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** While the bucket was silent, `BEGIN; SELECT setval('s', 100); ROLLBACK` got 40001, and the sequence later stood at 100.
 
 **The cause.** Only a commit counted as something that can be in doubt. A `setval` is also kept when its transaction fails, is rolled back or is still open.

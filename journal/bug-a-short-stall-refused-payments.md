@@ -1,5 +1,7 @@
 # A stall of 0.7 s refused payments that were sent whole
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** `a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting` failed in 2 runs of 24 on a busy machine, with 40001, "the bucket is not answering in time".
 
 **Cause.** A voter whose log is 400 ms late aborts the payment, to spare the other databases. The gateway never tried such a payment again, though a plain write waits out the same stall.

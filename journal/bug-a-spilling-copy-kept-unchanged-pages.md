@@ -1,5 +1,7 @@
 # A COPY of scattered keys outgrows its node
 
+Kind: bug. Area: storage. Status: open.
+
 **How it showed.** A table with a unique index got one lone COPY after another, each of 40,000 random keys of 704 bytes. From the second or third on, each [moves the table](bug-lone-copy-outgrew-a-small-node.md).
 They commit, and no row is wrong. But a node of 256 MiB, which may take 320, took 361. With a reader, writers and kills beside it, one took 446 and another 485. The ledger stood still while resident memory grew.
 

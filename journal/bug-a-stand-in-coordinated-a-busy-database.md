@@ -1,5 +1,7 @@
 # When a paused node came back, its busiest database's backlog stalled bystanders for over a second
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** `the_busiest_coordinator_is_paused` missed its second with seed 13, by 29 ms. It had been so before the latest fixes too: 3 seeds of 100 failed then, and 2 of 100 now.
 
 **The cause.** Gateways forget the route to a node that has been silent for long, and send its payments to a stand-in, which would take the database over. When the owner came back first, the stand-in

@@ -1,5 +1,7 @@
 # A panic in one statement stopped the node, and then each next owner
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `SELECT oidvectortypes('{NULL}')` aborted a node, for a role with no grant. A stored `DEFAULT nextval(NULL)`, or a sequence whose owning materialized view
 had been dropped, did so whenever a tool read the catalogs, and the tool's retries went on to every other node. A UNION of two `_pg_expandarray` rows read past the end of one.
 

@@ -1,5 +1,7 @@
 # While the bucket's clock stood still, two vanished nodes kept their databases for two minutes
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** In the simulator, with two nodes of three paused. It came with [the cure for a racing clock](bug-one-node-fences-all-the-others.md).
 
 **The cause.** A heartbeat expired only once the bucket dated it 6 s from the observer's own. One silent node was still given up on the word of most of its peers, but one survivor of three is no majority.

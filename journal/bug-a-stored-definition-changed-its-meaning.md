@@ -1,5 +1,7 @@
 # A stored definition changed its meaning, by the search path or after a rename
 
+Kind: bug. Area: sql. Status: fixed.
+
 A `CHECK` read `public`'s table where its function meant another schema's, a default called another overload than a query did, and a
 materialized view read itself. `RENAME days TO weeks` renamed the argument in `make_interval(days => days)` too, and stored other dates. A
 view over a function that returns a table's rows showed a later column under an earlier one's name.

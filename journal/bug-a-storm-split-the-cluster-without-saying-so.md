@@ -1,5 +1,7 @@
 # A storm split the cluster without telling its checker
 
+Kind: bug. Area: testing. Status: fixed.
+
 **How it showed.** Seed 7026929 of `storm` on a89d946: a client of one node of two waited for 20 s.
 
 **Cause.** The storm was wrong. A power cut isolates a machine until it ends, and `Join` started that machine meanwhile. That is a split, in which only a majority need serve,

@@ -1,5 +1,7 @@
 # A story took the wait behind a rerun for a lock that a panic had kept
 
+Kind: bug. Area: testing. Status: fixed.
+
 **How it showed.** `statements_panic_under_locks_and_in_payments` said "a write to d0.slow was kept waiting" in 7 of 200 seeds, and in none of 600 before
 [whole transactions ran again](bug-whole-transactions-conflicted.md).
 

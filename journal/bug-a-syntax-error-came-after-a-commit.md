@@ -1,5 +1,7 @@
 # A query committed its first part, and then reported a syntax error
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** `INSERT ...; COMMIT; PREPARE p AS SELECT FROM WHERE` stored its row and failed with 42601. PostgreSQL parses the whole query first, and stores nothing.
 The same happened with a mistake inside `COPY (...)`, or in a statement too long for PostgreSQL's grammar, which we report as 0A000.
 

@@ -1,5 +1,7 @@
 # A syntax error that only the binder found came after a commit
 
+Kind: bug. Area: sql. Status: fixed.
+
 `INSERT ...; COMMIT; SELECT * FROM (SELECT 1)` committed, and then gave 42601. PostgreSQL runs none of it. So it was with two `ORDER BY`, `LIMIT`
 or `WITH` clauses on one query. PostgreSQL's grammar already found `a < b < c`, but is not given a very long statement.
 

@@ -1,5 +1,7 @@
 # A tiny node outgrows its memory
 
+Kind: bug. Area: storage. Status: open.
+
 **This is open.**
 
 **How it shows.** We promise that a node stays within `--memory` and a quarter, whatever that is. These are peak MiB of development builds, one run each, with each load after the one before:

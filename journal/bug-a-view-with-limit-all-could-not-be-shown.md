@@ -1,5 +1,7 @@
 # A view with `LIMIT ALL` could not be shown
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `pg_get_viewdef` refused it with 0A000.
 
 **Cause.** The clause is now kept as `LIMIT NULL`, and only a whole number was spelt there.

@@ -1,5 +1,7 @@
 # An erased merchant's rows stayed in the bucket, and in exports
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** Long after the steps of "Erase a merchant for good", the merchant's rows were still in the bucket in four ways. `export` also handed out deleted rows
 in its file's free space, and dropped columns as ordinary ones.
 

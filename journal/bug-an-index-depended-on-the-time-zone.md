@@ -1,5 +1,7 @@
 # An index could depend on the time zone
 
+Kind: bug. Area: sql. Status: fixed.
+
 After `ALTER at TYPE timestamptz` under an index on `at::date`, a `DELETE` took rows that its `WHERE` did not match. A unique index on
 `account || at` took the same row once from each zone.
 

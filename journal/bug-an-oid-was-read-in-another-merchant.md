@@ -1,5 +1,7 @@
 # An oid was looked up in another merchant's catalog
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** From `postgres`, a client learnt the oid of `shop.orders`, ran a statement on `mill`, and asked `pg_class` about the oid. It heard of a table of `mill`.
 `pg_dump -t shop.orders postgres` dumped whichever table of `public` had that oid. It is now refused, as `-n shop` is (`tools_find_by_oid_from_postgres`).
 Among 40,000 databases, two had the same oid in `pg_database` with a chance of a third, and a search by it gave the first of them.

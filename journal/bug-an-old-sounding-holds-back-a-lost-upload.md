@@ -1,5 +1,7 @@
 # An old sounding of the link holds back a lost upload
 
+Kind: bug. Area: bucket. Status: open.
+
 This bug is open.
 
 **How it showed.** In `storm_on_a_finite_bucket` seed 2000994 of 91a9b6b8, the one bulk writer committed nothing in the twelve seconds after a squeeze. That was one fresh seed in about 1,400. The small databases were served.

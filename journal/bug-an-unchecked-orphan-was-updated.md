@@ -1,5 +1,7 @@
 # An orphan that a replica had stored was updated unchecked
 
+Kind: bug. Area: sql. Status: fixed.
+
 PostgreSQL checks even an unchanged foreign key if the transaction has written the row before. So a row that was stored without its parent
 under `session_replication_role = replica` fails its next update with 23503. We let the transaction commit.
 

@@ -1,5 +1,7 @@
 # A collation ordered a cell that it could not read
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** Text that reached the collation of `interval`, of an array or of `numeric` by damage, or by [a mistake of ours](bug-text-was-compared-as-another-type.md), gave wrong rows and no error.
 
 **Cause.** A cell that did not parse was taken for NULL, so all such cells were equal. `numeric` compared any text by its length.

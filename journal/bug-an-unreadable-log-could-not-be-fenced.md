@@ -1,5 +1,7 @@
 # A database whose last owner's log was unreadable could not be dropped
 
+Kind: bug. Area: ownership. Status: fixed.
+
 **How it showed.** With one object of a dead node's log damaged, `DROP DATABASE` was refused like any other statement, so the name was lost until the object was restored.
 
 **Cause.** That node may be alive, so it must be fenced first, and only a whole recovery did that. Without the truncation point, nothing even said where its next position was.

@@ -1,5 +1,7 @@
 # The billing example reported "insufficient funds" for an invoice that was then paid
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** A paused node held a payment unread, and the connection was dropped. The retry found too little money, a deposit came,
 and the node woke and committed the first try. The example also raised 40001 for an invoice that an earlier try had paid.
 

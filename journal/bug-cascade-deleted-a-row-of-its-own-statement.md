@@ -1,5 +1,7 @@
 # A statement's own cascade deleted the row that it had written, and orphans committed
 
+Kind: bug. Area: sql. Status: fixed.
+
 `WITH closed AS (DELETE ...) INSERT ...` on a table that refers to itself said `INSERT 0 1`, and the row was not there. So did a `MERGE`.
 PostgreSQL fails both with 23503. A `citext` child of a `text` key could be updated into an orphan, and a deferred check overlooked `'gold
 '` beside `'gold'`.

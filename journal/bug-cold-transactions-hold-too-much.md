@@ -1,5 +1,7 @@
 # Cold transactions together held any amount of pages
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** A node of 256 MiB started cold, and 400 databases were each sent one UPDATE of a tenth of their rows. It peaked at 411 and 446 MiB in two runs, where 320 are allowed, while its ledger said 120.
 
 **Cause.** A transaction holds the pages that it has missed, so that its next attempt gets further. Each could hold 20 MiB, and only the guesses among those pages had a bound for the whole node.

@@ -1,5 +1,7 @@
 # An owner whose creates all got 409 kept its databases
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** One node's creates were all answered with 409 and stored nothing. It served nothing, and was never replaced.
 
 **The cause.** Each attempt, and the read after it, was answered promptly, so no request looked stalled. A trial also counted a 409 as an answer.

@@ -1,5 +1,7 @@
 # COPY reported success and stored other rows than its file held
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** A file whose lines end in a carriage return was one line, and with HEADER it was `COPY 0`. What followed a binary trailer was
 dropped. An escaped carriage return became a backslash. Rows that fill no column were counted and not stored.
 

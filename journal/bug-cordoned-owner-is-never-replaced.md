@@ -1,5 +1,7 @@
 # A cordoned owner hung in a handover, and was never replaced
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** A node that had been replaced for failing uploads claimed a database while no other node ran. When the others were back, the database was out for good.
 
 **The cause.** It watched for no new stall until it had got over the old one. And a handover stopped serving, and then waited for its snapshot without any limit.

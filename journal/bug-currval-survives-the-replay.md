@@ -1,5 +1,7 @@
 # COMMIT stored a currval that its own replay had not drawn
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** A transaction inserted a parent, and then a child with `currval`. After another session's write, the child referred to a stranger's
 row, or to none.
 

@@ -1,5 +1,7 @@
 # One damaged database stopped `query`, `migrate` and `backup` for every merchant
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** With one merchant's manifest damaged, `query` and `migrate` visited no database, and no backup could be made.
 
 **Cause.** `backup` gave up at its first error. The other two begin by reading `pg_database`, which asks every name whether it holds a database, and failed with the first that could

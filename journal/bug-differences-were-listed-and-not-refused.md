@@ -1,5 +1,7 @@
 # Differences from PostgreSQL were listed, and neither mended nor refused
 
+Kind: bug. Area: sql. Status: fixed.
+
 The README promises PostgreSQL's answer or 0A000, and docs/sql.md listed exceptions that stored other rows or gave another answer.
 
 | How it showed | The cause | The fix |

@@ -1,5 +1,7 @@
 # DROP DATABASE ignored its name, and dropped the current database
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `DROP DATABASE values` dropped the database that the session was in, with no check of rights and no line in the audit log, and
 left its grants for the next merchant of that name. `CREATE DATABASE exists TEMPLATE r` made a database called `template`. A filled `template1` was
 copied as empty.

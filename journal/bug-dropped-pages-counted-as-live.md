@@ -1,5 +1,7 @@
 # After DROP and CREATE of one name, `verify` condemned a sound bucket
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** `verify` said that a snapshot's index and its counts of live pages disagree, in the cluster or in a backup. An
 object full of the dropped merchant's rows was kept for ever.
 

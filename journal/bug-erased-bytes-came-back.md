@@ -1,5 +1,7 @@
 # Erased bytes stayed behind a long value, or came back with a late PUT
 
+Kind: bug. Area: history. Status: fixed.
+
 Both were left open by [the purge](bug-an-erased-merchant-stays.md).
 
 ## The last page of a long value

@@ -1,5 +1,7 @@
 # On a bucket that fails some requests, a stuck node kept its lease
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** In storms in which the bucket failed 15 to 30% of all requests, a node whose log hung was replaced after 12 s, or not within 20.
 
 **Cause.** Its judge needed four prompt trials in a row, twice, and 4 to 8 s apart. A trial is sent only once, so any error or lost reply ended the run.

@@ -1,5 +1,7 @@
 # Expiry deleted pages that an acknowledged copy had pinned
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** Several owners of a template died in a row, each with a manifest still on its way. One of those manifests was lent to a copy,
 and a later owner then continued from another. When its horizon moved, it deleted objects that the lent manifest needed, and the copy could no longer be read.
 

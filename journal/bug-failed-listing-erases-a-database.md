@@ -1,5 +1,7 @@
 # A listing that failed with status 200 was taken for an empty folder
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** S3 and proxies can answer a LIST with `200 OK` and an error in the body. When that happened to the listing of a
 database's snapshots during a takeover, the new owner found none, served the database as absent, and published that. `verify` passed.
 The listings of leases, nodes, pins and databases could be misread in the same way.

@@ -1,5 +1,7 @@
 # Four lost objects stopped every backup
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** With page objects of five databases deleted, `backup` failed for all databases, where it should have left those five out.
 
 **Cause.** A missing object may only mean that the moment has expired, so the run began again with a later one, and took the object for lost if it missed it there too.

@@ -1,5 +1,7 @@
 # A prepared statement failed in every database whose types differed from its first
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** While a migration had widened a column in only some merchants, a payment between the two kinds got 0A000 however often it was
 prepared again.
 

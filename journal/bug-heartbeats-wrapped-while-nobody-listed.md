@@ -1,5 +1,7 @@
 # After minutes without a listing, healthy nodes gave each other up
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** LIST failed for three or four minutes while PUT worked. Fifteen seconds after it came back, nodes declared their peers gone.
 
 **Cause.** A heartbeat's counter wraps at 64, and one up to 20 behind the last that was seen is taken for a late copy. After 44 to 64 unseen beats, new ones looked so for up to 84 s.

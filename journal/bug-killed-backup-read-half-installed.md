@@ -1,5 +1,7 @@
 # `export` and `verify` read a killed backup half installed
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** A run was killed after its commit, when it had installed a payer and not its payee. `export` gave the one from the new
 backup and the other from the old. `verify` passed although the payee's staged manifest was damaged, and no node could start.
 

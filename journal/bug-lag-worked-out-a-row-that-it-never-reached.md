@@ -1,5 +1,7 @@
 # `lag` failed on a row that it never reached
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `lag(value::int) OVER (ORDER BY id)` gave 22P02 if the last row's value was no number. So did `lead`, `first_value`, `last_value` and `nth_value` for the rows that they pass over, and the default of `lag` on rows that do not need it.
 
 **Cause.** SQLite works out a window function's arguments for every row before it sorts. PostgreSQL does so on the row that the function fetches.

@@ -1,5 +1,7 @@
 # The larger side of a healed split refused every client
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** All links between three nodes failed, and two gave way. Those two then reached each other, and stayed cordoned for good.
 
 **The cause.** A node left cordoned peers out when it counted the sides, so each saw one against one.

@@ -1,5 +1,7 @@
 # On a narrow link, loads never ended
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** Four nodes each took an INSERT of 2 MB over a link of 200 kB/s, which needs 41 s for them. None ever committed.
 
 **The cause.** The link was full of bytes that store nothing. The scheduler sent whole copies of each slow upload. The watchdog took the slower uploads for

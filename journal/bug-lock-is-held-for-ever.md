@@ -1,5 +1,7 @@
 # An advisory lock stayed with a session that could never release it
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** `pg_advisory_lock` failed with 57014 and held the lock all the same. A client whose machine vanished kept its session and its
 locks. Every later migration waited.
 

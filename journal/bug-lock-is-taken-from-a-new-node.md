@@ -1,5 +1,7 @@
 # An advisory lock was taken from a session on a node that had just joined
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** It was found by reading. The holder would have got 57P01 at its next write, and until then two sessions both believed that they
 held the lock.
 

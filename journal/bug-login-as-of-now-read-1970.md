@@ -1,5 +1,7 @@
 # A login with `as_of=now` read 1970
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** As a startup option or a role's default, `now` and `yesterday` were reckoned from the epoch.
 
 **The cause.** Only SET told the setting the time.

@@ -1,5 +1,7 @@
 # A lone COPY ran out of memory before it was large enough to be set aside
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** On a node of 1 GiB, 170 MB into a table with a key got 53200.
 
 **The cause.** Its rows were set aside from a fixed size, which was more than its share of the node's memory.

@@ -1,5 +1,7 @@
 # A transaction that read a sequence and drew from it got 40001 at every try
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** With no other client, `SELECT last_value` and then an INSERT never committed. Nor did a redefinition under a savepoint, followed by
 ROLLBACK TO and a draw. A read after a draw showed the old value.
 

@@ -1,5 +1,7 @@
 # A thousand ORs overflowed the stack
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** A materialized view or a MERGE with 917 ORs aborted the node. So did a syntax error after a long chain, and nested calls of functions in SQL.
 
 **Cause.** The parser lets through trees up to 10,000 levels high, which could just be dropped on an empty stack of 2 MiB, but not copied. And a function's body goes in

@@ -1,5 +1,7 @@
 # A session went on without its advisory lock or its temporary tables
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** After its node was given up, a session committed a write if it unlocked first. It read the lasting table of its temporary one's
 name, and set back that table's sequence.
 

@@ -1,5 +1,7 @@
 # A node whose large uploads were lost kept its database out for minutes
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** A proxy swallowed one node's requests of over 256 kB. After an INSERT of 7 MB, a small write to that database waited 123 s.
 
 **The cause.** A transfer was not stalled while a link of 64 kB/s would explain its wait.

@@ -1,5 +1,7 @@
 # After an outage, lost uploads took turns to probe, five seconds apart
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** In `storm_on_a_finite_bucket` seed 44282, no bulk writer committed for twelve seconds after an outage of the bucket had ended.
 
 **The cause.** The outage had swallowed a manifest of 27 kB and several uploads of 540 kB. Transfers of one class send one probe in five seconds, and the first that is answered is meant to show that the rest were lost. But the

@@ -1,5 +1,7 @@
 # One session could take gigabytes that nothing counted
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** With under 2 MB of SQL, a merchant took a node with `--memory 512MiB` past 1,400 MiB, in six ways.
 
 | What was kept | Now |

@@ -1,5 +1,7 @@
 # `migrate` exited with 0 although a database lacked a file
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** A database was restored in place after its visit, while the run waited for another. It was reported as current.
 
 **Cause.** After a round, the run went back only for names that were new to it. The restored database had its predecessor's standing.

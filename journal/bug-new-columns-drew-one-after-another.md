@@ -1,5 +1,7 @@
 # Two new columns drew from one sequence in the wrong order
 
+Kind: bug. Area: sql. Status: fixed.
+
 `ADD a int DEFAULT nextval('s'), ADD b int DEFAULT nextval('s')` filled all of `a` and then all of `b`. PostgreSQL goes row by row.
 
 An `ALTER TABLE` in which two defaults or `USING` clauses name one sequence is now refused, unless the table is empty. "Several new columns do not draw one after another" in

@@ -1,5 +1,7 @@
 # A transaction that made a sequence and drew from it conflicted with every other definition
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `BEGIN`, a temporary table with a `serial` column and an INSERT got 40001 at COMMIT if any other session had made a table meanwhile,
 even a temporary one. It came with [the fix for `currval`](bug-currval-survives-the-replay.md).
 

@@ -1,5 +1,7 @@
 # Nobody removed a dead node's mark
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** Seed 12569 of `storm_with_chores` ended with three marks under `nodes/` that stayed for three minutes. Their logs had been collected, and no client noticed.
 
 **The cause.** It came with the rule that, [in a mass restart](bug-a-restart-waited-twice.md), a dead node's log goes to its own successor. A fenced node wrote its mark again just after its peers had removed it.

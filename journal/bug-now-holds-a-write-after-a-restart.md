@@ -1,5 +1,7 @@
 # After every node had restarted, a moment from now() could hold a later write
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** The checker held `now()` only against transactions through the same node. Once it took all nodes, one seed of `storm_of_the_past` in 600 failed: every node was killed, the next ones had
 slower clocks, and a write was stamped below a moment that had been given before it began.
 

@@ -1,5 +1,7 @@
 # `SELECT now()` named a moment that lacked acknowledged commits
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** A node whose clock was 5 s fast acknowledged a write and was killed. `SELECT now()` on a peer answered at once, and that moment lacked the write for good.
 A node that was cut off from both its peers and the bucket went on taking logins, and told the time from a clock that had stopped.
 

@@ -1,5 +1,7 @@
 # `SELECT now()` overlooked a node that had just joined
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** A node with a fast clock joined, could not reach its peer, and acknowledged a commit. `SELECT now()` on that peer then named a moment that lacked it.
 
 **Cause.** The time is agreed with the nodes on the roster. A new node waited 1 s for peers that it could not greet, but they list the heartbeats only every 1.4 s,

@@ -1,5 +1,7 @@
 # One batch of a log kept its databases out for much of a squeeze
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** `scale squeeze` cuts the link to a tenth for a minute. The busiest node's databases went unanswered for 34 s, and in earlier runs for 61.
 
 **The cause.** Writers were held back only once the log was about half a second behind. Until then they filled the one batch that could not yet be sent.

@@ -1,5 +1,7 @@
 # Losing the only copy of a decision undid a payment, or halved it
 
+Kind: bug. Area: committing. Status: open.
+
 **How it showed.** [Two tests](bug-a-lost-object-still-halved-a-payment.md) were expected to fail. In one, a node acknowledged a payment and died, the bucket lost the decision, and the payment was gone.
 In the other, a second voter had heard of the commit and was paused, so half of it was left. We had written that no fix was possible, and had tried none.
 Looking again, we found that nobody need die. A sequencer that is paused as its PUT lands wakes to hear that it succeeded, though the other voter has since sealed the term and found nothing.

@@ -1,5 +1,7 @@
 # One large write in the log kept small ones out
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** In about one seed in a thousand of `storm_on_a_finite_bucket`, a database refused every write for 2 s, long after the overload had ended.
 
 **Cause.** On a busy link the log's window is 8 kB, and a loader's write of 32 kB overfilled it for 0.7 s at a time. A small write waits for 0.3 s. It got in only if it

@@ -1,5 +1,7 @@
 # One node behind a firewall, or with a racing clock, fenced all the others
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** A node whose calls were refused had three healthy peers fenced 80 times in 40 s. A clock at five times the rate did the same.
 
 **The cause.** One refusal was taken for proof of death, and a lease was measured on the observer's clock alone.

@@ -1,5 +1,7 @@
 # One role's flood of brief transactions, or of logins, slowed the others
 
+Kind: bug. Area: security. Status: open.
+
 **How it showed.** A role with 6,000 busy connections to a node of two threads took the others' p99 to 1.9 times the calm one, where we promise 1.5. One that only logged in and hung up, 6,000 times a second, doubled it.
 
 ```sh

@@ -1,5 +1,7 @@
 # When one of two nodes could not dial the other, often neither gave way
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** Half the time, both nodes went on taking clients, and no payment between them committed.
 
 **The cause.** Only the caller saw two sides. They were equal, so it gave way only if its id was the lower.

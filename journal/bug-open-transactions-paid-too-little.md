@@ -1,5 +1,7 @@
 # An open transaction paid too little for its pages
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** A transaction that wrote in small statements held 150 MiB of a share of 144.
 
 **Cause.** A running statement is charged 5,120 bytes for a page, which is what it takes. Between statements the charge was 4,096, and an eighth to spare.

@@ -1,5 +1,7 @@
 # Any session could read and change another's temporary tables
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** `m1.pg_temp_16388.fees` reached the administrator's table, in the past too. Changing the rows that a large COPY had set aside made
 it store fewer than it reported, or stopped the owner.
 

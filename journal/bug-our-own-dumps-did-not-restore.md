@@ -1,5 +1,7 @@
 # Our own dumps did not restore
 
+Kind: bug. Area: sql. Status: fixed.
+
 A restored database lacked a partial index with `IN`, an index on a function, or a view or table whose function reads a table.
 
 A dump spells `IN` as `= ANY (ARRAY[...])`, which became a subquery that SQLite does not take in an index: a constant array is now a list.

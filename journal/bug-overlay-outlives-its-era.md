@@ -1,5 +1,7 @@
 # A sequence gave a value twice after a payment aborted
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** A migration had redefined a sequence and was still open. A value was granted on top of a payment that then aborted. After the
 migration's COMMIT that value was given again.
 

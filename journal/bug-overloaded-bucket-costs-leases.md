@@ -1,5 +1,7 @@
 # One overloaded server of the bucket cost healthy nodes their leases
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** With one of four servers short of connections, 4 to 10 of 12 nodes were replaced, and their takeovers fed the overload.
 
 **The cause.** A judge looked only at itself, and one that happened to hold a connection was prompt.

@@ -1,5 +1,7 @@
 # A session could not name its own temporary schema, and tripped over those of others
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `SELECT * FROM pg_temp_16385.t`, with the name that the catalog shows, got 42501 or 3D000 about a database. Under `as_of` a temporary
 table's name meant the lasting table of that name. `pg_sequence_last_value` over all of `pg_class` failed while any other session had a temporary
 sequence, and `information_schema.sequences` listed those.

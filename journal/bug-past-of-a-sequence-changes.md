@@ -1,5 +1,7 @@
 # A sequence's past changed when its database changed owner
 
+Kind: bug. Area: history. Status: fixed.
+
 **How it showed.** `last_value` as of one moment was 1 before a restart, and 257 after it.
 
 **The cause.** It shows the ceiling if that is from another era, because values under it may have been granted and lost. A read of the past compared

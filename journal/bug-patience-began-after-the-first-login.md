@@ -1,5 +1,7 @@
 # `migrate` and `query` did not wait for a cluster that was away when they started
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** With `--patience 30s` and a node that was back 2 s later, both failed at once.
 
 **The cause.** The first login tried each node once, so that a wrong address, password or certificate would be reported at once.

@@ -1,5 +1,7 @@
 # Three functions heeded case on citext
 
+Kind: bug. Area: sql. Status: fixed.
+
 `regexp_matches`, `regexp_split_to_array` and `regexp_split_to_table` of a `citext` gave other rows than PostgreSQL's: no match for `'RED'` in `'red'`.
 The extension's own regression script showed it.
 

@@ -1,5 +1,7 @@
 # Payments missed every deadline beside a node that was a little slow
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** A node's requests took 280 to 400 ms, too little for it to be replaced. Payments with it were refused for 20 s and more, large ones above all.
 
 **Cause.** Votes had 600 ms, and one can need three requests in a row: an upload, the log's last write and its own. A large prepare uploads first for that reason, but

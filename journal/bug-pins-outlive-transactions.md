@@ -1,5 +1,7 @@
 # Transactions that had ended kept their memory for ten minutes
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** Under mixed load the pool filled with the overlays of transactions that had got 40001, and honest statements got 53200. One storm
 in six ended with a pin left.
 

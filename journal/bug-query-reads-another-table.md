@@ -1,5 +1,7 @@
 # `query` read another table than the statement meant in its database
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** After `ALTER DATABASE m1 SET search_path = billing`, `query` summed `public.balances` and exited with 0. Adding
 `current_database()` to the select list changed the sum. A stored `TimeZone`, or a schema named after the role, did the same. With
 `--json`, a column called `database` hid the merchant's name.

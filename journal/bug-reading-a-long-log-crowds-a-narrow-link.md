@@ -1,5 +1,7 @@
 # Reading a dead node's long log crowded everything else off a narrow link
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** In `storm_on_a_finite_bucket` seed 1445, a write to a small database took over 2 s, more than ten seconds after a squeeze had ended. In seeds 20178 and 20747 the bulk writers starved.
 
 **The cause.** A node died with 20 s of bulk loads in its log, on a link of 1 MB/s. Its successors read that in batches of 32 kB and in pieces of 64 KiB. Those counted as small requests, which wait for no window of bytes and are

@@ -1,5 +1,7 @@
 # A refused COMMIT left its block open without its writes
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** A session held an advisory lock or a temporary table, and its role lost the right to write. COMMIT failed. ROLLBACK TO then stopped
 the node, or succeeded, and so did a second COMMIT, without the earlier writes.
 

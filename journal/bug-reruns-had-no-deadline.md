@@ -1,5 +1,7 @@
 # A transaction that ran again could go unanswered for a minute
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** Under single faults, [five whole transactions](the-check-after-the-harder-fixes.md) with a ROLLBACK TO, across two to six databases, had no answer after 50 s.
 Before [reruns](bug-whole-transactions-conflicted.md) they got a prompt 40001.
 

@@ -1,5 +1,7 @@
 # Reruns on a busy database wait over 10 s for an answer
 
+Kind: bug. Area: sessions. Status: open.
+
 **This is open.**
 
 **How it showed.** Once [`chaos` was held to its bars](tests-as-strict-as-the-promises.md), every run missed the 5 s in which a whole transaction must be answered, and it needs no fault.

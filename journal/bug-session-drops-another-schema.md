@@ -1,5 +1,7 @@
 # The end of a session dropped a lasting schema
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** A session renamed its temporary schema to `"Public"`, and `public` went when it ended. With a space in the name, nobody could make
 a temporary table or copy the database again. Also, `DISCARD TEMP` at the start of a query was not undone when the query failed.
 

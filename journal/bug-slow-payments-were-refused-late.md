@@ -1,5 +1,7 @@
 # Under overload, a slow payment was refused long after it was sent
 
+Kind: bug. Area: committing. Status: fixed.
+
 **How it showed.** The audit's flood, behind a finite bucket, had refusals that took up to 18 s, of 5 allowed.
 
 **Cause.** By reading: a gateway tries again only in a transaction's first second. A payment that had waited for threads and run at length, and was then aborted, got 40001 at that point.

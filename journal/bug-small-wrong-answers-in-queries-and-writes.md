@@ -1,5 +1,7 @@
 # Small wrong answers in grouping, defaults, domains and checks
 
+Kind: bug. Area: sql. Status: fixed.
+
 A key of `GROUP BY` or `DISTINCT ON` that names an output did not match the same expression in `ORDER BY`, because their literals were
 lifted as two parameters. They are now taken as constants there too.
 

@@ -1,5 +1,7 @@
 # A node with more than two threads left a request unanswered for 30 s or more
 
+Kind: bug. Area: speed. Status: fixed.
+
 **How it showed.** With no fault, one of several clients that listed 2,500 databases in bursts got no answer, while the same query on
 a new connection was answered at once. It also fits the audit of `bench` that took 60 s after a long run.
 

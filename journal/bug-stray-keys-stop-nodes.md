@@ -1,5 +1,7 @@
 # A key that we had not written could kill every node
 
+Kind: bug. Area: bucket. Status: fixed.
+
 **How it showed.** An empty `nodes/` object, as a console's "Create folder" makes, panicked every node, and every node that was started later.
 Other strays did other harm. A key with `//` in it failed its folder's listing for good. A file among truncation points, retention records or
 backup records was read as the newest of them. `lease/5` was taken for a lease, a name with digits for a decision or for a dead node, and

@@ -1,5 +1,7 @@
 # Two stuck snapshots stopped every other snapshot on their node
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** The keys of two databases stopped answering. A third database on that node then got no snapshot, however much it logged.
 
 **The cause.** A late snapshot is a sign that the link is full, after which only two may be under way. One that never ends is late for ever.

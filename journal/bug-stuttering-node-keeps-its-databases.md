@@ -1,5 +1,7 @@
 # A node that ran for a moment now and then kept its databases
 
+Kind: bug. Area: failover. Status: fixed.
+
 **How it showed.** A node that ran for 0.1 s in every 10 was never replaced, and served nothing.
 
 **The cause.** That is time enough for a heartbeat. Only a node could report its own stall, and its reports came too far apart.

@@ -1,5 +1,7 @@
 # Text was compared under another type's collation
 
+Kind: bug. Area: sql. Status: fixed.
+
 A join on `CASE WHEN overdue < '30 days' THEN 'current' ELSE 'late' END` matched every row with every other, so a report counted each
 invoice twice. `DISTINCT` over `VALUES` merged different strings, and enums got the wrong rank.
 

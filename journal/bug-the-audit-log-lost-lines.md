@@ -1,5 +1,7 @@
 # The audit log lost lines if a node died, or nobody read it
 
+Kind: bug. Area: security. Status: open.
+
 **How it showed.** A role was created through a node whose standard error was full. The node was killed, and nothing anywhere recorded the change.
 
 **Cause.** A change was logged after its commit, into a buffer in memory that drops what does not fit.

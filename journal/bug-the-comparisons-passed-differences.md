@@ -1,5 +1,7 @@
 # The comparisons with PostgreSQL passed requests that differed
 
+Kind: bug. Area: testing. Status: fixed.
+
 | Test | Passed | Now |
 |---|---|---|
 | `generated` | Up to 1% of requests if one side met an error in an expression, even a write that the other side made, and any two errors about a row | None, but for two queries that are listed by their round, text and SQLSTATEs |

@@ -1,5 +1,7 @@
 # One wrong bit in an object's format went unnoticed
 
+Kind: bug. Area: storage. Status: fixed.
+
 **How it showed.** `no_bit_can_change_unnoticed`, in `wal/segment.rs`, failed as soon as the stored format became 11.
 
 **The cause.** An envelope's checksum did not cover the byte that gives its format. While we knew only 9 and 10, which differ in two bits, one wrong bit made a format that we refuse.

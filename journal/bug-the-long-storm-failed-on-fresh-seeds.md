@@ -1,5 +1,7 @@
 # The long storm missed a time limit on one fresh seed in 16,000
 
+Kind: bug. Area: testing. Status: fixed.
+
 **How it showed.** On a89d946, 3 seeds of `storm` in 85,600, 2 of `storm_of_large_transactions` in 26,800 and 2 of `storm_on_a_finite_bucket` in 1,560. Any change to a node deals new seeds.
 
 **Causes and fixes,** each with its stories: [sealed terms](bug-a-sealed-term-stops-payments.md), [slow voters](bug-payments-miss-their-deadline-beside-a-slow-node.md),

@@ -1,5 +1,7 @@
 # The oid of a type was looked up in another merchant's catalog
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** From `postgres`, a client learnt the oid of `shop.status`, got a result with `mill.status` in it, and asked `pg_type` about the oid. It heard of the enum of `mill`.
 So did a client that had learnt the oid on another connection of its pool. A driver that kept what it had looked up took the labels of the first merchant for those of every other.
 

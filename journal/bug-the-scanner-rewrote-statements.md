@@ -1,5 +1,7 @@
 # Without its qualifier, a statement was another one
 
+Kind: bug. Area: sql. Status: fixed.
+
 **How it showed.** `DROP m1.database x` dropped `m1`. `DELETE FROM shop.only orders` emptied `orders`, and `shop.order` was a syntax error. `sum(CASE
 o.status WHEN ...)` was refused as being over two databases.
 

@@ -1,5 +1,7 @@
 # The scene `backlog` left the honest load too little link to run at all
 
+Kind: bug. Area: testing. Status: fixed.
+
 **How it showed.** `chaos --hostile 4` ended with "honest transactions did not get through in 30 s", in that scene alone.
 
 **The cause.** The test was wrong. It narrowed the link to what the attacker's upload needs to last the scene, which by default is 0.86 MB/s. The honest load by itself uploads 1.76 MB/s, so it

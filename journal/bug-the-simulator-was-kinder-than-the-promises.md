@@ -1,5 +1,7 @@
 # The simulator was kinder than the promises
 
+Kind: bug. Area: testing. Status: fixed.
+
 | What passed | Now |
 |---|---|
 | A story that went astray, even in every seed | Such a run is judged, and another seed takes its place. A story fails if under a tenth of its seeds reach its race. A sweep prints how many did not |

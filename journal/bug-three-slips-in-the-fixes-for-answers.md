@@ -1,5 +1,7 @@
 # Three slips in the fixes for constants, `lag` and joined names
 
+Kind: bug. Area: sql. Status: fixed.
+
 [A second reading](second-reading-constants-and-types.md) found them. The build before those fixes had none.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # Time marks pile up while nothing can be deleted
 
+Kind: bug. Area: history. Status: open.
+
 **This is open.**
 
 **How it shows.** With every delete of a [time mark](bug-now-holds-a-write-after-a-restart.md) held up, three clients that kept asking for `now()` left 2,238 marks in two minutes. No node was replaced and no database waited.

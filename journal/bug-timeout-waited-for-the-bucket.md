@@ -1,5 +1,7 @@
 # A read outlasted its timeout while the bucket was silent
 
+Kind: bug. Area: sessions. Status: fixed.
+
 **How it showed.** With a `statement_timeout` of 300 ms, a SELECT got 40001 after 4 s.
 
 **The cause.** An answer waits until its owner is confirmed. That wait could not be cancelled, which is right only for a write that is on its way.

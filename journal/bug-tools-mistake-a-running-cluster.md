@@ -1,5 +1,7 @@
 # `export` left out acknowledged commits or never ended, and `verify` refused a copy
 
+Kind: bug. Area: operations. Status: fixed.
+
 **How it showed.** With the peer port closed, `export` of a running cluster lacked an acknowledged payment, blamed a sound bucket, or
 chased the log until the load stopped. On a copy of a running cluster's bucket it gave old rows, and `verify` refused to start.
 

@@ -1,5 +1,7 @@
 # Two roles could take every seat, the platform's too
 
+Kind: bug. Area: security. Status: fixed.
+
 **How it showed.** Two merchants' roles each opened connections until they were refused. After that only the administrator could log in to that node, so billing stopped there.
 
 **Cause.** A role gets half of the seats, and nothing bounded two of them together. Any fixed share has that fault for some number of roles.

@@ -1,5 +1,7 @@
 # Two tests failed on the fixed build for mistakes of their own
 
+Kind: bug. Area: testing. Status: fixed.
+
 ## A timeout by a racing clock was taken for a wrong error
 
 **How it showed.** `storm_of_errands`, seed 5075: a read got 57014 after 4.005 s, and the checker knew no reason for it.

@@ -1,5 +1,7 @@
 # Valid names were refused, or said not to exist
 
+Kind: bug. Area: sql. Status: fixed.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `SELECT public.a FROM m1.t public` was "two databases" from `postgres` | In a template `public.` stands for the statement's database, so the scanner took every one of the client's for a database | In a query or a write, one that stands where a column does is spelt in a way that finds an alias and no schema. If the scanner is wrong, that is an error, and never another merchant's table |

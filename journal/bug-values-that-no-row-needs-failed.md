@@ -1,5 +1,7 @@
 # A statement failed on a value that no row needs
 
+Kind: bug. Area: sql. Status: open.
+
 `units <> 0 AND total / units > 5` divided by zero in a function, a generated column, an index or under `IS NOT TRUE`, because SQLite works
 out both operands of an AND that is a value, and we guarded against that only in some clauses. Now every such AND or OR is written in the
 guarded form, and the places that test a condition take the guard off.

@@ -1,5 +1,7 @@
 # Waits that miss their bars on a busy host
 
+Kind: bug. Area: failover. Status: open.
+
 **Open.** Each of these was seen on real processes, on a host with more work than processors. No answer was wrong. We then starved nodes on purpose: in the simulator, each runs for up to 100 ms and then stands still for a while.
 The first four tests are in `sim/tests/stalls.rs`. They show that starving is enough for each miss, and not that nothing else was at work in the real run. We tried no fix.
 

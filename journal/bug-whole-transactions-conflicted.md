@@ -1,5 +1,7 @@
 # Transactions that arrived whole got 40001 from a conflict
 
+Kind: bug. Area: sessions. Status: open.
+
 **How it showed.** On a busy row, at every try, if the transaction had an advisory lock after a write, a cursor, `currval`, a read of the past, of `pg_database`
 or of `pg_roles`, `EXPLAIN ANALYZE`, `PREPARE` after a definition, a `setval` or an error under a savepoint, or ROLLBACK TO.
 

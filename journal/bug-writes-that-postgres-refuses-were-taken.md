@@ -1,5 +1,7 @@
 # Some writes that PostgreSQL refuses were taken
 
+Kind: bug. Area: sql. Status: fixed.
+
 Each has a case in `answers/cases/regression.sql`. They were found by [reading the regression scripts](reading-the-regression-scripts.md), and by
 [stricter comparisons](bug-the-comparisons-passed-differences.md).
 

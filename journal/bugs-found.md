@@ -1,5 +1,7 @@
 # Bugs found by the fault tests
 
+Kind: check. Area: testing. Status: done.
+
 What each was, what found it, and the fix.
 
 ## Found on real processes

@@ -1,5 +1,7 @@
 # A second for bystanders, with room to spare
 
+Kind: decision. Area: failover. Status: current.
+
 ## The problem
 
 When any one node fails, a transaction that touches none of its databases may stall for 1 s. The stories for that passed on the seeds that we run, but any change to a node reshuffles

@@ -1,5 +1,7 @@
 # Deciding a chain of payments at once
 
+Kind: decision. Area: committing. Status: replaced.
+
 **Problem.** Two small nodes under overload committed half of what they could, with their threads only 70% busy. Their
 logs lagged by a normal 60 ms, but each had about 1,200 transactions in doubt, for up to 0.8 s. On a busy shard each
 payment follows the one before, and a verdict went from its coordinator to the next by a message. So a chain advanced by

@@ -1,5 +1,7 @@
 # Faults on real processes
 
+Kind: decision. Area: testing. Status: current.
+
 The simulator explores far more interleavings. `bucketbound chaos` is for what it cannot contain: threads, sockets,
 signals, the S3 client and real time.
 

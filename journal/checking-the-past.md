@@ -1,5 +1,7 @@
 # Checking the past, and asking the whole fleet
 
+Kind: decision. Area: history. Status: current.
+
 ## The problem
 
 [Reading the past](reading-the-past.md) promises that a moment holds whole transactions and never changes, whatever the clocks do. Our checker knew only strict serializability, by which every

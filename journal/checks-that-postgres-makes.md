@@ -1,5 +1,7 @@
 # Clauses that were ignored, and checks that PostgreSQL makes
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 Of 22,722 statements from an outside suite, 256 got another answer than PostgreSQL's and 427 another error code. Our

@@ -1,5 +1,7 @@
 # A transaction across databases that was refused for 60 s
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 Three early runs of `scale serve` and `scale soak`, short of cores, ended because one transaction across two databases

@@ -1,5 +1,7 @@
 # Recovering while the claim is made
 
+Kind: decision. Area: ownership. Status: current.
+
 ## The problem
 
 The first read of a cold database should take under a second at p99. At 50 ms a round trip, that allows about 15.

@@ -1,5 +1,7 @@
 # Copies that share pages, and backups of one moment
 
+Kind: decision. Area: history. Status: current.
+
 Both build on [reading the past](reading-the-past.md). A database at a moment is a snapshot and the changes since. We call that pair a *fork*, and its owner can hand one out without a lock.
 A copy logs the fork as its first entry, and a backup writes it to another bucket.
 

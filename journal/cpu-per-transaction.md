@@ -1,5 +1,7 @@
 # Where a transaction's CPU goes, and what did not save any
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 At 60,000 tx/s a transaction took 253-273 µs of node CPU, and we wanted 250. Yet its SQL takes 12 µs (a read) to 37 µs (an invoice) in

@@ -1,5 +1,7 @@
 # The deadline travels with the work, and cancelling follows the calls
 
+Kind: decision. Area: sessions. Status: current.
+
 ## The problem
 
 Only the client's node knew `statement_timeout`. It cancelled by telling every node a token, twenty times a second. If it died during a

@@ -1,5 +1,7 @@
 # Definitions, catalogs and names, held to PostgreSQL's
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 An outside review found wrong answers in definitions: a cascade that missed, a deferred key that could be dropped while broken,

@@ -1,5 +1,7 @@
 # Deletes go a hundred keys at a time
 
+Kind: decision. Area: bucket. Status: current.
+
 ## The problem
 
 A 205 s run at 60,000 tx/s had 539 requests throttled, though a node writes only about 200 objects a

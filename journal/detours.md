@@ -1,5 +1,7 @@
 # Two nodes that are cut from each other talk through a third
 
+Kind: decision. Area: failover. Status: current.
+
 ## The problem
 
 A node gives up only if it is cut from most of its peers. So when just one link failed, each end refused the other's

@@ -1,5 +1,7 @@
 # Dumping and restoring a table in slices
 
+Kind: decision. Area: sessions. Status: current.
+
 ## The problem
 
 A statement's result is made whole on the database's owner, and must fit its memory. `pg_dump` reads each table with one `COPY ... TO STDOUT`, so a

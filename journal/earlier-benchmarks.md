@@ -1,5 +1,7 @@
 # Benchmarks of earlier builds
 
+Kind: check. Area: speed. Status: done.
+
 Newest first, and all measured. [runs-on-one-machine.md](runs-on-one-machine.md) has the workload and the current figures. At the time `./optimize` made a
 profile-guided binary, and `cargo build --release` did not.
 

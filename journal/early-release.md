@@ -1,5 +1,7 @@
 # Releasing a lock at the prepare, not at the verdict
 
+Kind: decision. Area: committing. Status: current.
+
 **Problem.** A payment waits twice for the bucket. Holding its locks meanwhile is simple: nothing is ever built on an
 undecided write, so nothing is rewound, and no record need say what follows what. Was the complexity needed?
 

@@ -1,5 +1,7 @@
 # Which refusals to remove first
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 We refused a third of the statements in PostgreSQL's regression scripts, and the aim is under a fifth. Those scripts are a poor guide to what an application sends,

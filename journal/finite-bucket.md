@@ -1,5 +1,7 @@
 # A bucket that is finite
 
+Kind: decision. Area: testing. Status: current.
+
 **Problem.** Our local bucket and the simulated one could carry anything, so no test could see that a node answers lateness by
 sending more. Behind a proxy that shared 80 MB/s among eight nodes, a load of 3 GB never finished. The local bucket also kept every
 body in memory until it was stored, and five of six bucket servers died of that on 200 machines.

@@ -1,5 +1,7 @@
 # First answers first
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 Fifty nodes behind 200 MB/s restarted in 21 s over nearly empty databases, and in 75 s over 10 GB. A database under 2 MB was fetched whole at its first miss, any

@@ -1,5 +1,7 @@
 # The first whole version
 
+Kind: decision. Area: speed. Status: current.
+
 `first-version` is commit `ba52c81`. Later versions are measured against it:
 
 ```sh

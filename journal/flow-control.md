@@ -1,5 +1,7 @@
 # One scheduler for the bucket, and writers who wait for it
 
+Kind: decision. Area: bucket. Status: current.
+
 The limits and the rules for repeats have since been [replaced](two-windows.md).
 
 ## The problem

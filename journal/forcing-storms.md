@@ -1,5 +1,7 @@
 # A verdict that its coordinator has in hand is not forced
 
+Kind: decision. Area: committing. Status: replaced.
+
 ## The problem
 
 With [waves of aborts](waves-of-aborts.md) cured, we went back to 200 nodes at 90,000 tx/s, killed ten, and killed ten more 15 s later. The cluster fell to 4,000 tx/s and

@@ -1,5 +1,7 @@
 # Fuzzing peers and objects through real nodes
 
+Kind: decision. Area: testing. Status: current.
+
 ## The problem
 
 Our decoders are derived, so random bytes mostly test postcard. The danger is a value that decodes and makes no sense, and

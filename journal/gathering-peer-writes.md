@@ -1,5 +1,7 @@
 # Whole transactions wait up to 3 ms to share a write to a peer
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 On a quiet machine a transaction cost 280-291 µs of node CPU at 60,000 tx/s and 200 µs at 120,000

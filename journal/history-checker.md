@@ -1,5 +1,7 @@
 # A checker that knows only what clients saw
 
+Kind: decision. Area: testing. Status: current.
+
 ## The problem
 
 The promises are about clients: what they are told must stay true. A checker that looked inside nodes

@@ -1,5 +1,7 @@
 # Holding our answers to a real PostgreSQL's
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 The rule is PostgreSQL's answer and SQLSTATE, or 0A000. Expected values written by hand would hold only what we believed,

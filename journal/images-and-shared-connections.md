@@ -1,5 +1,7 @@
 # Images, and connections that belong to no database
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 An owner releases a shard's lock before its commit is durable, so it keeps every unsettled version:

@@ -1,5 +1,7 @@
 # An independent check
 
+Kind: check. Area: testing. Status: done.
+
 The fault tests and the database came from one design, so they could share a blind spot. `audit/` was written from the
 documents alone, without reading `lab`, `sim` or the protocol. The database's code was opened only to explain a finding.
 At first it found four bugs, none of which lost or doubled a commit. [The edges](#the-edges) were added later. Every figure here is measured.

@@ -1,5 +1,7 @@
 # Joins in a form that SQLite can index
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 Where PostgreSQL hashes one side of a join, SQLite builds a temporary index, but only on a plain column, and never for a RIGHT or FULL

@@ -1,5 +1,7 @@
 # A node is judged by its work, and by its peers
 
+Kind: decision. Area: failover. Status: current.
+
 ## The problem
 
 A node kept its lease for as long as it could write its heartbeat, unless its own log was 3 s behind and it did not think the whole bucket

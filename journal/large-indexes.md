@@ -1,5 +1,7 @@
 # Building an index that is larger than memory
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 A transaction may write 256 MiB, and its sorts were kept in memory. An index of two columns on 20 million rows is over both limits, and the busiest merchant has five

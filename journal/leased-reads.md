@@ -1,5 +1,7 @@
 # Leased reads, and a takeover that waits only for those who used them
 
+Kind: decision. Area: committing. Status: current.
+
 **Problem.** A read waits one bucket round trip to learn that its owner has not been replaced. Some clients would rather trust a clock.
 
 A stored log position gives its writer one second from when it was first sent, and a successor waits 1.2 s after the seal. `models/read_lease.py` has the rule and ten ways to get it wrong.

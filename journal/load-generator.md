@@ -1,5 +1,7 @@
 # A load generator that is cheap, honest, and checks every answer
 
+Kind: decision. Area: testing. Status: current.
+
 The generator shares 32 cores with the nodes and the bucket, at up to 100,000 transactions a second. What it
 spends, the nodes cannot. And a figure is worthless if the answers behind it were wrong.
 

@@ -1,5 +1,7 @@
 # The local bucket, and local clusters
 
+Kind: decision. Area: testing. Status: current.
+
 **Problem.** Every test and benchmark runs on this server, on the same cores as the nodes. It must be right about
 create-if-absent and LIST, survive `kill -9`, hold millions of objects, and stay out of the measurements.
 

@@ -1,5 +1,7 @@
 # The owner says how busy a shard is, and everyone locks in that order
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 A cross-shard transaction holds each lock until it has them all. The last lock is held for

@@ -1,5 +1,7 @@
 # Enums, domains, functions and temporary tables, made of what was there
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 Billing schemas use these, and one refused statement stops a migration. Each could be a new thing for the executor, the storage

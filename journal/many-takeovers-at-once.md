@@ -1,5 +1,7 @@
 # How many takeovers at once
 
+Kind: decision. Area: ownership. Status: replaced.
+
 ## The problem
 
 After 200 nodes restarted under 60,000 tx/s, databases were claimed at 4,000 a second, and 1,533 transactions were given up after 30 s.

@@ -1,5 +1,7 @@
 # Counting memory where it really goes
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 A node should stay within `--memory` and a quarter. At first it counted only cached and dirty pages. With

@@ -1,5 +1,7 @@
 # Migrating 40,000 databases, with a ledger in each and no lock
 
+Kind: decision. Area: operations. Status: current.
+
 ## The problem
 
 A schema change was 40,000 jobs for the customer. Flyway and its kin work on one database, but each takes an advisory lock, which here costs a commit, and then

@@ -1,5 +1,7 @@
 # The mistakes live in a patched copy, not in the code that ships
 
+Kind: decision. Area: testing. Status: current.
+
 ## The problem
 
 The 57 [deliberate mistakes](testing-the-tests.md) were written inline, as `if broken("name")`. A release build dropped them, but a

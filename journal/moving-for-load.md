@@ -1,5 +1,7 @@
 # A busy database moves only if its node is strained
 
+Kind: decision. Area: ownership. Status: current.
+
 ## The problem
 
 Runs on 8 and 40 machines had spikes in which a second's p99 was 500 to 1,900 ms. We laid the nodes' logs beside the timelines.

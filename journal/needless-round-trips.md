@@ -1,5 +1,7 @@
 # Round trips that savepoints and sequences did not need
 
+Kind: decision. Area: sessions. Status: current.
+
 **Problem.** ORMs wrap statements in savepoints, and give every table a serial key. Neither is in `bench`. With a bucket that takes
 exactly 200 ms, [round_trips.py](../examples/invoicing/round_trips.py) counts what each style waits for. Measured, median of three:
 

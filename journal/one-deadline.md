@@ -1,5 +1,7 @@
 # One deadline for a request, and one check for a link
 
+Kind: decision. Area: sessions. Status: current.
+
 ## The problem
 
 A request could time out in six ways, each added after some hang and each watching something of its own. A forwarded transaction set about four timers, so

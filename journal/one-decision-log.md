@@ -1,5 +1,7 @@
 # One decision log, in place of chained records
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 Each coordinator used to decide its own transactions in its own *records*, and a record named the transactions that each one

@@ -1,5 +1,7 @@
 # One line for each tenant, and memory charged to whoever keeps it
 
+Kind: decision. Area: security. Status: current.
+
 ## The problem
 
 A second review of [the limits](attacking-the-limits.md) found three kinds of hole. Tenants were throttled one session at a time and after the work, so

@@ -1,5 +1,7 @@
 # A log that acknowledges out of order, and reads that do not wait for the tip
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 The bucket answers in 20 to 80 ms, so one request has a median of 50 and a p99 of 80. Our reads took 73 and 158. Two rules made the difference:

@@ -1,5 +1,7 @@
 # A bounded life for every request
 
+Kind: decision. Area: sessions. Status: replaced.
+
 The watch over each request has since been replaced: see [one-deadline.md](one-deadline.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Under overload, new work waits at the door and not in the scheduler
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 Just past its limit a cluster did not slow down, it fell over. Offered 26,000 tx/s, two small nodes

@@ -1,5 +1,7 @@
 # Pacing cannot buy 200 nodes a margin
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 At 60,000 tx/s on 200 nodes, payments' p99 was 244 to 256 ms against a bar of 250, at 188 PUTs per thousand against 200. Each

@@ -1,5 +1,7 @@
 # Collecting pages, and testing that it is safe
 
+Kind: decision. Area: storage. Status: current.
+
 ## Decisions
 
 - **Garbage is known, not listed.** Each object counts its live pages, and an archive remembers what each

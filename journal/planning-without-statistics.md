@@ -1,5 +1,7 @@
 # Planning without statistics
 
+Kind: decision. Area: sql. Status: current.
+
 **Problem.** `bench` has one simple schema. We timed about 150 other shapes of statement on tables of 100,000 rows, a hundred to a
 request, on `bucketbound dev --nodes 1 --latency 0-0ms`. Most took 20 to 150 µs. These read the whole table, or a third of it:
 

@@ -1,5 +1,7 @@
 # Plans and connections belong to a schema, and each thread has its own
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 A node serves thousands of databases, and the median one is used every two seconds. Anything kept per database is cold when it is

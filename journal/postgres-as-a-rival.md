@@ -1,5 +1,7 @@
 # PostgreSQL as a rival
 
+Kind: decision. Area: speed. Status: current.
+
 A comparison is worth something only if the rival is at its best, and pays the same price for durability.
 
 ## The slow log

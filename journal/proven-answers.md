@@ -1,5 +1,7 @@
 # Answers need a proof, and `pg_database` joins the order
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 "No answer before its version is settled and confirmed" was a rule that each function had to remember. Reading every reply that

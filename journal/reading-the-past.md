@@ -1,5 +1,7 @@
 # Reading the past: timestamps, retention, copies and backups
 
+Kind: decision. Area: history. Status: current.
+
 This was modelled first and then built. No figure here is measured unless it says so.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Reading the differences in PostgreSQL's regression scripts
 
+Kind: check. Area: testing. Status: done.
+
 [An earlier entry](fewer-refusals.md) counted 159 statements with another answer, or that only one side ran, and did not list them. They have now been run again and read,
 with those that give another error or order. The scripts are those of 15.20, which has more of them, and the server was 15.18.
 `./test scripts` repeats it in a minute or two, and fails on any difference that is not in `answers/known_differences.txt`. So does `./test`.

@@ -1,5 +1,7 @@
 # A slow recovery must not make more work
 
+Kind: decision. Area: failover. Status: current.
+
 ## The problem
 
 [On 200 nodes](runs-on-separate-machines.md#the-run-that-collapsed), a split came while one bucket server was starved, and the cluster never recovered, not even when the load had ended

@@ -1,5 +1,7 @@
 # Refusals on account of a silent node: neither sooner nor paced
 
+Kind: decision. Area: failover. Status: current.
+
 ## The problem
 
 With one of eight nodes paused, clients of *other* databases waited 7.7 s, against a bar of 2 s. For the 15 s until the takeover, an eighth of the

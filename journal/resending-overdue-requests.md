@@ -1,5 +1,7 @@
 # When to send a bucket request again
 
+Kind: decision. Area: bucket. Status: replaced.
+
 **Problem.** A log position is durable only when all earlier ones are, so one slow PUT stalls every transaction on its
 node. Sending a copy cures that. But in an outage, under 503s or on a starved CPU *every* request is late, and copies
 make things worse.

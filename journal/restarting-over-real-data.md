@@ -1,5 +1,7 @@
 # Restarting over real data
 
+Kind: decision. Area: ownership. Status: current.
+
 All figures are measured unless we say otherwise. [runs-at-scale.md](runs-at-scale.md#restarting-every-node) has the final ones, and
 [runs-on-separate-machines.md](runs-on-separate-machines.md#restarting-200-machines) the run on 200 machines, **which failed**.
 

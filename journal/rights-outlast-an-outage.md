@@ -1,5 +1,7 @@
 # Rights outlast an outage of the roles
 
+Kind: decision. Area: security. Status: current.
+
 **Problem.** Roles are rows of one database, and a node refused every role but `postgres` once its copy was 4 s old. So when the node that
 owned that database paused, all 40,000 merchants were out for 10 to 14 s, though their own databases were well. An outside review measured
 that on real processes, and the story `the_owner_of_the_roles_is_paused` failed in every seed that we ran.

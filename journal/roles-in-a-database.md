@@ -1,5 +1,7 @@
 # Roles are rows, cached under one generation
 
+Kind: decision. Area: security. Status: current.
+
 The single generation has since become a table of changes, with a hint for idle nodes: see [the-front-door.md](the-front-door.md).
 
 **Problem.** Roles must live in the bucket, and a revoke must reach 200 nodes within seconds. An idle cluster may not poll, and a

@@ -1,5 +1,7 @@
 # Large transactions go round the log
 
+Kind: decision. Area: bucket. Status: current.
+
 ## The problem
 
 With no limit on the bucket, a load sent 2.5 bytes for each one stored: 1.03 of log, 0.44 of roll-ups and 1.03 of pages

@@ -1,5 +1,7 @@
 # Runs with large data, overload and restarts
 
+Kind: check. Area: speed. Status: done.
+
 These runs are of earlier builds. [The manual](../docs/performance.md) has the current figures.
 
 Nothing that a node does should cost in proportion to a database's size, the number of idle databases, or the age of

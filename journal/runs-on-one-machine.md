@@ -1,5 +1,7 @@
 # Month-end on one machine: the highest rate, latency and cost
 
+Kind: check. Area: speed. Status: done.
+
 These runs are of earlier builds. [The manual](../docs/performance.md) has the current figures.
 
 The month-end workload has 40,000 merchants with a database each, and traffic skewed by Zipf 0.8: half reads, 40%

@@ -1,5 +1,7 @@
 # Runs on separate machines
 
+Kind: check. Area: speed. Status: done.
+
 These runs are of earlier builds. [The manual](../docs/performance.md) has the current figures.
 
 The month-end workload over 40,000 databases, with nodes, bucket and load generators on machines of their own. The build is `ce5be55`, except [where we say](#after-the-cure).

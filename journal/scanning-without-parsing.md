@@ -1,5 +1,7 @@
 # The client's node scans, and only the owner parses
 
+Kind: decision. Area: sql. Status: current.
+
 **Problem.** A pooled connection reaches 40,000 databases by qualified names, often with literals inline, so nearly every text
 is new. The node must find the one database that a statement names, and the owner must find a cached plan.
 

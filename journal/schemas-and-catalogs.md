@@ -1,5 +1,7 @@
 # Real schemas, and catalogs that tools can read
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 A schema used to be another word for a database. That suits one pool that serves every merchant, but a migration tool that was pointed at one

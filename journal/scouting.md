@@ -1,5 +1,7 @@
 # Finding all of a transaction's missing pages in one run
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 A run stopped at its first miss, fetched that page and began again. An invoice touches three random leaves and a payment's side three or four,

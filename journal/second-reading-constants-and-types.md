@@ -1,5 +1,7 @@
 # A second reading of the fixes for constants, `lag`, types' oids and joined names
 
+Kind: check. Area: testing. Status: done.
+
 We compared about 1,400 statements with PostgreSQL 15 and with the build before the fixes, and used two merchants' enums from `postgres` with psycopg and asyncpg.
 No row was wrong, nothing volatile ran more often than before, and no type was taken for another merchant's. The fixes had caused [three smaller bugs](bug-three-slips-in-the-fixes-for-answers.md).
 

@@ -1,5 +1,7 @@
 # A second reading of the fixes for crashes, the tools, `now()` and the listed differences
 
+Kind: check. Area: testing. Status: done.
+
 It was done by someone who wrote none of them. Five bugs came of it, and one more that was fixed later.
 
 | Tried | Found |

@@ -1,5 +1,7 @@
 # A second reading of every old test that was changed, and of the promises
 
+Kind: check. Area: testing. Status: done.
+
 The reader wrote none of the fixes. This covers each line of a test, a checker or a deliberate mistake that existed at `a89d946`, and was gone or changed at `91a9b6b8`, tests beside their code included.
 No test file was deleted, and no range of seeds was narrowed or moved.
 

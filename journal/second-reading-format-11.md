@@ -1,5 +1,7 @@
 # A second reading of the fixes for lost objects and erasure that came with format 11
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of them read the fixes for [halved payments](bug-a-lost-object-still-halved-a-payment.md), [damaged batches](bug-a-damaged-batch-stopped-every-database.md),
 [erased bytes](bug-erased-bytes-came-back.md) and [a backup's losses](bug-a-backup-missed-its-own-losses.md), and tried to break them.
 

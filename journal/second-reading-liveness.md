@@ -1,5 +1,7 @@
 # A second reading of the fixes for stalls, judges and sealed terms
 
+Kind: check. Area: testing. Status: done.
+
 By a reader who wrote none of them. The attacks ran in the simulator, with five seeds each.
 
 ## The changed tests

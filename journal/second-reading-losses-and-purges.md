@@ -1,5 +1,7 @@
 # A second reading of purges, and of the fixes for lost objects
 
+Kind: check. Area: testing. Status: done.
+
 Someone who had written neither [the purge](bug-an-erased-merchant-stays.md) nor [format 10](bug-a-lost-last-object-halved-a-payment.md) read them in order to break them.
 
 ## What broke

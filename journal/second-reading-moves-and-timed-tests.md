@@ -1,5 +1,7 @@
 # A second reading of moved tables, seats, guests and the timed tests
 
+Kind: check. Area: testing. Status: done.
+
 The reader wrote none of them, and found one bug, which is partly open: [a COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md).
 
 ## What held

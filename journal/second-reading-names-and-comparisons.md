@@ -1,5 +1,7 @@
 # A second reading of the fixes to names, and of the stricter comparisons
 
+Kind: check. Area: testing. Status: done.
+
 By someone who wrote none of them. Some 350 statements went to PostgreSQL 15, to this build and to the one before the fixes. Some 160 psql commands and catalog queries, and `pg_dump`, went to both builds.
 
 ## The tests that changed

@@ -1,5 +1,7 @@
 # A second reading of the fixes to names
 
+Kind: check. Area: testing. Status: done.
+
 Some 340 cases were put to a pool on `postgres`, to PostgreSQL 15 with a schema for each merchant, and to the build from before the fixes. After each, both merchants' rows,
 sequences and definitions were compared. Another 40 were tried by a role that may write one database, read a second and not see a third, from `postgres` and from its own.
 

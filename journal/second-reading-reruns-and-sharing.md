@@ -1,5 +1,7 @@
 # A second reading of reruns, and of how a node is shared
 
+Kind: check. Area: testing. Status: done.
+
 Two bugs came of it: [a rerun waited behind its own waiters](bug-a-rerun-waited-behind-its-own-waiters.md), and [a debtor paid twice](bug-a-debtor-paid-twice.md). Nothing was applied twice or reported wrongly.
 
 ## The tests that were changed

@@ -1,5 +1,7 @@
 # A second reading of the fixes for sessions
 
+Kind: check. Area: testing. Status: done.
+
 It covered temporary tables, advisory locks, COPY, sequences, pins and guessed types. Unless it says "by reading", each case was put to PostgreSQL 15 too.
 
 ## What broke

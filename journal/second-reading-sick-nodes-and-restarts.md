@@ -1,5 +1,7 @@
 # A second reading of the tests for sick nodes and restarts
 
+Kind: check. Area: testing. Status: done.
+
 These are the changes to checkers and fault tests in 7c0362d, 54210c1 and 6a38604, read by someone who wrote none of them.
 
 | Change | Verdict |

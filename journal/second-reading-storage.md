@@ -1,5 +1,7 @@
 # A second reading of the fixes for lost, damaged and stray objects
 
+Kind: check. Area: testing. Status: done.
+
 Someone who had written none of those fixes read them in order to break them.
 
 ## What broke

@@ -1,5 +1,7 @@
 # A second reading of the last changes after format 11
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of them read the fixes to the checksum, to successors, to exiting and to `flee_slow_log`, and found no bug. They were read, and not attacked by running them.
 
 **One fault test was wrong, and its replacement allows one thing more.** Seed 8 of `mutated_messages` failed once the peer format had changed: 0.8 s after the tampering had ended, a node refused a login with 57P03. Half a second later it served.

@@ -1,5 +1,7 @@
 # A second reading of a replaced story, a seed left open, and three late fixes
 
+Kind: check. Area: testing. Status: done.
+
 The reader wrote none of them.
 
 ## The story about panics was wrong, and its replacement is as strict

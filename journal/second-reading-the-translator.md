@@ -1,5 +1,7 @@
 # A second reading of the translator's fixes
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of them read the fixes to foreign keys, collations, time zones, stored definitions, dumps, changes of type and guarded
 expressions. Some 300 statements were then put to a node, to a89d946 and to PostgreSQL 15, and plans were compared with a89d946's.
 

@@ -1,5 +1,7 @@
 # A second reading of the fixes for `BETWEEN`, ordered aggregates and numbers that name a merchant
 
+Kind: check. Area: testing. Status: done.
+
 We read [these three fixes](bug-three-slips-in-the-fixes-for-answers.md), and tried to break each.
 
 | Fix | What we tried, beside PostgreSQL 15 | Result |

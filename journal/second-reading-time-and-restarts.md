@@ -1,5 +1,7 @@
 # A second reading of the fixes for time, narrow links and restarts
 
+Kind: check. Area: testing. Status: done.
+
 The reader wrote none of them, and found nothing that loses, doubles or tears a commit. Two bugs are left open: [marks that pile up](bug-time-marks-pile-up.md), and [two wrong clocks at once](bug-a-racing-clock-and-a-leap-of-the-buckets.md).
 
 ## What we tried, in the simulator, with 2 to 16 seeds each

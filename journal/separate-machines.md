@@ -1,5 +1,7 @@
 # What changed when the nodes left one machine
 
+Kind: decision. Area: speed. Status: current.
+
 All figures are measured. [runs-on-separate-machines.md](runs-on-separate-machines.md) has the machines, the commands and the latest runs.
 
 ## Measuring needed three things

@@ -1,5 +1,7 @@
 # `nextval` and `setval` are never rolled back
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 A counter is a row, and rows are rolled back. Interactive transactions drew through reservations, but four ways round that remained, and each gave a value twice:

@@ -1,5 +1,7 @@
 # Sessions run ahead, and go back on an error
 
+Kind: decision. Area: sessions. Status: current.
+
 **Problem.** Each call from a session into the cluster costs a bucket round trip. The protocol is defined one message at a
 time, with state that later messages depend on (prepared statements, the search path, the block's status) and exact rules for
 what is skipped after an error. A transaction that arrived whole must still be one call.

@@ -1,5 +1,7 @@
 # Sharing a node among tenants
 
+Kind: decision. Area: security. Status: current.
+
 [An account](an-account-for-every-statement.md) bounds one statement. This entry is about many of them, and about what they hold
 before and after they run. Every figure is measured, once, on a development build and a machine with more work than cores.
 

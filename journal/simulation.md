@@ -1,5 +1,7 @@
 # Simulating the real node
 
+Kind: decision. Area: testing. Status: current.
+
 ## The problem
 
 The protocol's hard cases are a few requests in one unlucky order, and real processes reach a handful of such orders a minute.

@@ -1,5 +1,7 @@
 # The layout of a snapshot
 
+Kind: decision. Area: storage. Status: current.
+
 The sizes below have since shrunk, and nothing is fetched ahead of a first answer: see [first answers first](first-answers-first.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Which shard gets a snapshot when memory is short
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 The benchmark's databases are small, so its writes keep landing on pages that are dirty already. In large ones each write dirties pages of its own, the

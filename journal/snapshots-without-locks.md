@@ -1,5 +1,7 @@
 # A joint snapshot asks the sequencer, and takes no lock
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 A payment sent a statement at a time reads two balances and writes them back. We counted its waits for the bucket in the code:

@@ -1,5 +1,7 @@
 # Spare root pages, in place of auto-vacuum
 
+Kind: decision. Area: storage. Status: current.
+
 ## The problem
 
 Databases share prepared statements only if their tables have the same root pages, and SQLite's auto-vacuum mode

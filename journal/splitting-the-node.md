@@ -1,5 +1,7 @@
 # Splitting the node into parts
 
+Kind: decision. Area: committing. Status: current.
+
 **Problem.** Everything in `node` was a method of one type, `Life`: 136 methods, and an import cycle of 31 files. Any function could reach any
 state, so nobody could tell from a file what it depended on, and each new mechanism was easiest to add as one more method.
 

@@ -1,5 +1,7 @@
 # The ceiling was set by stalls, not by CPU
 
+Kind: decision. Area: speed. Status: current.
+
 All figures are measured. Unless it says otherwise they are of six nodes on 22 cores of a Xeon virtual machine, with builds running on the other ten:
 
 ```sh

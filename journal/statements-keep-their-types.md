@@ -1,5 +1,7 @@
 # A statement carries the types that it was given, and the owner checks them
 
+Kind: decision. Area: sql. Status: current.
+
 **Problem.** COPY stored other rows than it was sent. The session cut the stream into fields by the table as it was at the start, and the
 owner dealt them out over the table as it was at the end. After `ADD COLUMN`, three rows of two became two rows of three; after a change of
 type, a binary 1999 became 0.00. PostgreSQL prevents this with a lock, and we hold none while a client thinks.

@@ -1,5 +1,7 @@
 # How a value is held in SQLite
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 SQLite has five kinds of cell and PostgreSQL has dozens of types. We want SQLite to sort, group, join and index by

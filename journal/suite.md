@@ -1,5 +1,7 @@
 # Every run of `suite`: hard cases, and PostgreSQL
 
+Kind: check. Area: speed. Status: done.
+
 **`suite` wrote the rest of this page for `a4399f5`, on an Intel Xeon, and has not been run since.** That build's reads were 20 ms slower. Most cases ran once, for 8 to 45 s, and the last of a repeated flag counts.
 [The journal](earlier-benchmarks.md#against-the-bars) holds them against their bars, and says how far to trust them.
 

@@ -1,5 +1,7 @@
 # A takeover in one round trip
 
+Kind: decision. Area: ownership. Status: current.
+
 ## The problem
 
 A first read took six serial round trips: LIST, the lease, LIST of the nodes, the claim beside the manifest, a page, and the confirmation. The first from each

@@ -1,5 +1,7 @@
 # Deliberate mistakes, to test the tests
 
+Kind: decision. Area: testing. Status: current.
+
 ## The problem
 
 A hundred thousand passing seeds say little if no seed could have failed. Our three small models of the protocol each came with

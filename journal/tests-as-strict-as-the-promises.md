@@ -1,5 +1,7 @@
 # Making the tests as strict as the promises
 
+Kind: decision. Area: testing. Status: current.
+
 Some tests asked for less than the documents promise. [The simulator](bug-the-simulator-was-kinder-than-the-promises.md) and [the comparisons with PostgreSQL](bug-the-comparisons-passed-differences.md)
 came first, and these are the rest. They showed three bugs:
 

@@ -1,5 +1,7 @@
 # Tests that passed by luck
 
+Kind: check. Area: testing. Status: done.
+
 `a_coordinator_killed_after_its_decision_leaves_payments_whole` failed on another machine, with a history that passed the checker.
 All figures here are measured.
 

@@ -1,5 +1,7 @@
 # The audit, after the protocol changed
 
+Kind: check. Area: testing. Status: done.
+
 Since [its last run](independent-check.md), the log acknowledges out of order, one sequencer decides payments, reads across databases take no locks,
 reads can be leased, a takeover trusts an index, and peers judge a slow node. Someone who wrote none of that listed the promises again. Rows 1 to 38 still agree
 with the documents. Every figure here is measured, on release builds without LTO, on eight cores of a shared machine of 32. Its load average stands beside each.

@@ -1,5 +1,7 @@
 # The ceiling on one machine is processor time, and it is spread thin
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 We wanted 160,000 tx/s for 150 s from 8 nodes on 32 cores. Offered that, `5f7d509` committed 114,845 a second, at 205 µs of node CPU, 48 of the generator's and 5 of the

@@ -1,5 +1,7 @@
 # The check after format 11
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of the code checked [the list of promises](../audit/PROMISES.md) again, [as before](the-check-after-the-harder-fixes.md).
 **No fault lost, doubled or tore a commit, gave a stale answer, changed a past moment, or raised a false alarm in a node. Three time limits were missed, and four smaller bugs were found.**
 

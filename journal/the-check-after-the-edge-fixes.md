@@ -1,5 +1,7 @@
 # The check after the fixes at the edges
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of the code read [the list of promises](../audit/PROMISES.md) against the brief and the documents of a89d946, added rows 58 to 70, and checked it while the fixes landed.
 **No fault of a node lost, doubled or tore a commit, gave a stale answer, or changed a past moment. Three runs of the audit failed on time, and five cases of 85 still fail.**
 

@@ -1,5 +1,7 @@
 # The check after the harder fixes
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of the code checked [the list of promises](../audit/PROMISES.md) again, [as before](the-check-after-the-edge-fixes.md), once reruns, purges and format 10 had landed.
 **No fault lost, doubled or tore a commit, gave a stale answer, changed a past moment, or raised a false alarm about a lost object. Two promises of time were broken, and one of those is new.**
 

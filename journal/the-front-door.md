@@ -1,5 +1,7 @@
 # The front door: strangers, dismissed roles and stored limits
 
+Kind: decision. Area: security. Status: current.
+
 **Problem.** A review of `c31a4db` found that the salt shown for an unknown role came from the administrator's password, that
 connections which never logged in could take every seat, that a role with NOLOGIN and a new password could go on writing and set its
 password back, and that nothing could list or end a session. Limits also had to become settable for each role and database.

@@ -1,5 +1,7 @@
 # The last check
 
+Kind: check. Area: testing. Status: done.
+
 Someone who wrote none of the code checked [the list of promises](../audit/PROMISES.md) again, [as before](the-check-after-format-11.md): on a dev build of 91a9b6b8, and after the fixes that followed, on a release build of 8e161353.
 **No fault lost, doubled or tore a commit, gave a stale answer, changed a past moment, or crashed a process. Two time limits were missed on the first build. The second met them, in easier runs, so both stay known issues.**
 

@@ -1,5 +1,7 @@
 # An answer waits for two things, and shards keep no lists of waiters
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 Nothing may reach a client until the version that it came from is settled: durable, and after only

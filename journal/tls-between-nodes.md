@@ -1,5 +1,7 @@
 # TLS between nodes, with one raw key in the bucket
 
+Kind: decision. Area: security. Status: current.
+
 ## The problem
 
 A peer can run any statement on any database, so peers must be authenticated, and rows must not cross the network in the

@@ -1,5 +1,7 @@
 # Transactions that fight over a row take turns, and the owner remembers the fight
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 An interactive transaction holds no lock, so of all who read a row and write it back, one wins per

@@ -1,5 +1,7 @@
 # 200 nodes on one machine
 
+Kind: decision. Area: speed. Status: current.
+
 `bucketbound scale restart` passed at once with 50 nodes. With 200 it took five tries. Figures are measured.
 
 | Try | What happened | Cause | Change |

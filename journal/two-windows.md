@@ -1,5 +1,7 @@
 # Two windows, and no wait that a measurement can stretch
 
+Kind: decision. Area: bucket. Status: current.
+
 ## The problem
 
 [The first scheduler](flow-control.md) ended the collapse under load, but each stall since had got a rule of its own, and it still kept databases out:

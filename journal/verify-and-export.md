@@ -1,5 +1,7 @@
 # `verify` and `export` write nothing to the bucket
 
+Kind: decision. Area: operations. Status: current.
+
 ## The problem
 
 Both need a database's current state, and only recovery knows it. But recovery writes: it seals a log, forces records and

@@ -1,5 +1,7 @@
 # How often a volatile call is evaluated
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 `INSERT INTO legs SELECT ... FROM (SELECT nextval('ids') id, ... FROM orders) t CROSS JOIN (VALUES ...) v` gave each leg of a

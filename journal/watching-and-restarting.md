@@ -1,5 +1,7 @@
 # Watching a cluster, and restarting it in turn
 
+Kind: decision. Area: operations. Status: current.
+
 ## Views
 
 `pg_cluster` is a throwaway SQLite image, filled from the nodes' statuses for each request and queried by the real engine.

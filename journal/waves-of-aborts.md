@@ -1,5 +1,7 @@
 # A lock that outlives its version runs again
 
+Kind: decision. Area: committing. Status: current.
+
 ## The problem
 
 On 200 nodes at 60,000 tx/s, writes jammed for over 30 s, which breaks promise 5. Counters showed nine in ten prepares on the busiest database

@@ -1,5 +1,7 @@
 # SQLite scans, joins, sorts and compares, and everything else calls back
 
+Kind: decision. Area: sql. Status: current.
+
 The typed pass writes SQLite's own comparisons and logic, because those are what let it use an index. All arithmetic, casts and
 functions are calls into `values`, through one function that takes the routine's name as its first argument. A new connection then has
 a dozen functions to register, not hundreds, and an index on an expression can name any routine. This entry lists what went wrong.

@@ -1,5 +1,7 @@
 # What the fixes at the edges cost the month-end run
 
+Kind: check. Area: speed. Status: done.
+
 In the end [it is 11% more processor time](#with-two-copies-of-each-decision), so 120,000 tx/s needs a quiet machine. An earlier 14 to 16% was mostly a stale profile.
 
 We compared `a89d946`, from before the fixes, with `daa9c56`, by three runs of each in turn on 32 cores:

@@ -1,5 +1,7 @@
 # What the safeguards cost
 
+Kind: decision. Area: speed. Status: current.
+
 ## The problem
 
 Proofs, accounts, deadlines, fair turns, the bucket's scheduler and back-pressure all arrived on the hot path within hours, each measured alone or not at

@@ -1,5 +1,7 @@
 # Where a mass restart waits
 
+Kind: decision. Area: ownership. Status: current.
+
 This follows [restarting over real data](restarting-over-real-data.md). Figures are measured unless we say otherwise, at a tenth of the size, on a machine with 17 to 250 runnable threads. Each is one run.
 **The plain case now meets its bar at that size. The slow sixth does so in three runs of six. At [the full size](runs-at-scale.md#restarting-every-node) the plain case misses by up to a second, and the others by far.** [Every smaller run](earlier-benchmarks.md#restarting-every-node) is listed.
 

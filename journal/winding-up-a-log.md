@@ -1,5 +1,7 @@
 # One node winds a dead log up, and a last floor replaces the floor re-check
 
+Kind: decision. Area: ownership. Status: current.
+
 ## The problem
 
 A successor needs its shard's entries from a log that thousands of shards share. If each successor

@@ -1,5 +1,7 @@
 # The batch window, log depth and resends
 
+Kind: decision. Area: bucket. Status: current.
+
 Three settings trade latency for the bill. All figures are measured on a 32-core AMD EPYC virtual machine running nothing
 else, at `50c5ade` unless they say otherwise, one run each:
 

@@ -1,5 +1,7 @@
 # Spare workers stand by, and what else was tried to make a transaction cheaper
 
+Kind: decision. Area: speed. Status: replaced.
+
 Standby has since been removed, because [it stranded requests](bug-standby-strands-a-request.md).
 
 ## The problem

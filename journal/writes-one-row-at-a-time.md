@@ -1,5 +1,7 @@
 # SQLite finds the rows, and we change them
 
+Kind: decision. Area: sql. Status: current.
+
 ## The problem
 
 Translating `UPDATE` to SQLite's `UPDATE`, with SQLite's constraints, is the obvious way, and it gets wrong what a billing client
