@@ -11,8 +11,8 @@ in the bucket under `audit/`. Refusing the change instead would have let a full 
 
 **Cost.** A login or a change waits for one write to standard error, or for one PUT while that is stuck. A change has two lines. Nothing reads or deletes `audit/`, so no format changes.
 
-**Still open.** If the bucket does not take the line either, a session goes on after 5 s. The line stays in memory until the bucket is back, and is lost if the node dies first.
-Refusing the session would close that, but would keep the administrator out of a node just when it is in trouble. We did not try it.
-`known_bug_an_audit_line_is_lost_if_neither_the_log_nor_the_bucket_takes_it` shows it.
+**If the bucket does not take the line either,** the login, change or signal is refused with 40001 after 5 s. At first the session went on, so that the administrator could
+always get into a node in trouble, and the line was lost if the node then died. But such a node can commit nothing anyway, and its status is on its HTTP port.
+Sessions that are open go on with everything else. The test is `a_login_or_change_is_refused_if_neither_the_log_nor_the_bucket_takes_its_line`.
 
 **Tests.** `a_node_that_dies_beside_a_log_that_takes_nothing_loses_no_audit_line` and `a_change_is_in_the_audit_log_before_it_can_commit`.

@@ -15,7 +15,7 @@ use crate::logging;
 
 /// For standard error to take a line.
 const LOG_PATIENCE: Duration = Duration::from_millis(500);
-/// With the bucket out of reach too, the administrator must still be able to log in.
+/// For the bucket to take it instead. After that, what it records is refused.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Knows how many lines have left the process.
@@ -30,10 +30,14 @@ impl Keeper {
 }
 
 impl front::AuditKeeper for Keeper {
-    fn catch_up(&self) -> BoxFuture<'static, ()> {
-        let (mut kept, logged) = (self.0.clone(), logging::audit_lines());
+    fn keep(&self, log: &dyn Fn()) -> BoxFuture<'static, bool> {
+        let lost = logging::lost_audit_lines();
+        log();
+        let (mut kept, logged, is_whole) =
+            (self.0.clone(), logging::audit_lines(), logging::lost_audit_lines() == lost);
         Box::pin(async move {
-            let _ = tokio::time::timeout(PATIENCE, kept.wait_for(|&kept| kept >= logged)).await;
+            let has_left = tokio::time::timeout(PATIENCE, kept.wait_for(|&kept| kept >= logged));
+            is_whole && matches!(has_left.await, Ok(Ok(_)))
         })
     }
 }

@@ -31,6 +31,8 @@ struct State {
     writing_since: Option<Instant>,
     dropped_lines: u64,
     audit_lines: u64,
+    /// Those beyond [`MOST_AUDIT_LINES`].
+    lost_audit_lines: u64,
     /// The numbers of the audit log's lines that are in `waiting`.
     waiting_audit: Vec<u64>,
     /// Those that have not been written, by number.
@@ -48,6 +50,7 @@ static STATE: Mutex<State> = Mutex::new(State {
     writing_since: None,
     dropped_lines: 0,
     audit_lines: 0,
+    lost_audit_lines: 0,
     waiting_audit: Vec::new(),
     unwritten_audit: BTreeMap::new(),
 });
@@ -84,6 +87,8 @@ impl Write for Log {
             state.unwritten_audit.insert(number, lines.into());
             state.waiting_audit.extend(fits.then_some(number));
             AUDIT_CHANGED.notify_one();
+        } else if self.is_audit {
+            state.lost_audit_lines += 1;
         }
         if !fits {
             state.dropped_lines += count_lines(lines);
@@ -138,6 +143,10 @@ pub fn finish() {
 
 pub fn dropped_lines() -> u64 {
     STATE.lock().dropped_lines
+}
+
+pub fn lost_audit_lines() -> u64 {
+    STATE.lock().lost_audit_lines
 }
 
 pub fn audit_lines() -> u64 {

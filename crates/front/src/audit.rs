@@ -6,7 +6,7 @@
 //! quota, beyond which it is counted instead. Changes are never left out.
 //!
 //! A line leaves the process before what it records takes effect, or is told to the client. Whether a change commits is
-//! known only afterwards, so it has two lines.
+//! known only afterwards, so it has two lines. A login, a change or a signal whose line can be kept nowhere is refused.
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use host::{Host, LOG_EVERY};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use values::SqlError;
+use values::{Result, SqlError, SqlState};
 
 use crate::{
     lobby::{Source, source},
@@ -27,12 +27,12 @@ const LINES_AT_ONCE: usize = 1000;
 
 /// Knows where the log goes.
 pub trait AuditKeeper: Send + Sync {
-    /// Ends once the lines that have been logged so far would outlast the process.
-    fn catch_up(&self) -> BoxFuture<'static, ()>;
+    /// Calls `log`, and says whether the lines that it logs will outlast the process. It gives up after a few seconds.
+    fn keep(&self, log: &dyn Fn()) -> BoxFuture<'static, bool>;
 }
 
 /// Something that a transaction will have changed, if it commits.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Change {
     pub action: &'static str,
     pub role: Option<String>,
@@ -72,10 +72,17 @@ impl Audit {
         Self { host, keeper, quotas: Mutex::new(quotas), overflowed: Notify::new() }
     }
 
-    async fn catch_up(&self) {
-        if let Some(keeper) = &self.keeper {
-            keeper.catch_up().await;
-        }
+    async fn keep(&self, log: impl Fn()) -> Result<()> {
+        let Some(keeper) = &self.keeper else {
+            log();
+            return Ok(());
+        };
+        let is_kept = keeper.keep(&log);
+        is_kept.await.then_some(()).ok_or_else(|| {
+            SqlError::new(SqlState::RETRY, "this node cannot write its audit log")
+                .with_detail("Neither its standard error nor the bucket takes the line.")
+                .with_hint("Try again, or on another node.")
+        })
     }
 
     fn has_room(&self, event: &'static str, role: Option<&Arc<str>>, address: Option<SocketAddr>) -> bool {
@@ -104,35 +111,35 @@ impl Audit {
         }
     }
 
-    pub async fn login(&self, line: &Line) {
-        if self.has_room("login", Some(&line.role), line.address) {
-            let (user, database, address, pid) =
-                (&*line.role, &*line.database, text(line.address), line.process);
-            tracing::info!(target: "audit", event = "login", user, database, address, pid, "a role logged in");
-            self.catch_up().await;
+    pub async fn login(&self, line: &Line) -> Result<()> {
+        if !self.has_room("login", Some(&line.role), line.address) {
+            return self.keep(|| {}).await;
         }
+        let (user, database, address, pid) = (&*line.role, &*line.database, text(line.address), line.process);
+        let log = || tracing::info!(target: "audit", event = "login", user, database, address, pid, "a role logged in");
+        // The line may yet be stored, and must not stand alone.
+        self.keep(log).await.inspect_err(|error| log_refusal(user, line.address, error))
     }
 
     pub async fn refused_login(&self, user: &str, address: Option<SocketAddr>, error: &SqlError) {
         if self.has_room("login_refused", None, address) {
-            let (address, code) = (text(address), error.state.as_str());
-            tracing::info!(target: "audit", event = "login_refused", user, address, code, "a login was refused");
-            self.catch_up().await;
+            self.keep(|| log_refusal(user, address, error)).await.ok();
         }
     }
 
     /// Goes before the commit that would make these changes.
-    pub async fn attempt(&self, by: &Line, changes: &[Change]) {
+    pub async fn attempt(&self, by: &Line, changes: &[Change]) -> Result<()> {
+        let log = |Change { action, role, database, detail }: &Change| {
+            let (user, address, pid) = (&*by.role, text(by.address), by.process);
+            tracing::info!(
+                target: "audit", event = "attempt", user, address, pid, action, role, database, detail,
+                "a change is about to be committed"
+            );
+        };
         for changes in changes.chunks(LINES_AT_ONCE) {
-            for Change { action, role, database, detail } in changes {
-                let (user, address, pid) = (&*by.role, text(by.address), by.process);
-                tracing::info!(
-                    target: "audit", event = "attempt", user, address, pid, action, role, database, detail,
-                    "a change is about to be committed"
-                );
-            }
-            self.catch_up().await;
+            self.keep(|| changes.iter().for_each(log)).await?;
         }
+        Ok(())
     }
 
     /// The outcome is `committed` or `unknown`.
@@ -148,18 +155,26 @@ impl Audit {
     pub async fn denied(&self, by: &Line, action: &'static str) {
         if self.has_room("denied", Some(&by.role), by.address) {
             let (user, address, pid) = (&*by.role, text(by.address), by.process);
-            tracing::info!(target: "audit", event = "denied", user, address, pid, action, "a change was denied");
-            self.catch_up().await;
+            let log = || tracing::info!(target: "audit", event = "denied", user, address, pid, action, "a change was denied");
+            self.keep(log).await.ok();
         }
     }
 
-    pub async fn signal(&self, by: &Line, action: &'static str, target_pid: u32) {
-        if self.has_room("signal", Some(&by.role), by.address) {
-            let (user, address, pid) = (&*by.role, text(by.address), by.process);
+    pub async fn signal(&self, by: &Line, action: &'static str, target_pid: u32) -> Result<()> {
+        if !self.has_room("signal", Some(&by.role), by.address) {
+            return self.keep(|| {}).await;
+        }
+        let (user, address, pid) = (&*by.role, text(by.address), by.process);
+        let log = || {
             tracing::info!(
                 target: "audit", event = "signal", user, address, pid, action, target_pid, "a session was signalled"
-            );
-            self.catch_up().await;
-        }
+            )
+        };
+        self.keep(log).await
     }
+}
+
+fn log_refusal(user: &str, address: Option<SocketAddr>, error: &SqlError) {
+    let (address, code) = (text(address), error.state.as_str());
+    tracing::info!(target: "audit", event = "login_refused", user, address, code, "a login was refused");
 }

@@ -104,7 +104,7 @@ async fn log_in<'a>(
     };
     let client = client.await;
     match &client {
-        Ok(client) => front.audit.login(&client.seat.line).await,
+        Ok(client) => front.audit.login(&client.seat.line).await?,
         Err(Closed::With(error)) => front.audit.refused_login(startup.user, address, error).await,
         Err(Closed::Quietly) => {}
     }

@@ -30,7 +30,9 @@ mod limits;
 mod naming;
 pub mod oids;
 mod parse;
+mod permit;
 mod plan;
+mod privileges;
 mod run;
 pub mod scan;
 mod schema;
@@ -55,6 +57,7 @@ pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database,
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
+pub use privileges::Privileges;
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Shortage};
 pub use staging::Staging;

@@ -34,6 +34,7 @@ pub struct Plan {
     pub writes: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
+    pub if_locked: IfLocked,
     /// If those are all plain tables of its outermost FROM: each, with the types of its key. The keys follow the result's columns.
     pub locked: Vec<(Id, Vec<Type>)>,
     /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
@@ -46,6 +47,14 @@ pub struct Plan {
     pub takes_oid: bool,
     pub hidden_catalogs: HiddenCatalogs,
     pub work: Work,
+}
+
+/// What to do about a row that another transaction has locked. Of two clauses, the later kind holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum IfLocked {
+    Wait,
+    Skip,
+    Fail,
 }
 
 /// What it reads of the catalogs through a view or a function, where the session cannot see which database it asks about.

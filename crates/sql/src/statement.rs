@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use values::{Env, Type, Value};
 
 use crate::{
-    CurrentValues, Naming, Staging,
+    CurrentValues, Naming, Privileges, Staging,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
     oids::Oid,
     sequence::Grants,
@@ -67,6 +67,8 @@ pub struct Statement {
     /// The one database that its sender's grant is for. On any other of that name it fails before it is
     /// planned, in a replay too. `None` if the sender may use whichever database has the name.
     pub confined_to: Option<DatabaseId>,
+    /// What its sender may do there.
+    pub privileges: Privileges,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     /// Its transaction has written as a replica, or turned triggers off or on, and so may have stored orphans.
@@ -212,6 +214,7 @@ impl Statement {
             settings: None,
             naming: Naming::default(),
             confined_to: None,
+            privileges: Privileges::all(),
             read_only: false,
             follows_unchecked_write: false,
             lists_rows: false,

@@ -12,7 +12,7 @@ use crate::{
     catalog::MAX_CATALOG_BYTES,
     define::Definer,
     naming, oids,
-    plan::{HiddenCatalogs, Plan, Step, Work},
+    plan::{HiddenCatalogs, IfLocked, Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
@@ -30,6 +30,7 @@ pub struct Transaction<'a> {
     carried: run::Carried,
     moves_table: bool,
     has_moved_table: bool,
+    only_reads: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -40,7 +41,17 @@ impl<'a> Transaction<'a> {
         defined: &'a mut bool,
     ) -> Self {
         let (has_changed_locks, carried, moves_table, has_moved_table) = Default::default();
-        Self { connection, caches, schema, defined, has_changed_locks, carried, moves_table, has_moved_table }
+        Self {
+            connection,
+            caches,
+            schema,
+            defined,
+            has_changed_locks,
+            carried,
+            moves_table,
+            has_moved_table,
+            only_reads: false,
+        }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -92,6 +103,7 @@ impl<'a> Transaction<'a> {
         let one_read = matches!(statements, [only] if !only.may_write())
             && !self.schema.has_deferrable_keys
             && self.schema.catalog.new_labels.is_empty();
+        self.only_reads = !statements.iter().any(|it| it.may_write());
         if !one_read {
             self.connection.execute("BEGIN", ())?;
         }
@@ -175,6 +187,8 @@ impl<'a> Transaction<'a> {
             return check_types(plan, statement).map(|()| Answer::counted(Command::Select, 0));
         }
         check(plan, statement)?;
+        crate::permit::check_privileges(plan, statement.privileges, &self.schema.catalog)?;
+        self.check_locking(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
         if let Work::Steps(_, Step::Write(write)) = &plan.work
             && plan.copied.is_some()
@@ -228,6 +242,22 @@ impl<'a> Transaction<'a> {
             answer.drew = self.connection.context().counters.drew.take();
         }
         Ok(answer)
+    }
+
+    /// No lock outlasts a run. A transaction that ends with this one may take whatever rows it finds, since one that
+    /// "locked" them earlier then fails. But one that stays open would share them, and one that only asks would be misled.
+    fn check_locking(&self, plan: &Plan, statement: &Statement) -> Result<()> {
+        let stays_open = statement.grants.is_some();
+        let what = match plan.if_locked {
+            IfLocked::Skip if stays_open => "SKIP LOCKED in a transaction that stays open",
+            IfLocked::Fail if stays_open || self.only_reads => {
+                "NOWAIT in a transaction that stays open, or only reads,"
+            }
+            _ => return Ok(()),
+        };
+        let hint = "Claim the rows in one statement, outside BEGIN: \
+            UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP LOCKED) RETURNING ...";
+        Err(SqlError::unsupported(what, hint))
     }
 
     /// Readies the context for a statement, and decodes its arguments.

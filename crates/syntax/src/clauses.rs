@@ -27,6 +27,7 @@ pub struct Clauses<'e> {
     pub offset: Option<&'e Expr>,
     /// The relation that each FOR UPDATE or FOR SHARE names, if it names one.
     pub locks: Vec<Option<&'e ast::ObjectName>>,
+    pub nonblocking: Vec<ast::NonBlock>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +62,7 @@ impl<'e> Clauses<'e> {
                 limit: inner.limit.or(outer.limit),
                 offset: inner.offset.or(outer.offset),
                 locks: [inner.locks, outer.locks].concat(),
+                nonblocking: [inner.nonblocking, outer.nonblocking].concat(),
             };
         }
         Ok(outer)
@@ -105,13 +107,14 @@ impl<'e> Clauses<'e> {
             }
             (_, Some(fetch)) => return refuse(fetch),
         };
-        // Nothing is ever locked, so neither a lock's strength nor what to do about a locked row matters.
+        let nonblocking = locks.iter().filter_map(|lock| lock.nonblock).collect();
+        // Nothing is ever locked, so a lock's strength does not matter.
         let locks =
             locks.iter().map(|ast::LockClause { lock_type: _, of, nonblock: _ }| of.as_ref()).collect();
         if !pipe_operators.is_empty() {
             return foreign();
         }
-        Ok(Self { members, recursive, body, order, limit, offset, locks })
+        Ok(Self { members, recursive, body, order, limit, offset, locks, nonblocking })
     }
 
     fn is_limited(&self) -> bool {

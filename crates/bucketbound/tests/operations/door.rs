@@ -161,7 +161,9 @@ async fn the_audit_log_has_what_happened_and_nothing_else() -> Result<()> {
         let fields = ["action", "role", "database", "detail"].map(|field| line[field].as_str());
         Vec::from_iter(fields.into_iter().flatten()).join(" ")
     };
-    let changes = Vec::from_iter(events("change").map(summary));
+    let (definitions, changes): (Vec<_>, Vec<_>) =
+        events("change").map(summary).partition(|it| it.starts_with("define"));
+    assert_eq!(definitions, ["define m1 CREATE TABLE public.t", "define m2 CREATE TABLE public.t"]);
     assert_eq!(changes[..2], ["create database m1", "create role m1"]);
     assert_eq!(
         changes[9..],

@@ -48,8 +48,12 @@ impl Guest {
         Ok(Self { process, sql, http, _ports: ports })
     }
 
+    async fn connect(&self) -> Result<Connection> {
+        Ok(Connection::connect(&self.sql.to_string(), &Login::default()).await?)
+    }
+
     async fn ask(&self, sql: &str) -> Result<String> {
-        let mut connection = Connection::connect(&self.sql.to_string(), &Login::default()).await?;
+        let mut connection = self.connect().await?;
         let answers = timeout(60 * SECOND, insist(&mut connection, sql)).await??;
         Ok(format!("{:?}", answers.last().unwrap().rows))
     }
@@ -146,26 +150,35 @@ async fn a_node_that_dies_beside_a_log_that_takes_nothing_loses_no_audit_line() 
         let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
         let mut guest = Guest::start(&cluster, "", &[], log).await?;
         guest.ask("CREATE ROLE recorded").await?;
+        guest.ask("CREATE TABLE ledger (note text DEFAULT 'private'); DROP TABLE ledger").await?;
         guest.process.kill().await?;
         let lines = audit_lines_in_bucket(&cluster).await?;
         assert!(lines.contains("role=\"recorded\"") && lines.contains("event=\"login\""), "{lines}");
+        assert!(lines.contains("detail=\"DROP TABLE ledger\"") && !lines.contains("private"), "{lines}");
     }
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a login went unrecorded")]
-async fn known_bug_an_audit_line_is_lost_if_neither_the_log_nor_the_bucket_takes_it() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Cluster::start(without_latency(dir.path(), 1)).await.unwrap();
+async fn a_login_or_change_is_refused_if_neither_the_log_nor_the_bucket_takes_its_line() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let full = fs::File::options().write(true).open("/dev/full")?;
+    let guest = Guest::start(&cluster, "", &[], full).await?;
+    let mut earlier = guest.connect().await?;
     let silence = Faults { outage: Some(Outage::Silent), ..Faults::default() };
-    cluster.control().unwrap().set_faults_on("guest", "audit/", silence).await.unwrap();
-    let full = fs::File::options().write(true).open("/dev/full").unwrap();
-    let mut guest = Guest::start(&cluster, "", &[], full).await.unwrap();
-    let got_in = guest.ask("SELECT 1").await.is_ok();
-    guest.process.kill().await.unwrap();
-    let lines = audit_lines_in_bucket(&cluster).await.unwrap();
-    assert!(!got_in || lines.contains("event=\"login\""), "a login went unrecorded");
+    cluster.control()?.set_faults_on("guest", "audit/", silence).await?;
+
+    let (login, change) = tokio::join!(guest.ask("SELECT 1"), earlier.query("CREATE ROLE unrecorded"));
+    for refusal in [format!("{login:?}"), format!("{change:?}")] {
+        assert!(refusal.contains("cannot write its audit log"), "{refusal}");
+    }
+    earlier.query("SELECT 1").await?;
+    // It would be a duplicate if the first had committed.
+    insist(&mut connect(&cluster, 0).await?, "CREATE ROLE unrecorded").await?;
+
+    cluster.control()?.set_faults_on("guest", "audit/", Faults::default()).await?;
+    eventually("logins work again", async || Ok(guest.ask("SELECT 1").await.is_ok())).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@
 use std::sync::{Arc, OnceLock};
 
 use host::Map;
-use sql::{DatabaseId, Statement, scan::Right};
+use sql::{DatabaseId, Privileges, Statement, scan::Right};
 use values::{Result, SqlError, SqlState};
 
 use super::{ALL, Access};
@@ -21,7 +21,7 @@ use crate::{Backend, Cancel, Ending, Routed, limits::Amounts};
 const MOST_RESOLVED: usize = 200_000;
 
 pub(super) struct Grant {
-    pub right: Right,
+    pub privileges: Privileges,
     /// The generation of the roles that made it.
     since: i64,
     /// A copy from [`Resolved`], which statements read without a lock.
@@ -29,8 +29,8 @@ pub(super) struct Grant {
 }
 
 impl Grant {
-    pub fn new(right: Right, since: i64) -> Self {
-        Self { right, since, database: OnceLock::new() }
+    pub fn new(privileges: Privileges, since: i64) -> Self {
+        Self { privileges, since, database: OnceLock::new() }
     }
 }
 
@@ -41,7 +41,9 @@ impl Access<'_> {
     /// The grant that a statement rests on. `None` if the role may run it on every database.
     fn grant_for(&self, database: &str, statement: &Statement) -> Result<Option<&Grant>> {
         let right = if statement.may_write() { Right::Write } else { Right::Read };
-        if self.right(ALL) >= Some(right) {
+        let adds_nothing =
+            || statement.naming.manages_database || self.privileges(ALL).contains(self.privileges(database));
+        if self.right(ALL) >= Some(right) && (right == Right::Read || adds_nothing()) {
             return Ok(None);
         }
         self.require(database, right, database)?;
@@ -50,6 +52,7 @@ impl Access<'_> {
 
     /// Confines a statement to the database that its grant is for. False if the grant must be resolved first.
     pub fn confine(&self, database: &Arc<str>, statement: &mut Statement) -> Result<bool> {
+        statement.privileges = self.privileges(database);
         let Some(grant) = self.grant_for(database, statement)? else { return Ok(true) };
         statement.confined_to = grant.database.get().copied().or_else(|| {
             let id = *self.hold.roles.resolved.lock().get(&(database.clone(), grant.since))?;
@@ -87,12 +90,13 @@ impl Access<'_> {
             self.confirm().await?;
             self.renew();
             match since(self)? {
-                None => return Ok(()),
+                None => return self.confine(database, statement).map(drop),
                 Some(after) if before == Some(after) => break (id, after),
                 // The role has a new grant, which may be for a newer database than the one that we saw.
                 Some(_) => {}
             }
         };
+        statement.privileges = self.privileges(database);
         statement.confined_to = Some(id.unwrap_or(DatabaseId::NONE));
         // A grant that is still waiting for its database cannot be resolved for good.
         if let Some(id) = id {

@@ -15,7 +15,7 @@ pub use cache::{Hold, Roles};
 use grant::Grant;
 use serde::{Deserialize, Serialize};
 use sql::{
-    Effect, Limits,
+    Effect, Limits, Privileges,
     scan::{Query, Right, RoleAction, RoleChange},
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
@@ -131,16 +131,23 @@ impl<'a> Access<'a> {
         is_new
     }
 
-    pub fn right(&self, database: &str) -> Option<Right> {
-        let granted = |database| self.role.grants.get(database).map(|grant| grant.right);
+    pub fn privileges(&self, database: &str) -> Privileges {
         match (self.is_administrator(), database.starts_with("pg_")) {
-            (true, false) => Some(Right::Write),
-            (true, true) => Some(Right::Read),
-            // These may be the grants of a new role with the same name.
-            (false, _) if self.role.identity != self.identity => None,
-            (false, false) => granted(database).max(granted(ALL)),
-            (false, true) => None,
+            (true, false) => Privileges::all(),
+            (true, true) => Privileges::SELECT,
+            // Otherwise these may be the grants of a new role with the same name.
+            (false, false) if self.role.identity == self.identity => [database, ALL]
+                .iter()
+                .filter_map(|&scope| self.role.grants.get(scope))
+                .map(|it| it.privileges)
+                .collect(),
+            (false, _) => Privileges::empty(),
         }
+    }
+
+    pub fn right(&self, database: &str) -> Option<Right> {
+        let held = Some(self.privileges(database)).filter(|held| !held.is_empty())?;
+        Some(if held == Privileges::SELECT { Right::Read } else { Right::Write })
     }
 
     /// The error depends on nothing but the name, so it cannot tell whether such a database exists.
@@ -212,6 +219,9 @@ impl<'a> Access<'a> {
     pub fn check(&self, database: &str, query: &Query) -> Result<()> {
         let right = if query.effect == Effect::Read { Right::Read } else { Right::Write };
         self.require(database, right, if query.manages_database { ALL } else { database })?;
+        if query.manages_database && !self.privileges(ALL).contains(Privileges::CREATE) {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {database}");
+        }
         // Even the administrator may only read the system's databases, so their rows never reach one that others can.
         query.copied_database.as_ref().map_or(Ok(()), |template| self.check_writing(template))
     }

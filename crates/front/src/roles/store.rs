@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use host::{Host, Map};
 use sql::{
-    Answer, Arguments, Effect, Format, Statement,
-    scan::{Right, RoleAction, RoleChange},
+    Answer, Arguments, Effect, Format, Privileges, Statement,
+    scan::{RoleAction, RoleChange},
 };
 use values::{Result, SqlError, SqlState, fail};
 
@@ -22,7 +22,8 @@ const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
 /// The empty name stands for all roles or all databases. A ceiling is a limit that the administrator
 /// set, and is a row apart from the role's own choice, so that the role can neither replace nor reset it.
 /// A grant's `since` is the generation that made it, which tells it from an earlier one on the same name.
-const TABLES: [&str; 9] = [
+/// `writes` says that it is of ALL. Otherwise `privileges` lists them, unless it is only of SELECT.
+const TABLES: [&str; 10] = [
     "CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number bigint NOT NULL)",
     "INSERT INTO generation VALUES (1, 0) ON CONFLICT DO NOTHING",
     "CREATE TABLE IF NOT EXISTS changes (role text, database text, number bigint NOT NULL, \
@@ -32,6 +33,7 @@ const TABLES: [&str; 9] = [
      may_log_in boolean NOT NULL DEFAULT false, verifier text, settings bigint CHECK (settings <= 64))",
     "CREATE TABLE IF NOT EXISTS grants (role text REFERENCES roles ON DELETE CASCADE, database text, \
      writes boolean NOT NULL, since bigint NOT NULL, PRIMARY KEY (role, database))",
+    "ALTER TABLE grants ADD COLUMN IF NOT EXISTS privileges text[]",
     "CREATE INDEX IF NOT EXISTS grants_by_database ON grants (database)",
     "CREATE TABLE IF NOT EXISTS settings (role text, database text, name text, is_ceiling boolean, \
      value text NOT NULL, PRIMARY KEY (role, database, name, is_ceiling))",
@@ -57,7 +59,8 @@ pub(super) async fn read(
         LEFT JOIN settings s ON c.role = '' AND s.role = c.role AND s.database = c.database WHERE c.number > $1";
     const OF_ROLE: [&str; 3] = [
         "SELECT identity, may_log_in, verifier FROM roles WHERE name = $1",
-        "SELECT database, writes, since FROM grants WHERE role = $1",
+        // Grants that were last changed in stored format 11 or earlier lack the last column.
+        "SELECT * FROM grants WHERE role = $1",
         "SELECT database, name, value, is_ceiling FROM settings WHERE role = $1",
     ];
     let of_roles = names.iter().flat_map(|name| OF_ROLE.map(|query| statement(Effect::Read, query, &[name])));
@@ -87,9 +90,10 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
         (role.identity, role.may_log_in) = (identity, may_log_in == "t");
         role.verifier = Verifier::parse(&verifier);
     }
-    let right = |writes| if writes == "t" { Right::Write } else { Right::Read };
-    for [database, writes, since] in rows(grants) {
-        role.grants.insert(database, Grant::new(right(writes), since.parse().unwrap_or(0)));
+    for [_, database, writes, since, listed] in rows(grants) {
+        let held = Privileges::all().names().filter(|(name, _)| writes == "t" || listed.contains(name));
+        let privileges = held.fold(Privileges::SELECT, |all, (_, one)| all | one);
+        role.grants.insert(database, Grant::new(privileges, since.parse().unwrap_or(0)));
     }
     for [database, name, value, is_ceiling] in rows(settings) {
         role.settings.entry(database).or_default().add(name, value, is_ceiling == "t");
@@ -149,6 +153,33 @@ fn flag(on: bool) -> &'static str {
     if on { "t" } else { "f" }
 }
 
+fn listed(privileges: Privileges) -> String {
+    Vec::from_iter(privileges.names().map(|(name, _)| name)).join(",")
+}
+
+fn array(privileges: Privileges) -> String {
+    format!("{{{}}}", listed(privileges))
+}
+
+/// The privileges of a row of `grants`.
+fn held() -> String {
+    format!(
+        "CASE WHEN writes THEN '{}' ELSE coalesce(privileges, '{{select}}') END",
+        array(Privileges::all())
+    )
+}
+
+/// Adds privileges to the grants that meet a condition on `$2`, or takes them away.
+fn amending(role: &str, database: &str, condition: &str, privileges: Privileges, adds: bool) -> [Routed; 2] {
+    let (all, held) = (array(Privileges::all()), held());
+    let amend = format!(
+        "UPDATE grants SET privileges = (SELECT array_agg(name) FROM unnest('{all}'::text[]) name \
+         WHERE CASE WHEN name = ANY ($3::text[]) THEN $4 ELSE name = ANY ({held}) END) WHERE role = $1 AND {condition}"
+    );
+    let sum_up = format!("UPDATE grants SET writes = privileges @> '{all}' WHERE role = $1 AND {condition}");
+    [write(&amend, &[role, database, &array(privileges), flag(adds)]), write(&sum_up, &[role, database])]
+}
+
 /// Makes the database of roles, unless it is there.
 pub fn preparation() -> impl Iterator<Item = Routed> {
     let create = format!("CREATE SCHEMA IF NOT EXISTS {ROLES_DATABASE}");
@@ -193,13 +224,14 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
             let is_still_itself = "SELECT 1 / count(*) FROM roles WHERE name = $1 AND identity = $2";
             return Ok(vec![write(is_still_itself, &[role, &by.identity])]);
         }
-        RoleAction::Confirm { database, right, is_granted } => {
-            let is_so = "SELECT ln(((count(*) > 0) = $4)::int) FROM grants \
-                WHERE role = $1 AND database IN ($2, '') AND (writes OR NOT $3)";
-            return Ok(vec![write(
-                is_so,
-                &[role, database, flag(*right == Right::Write), flag(*is_granted)],
-            )]);
+        RoleAction::Confirm { database, privileges, is_granted } => {
+            let is_so = format!(
+                "SELECT ln(((count(*) > 0) = $4)::int) FROM grants \
+                 WHERE role = $1 AND database IN ($2, '') AND $3 = ANY ({})",
+                held()
+            );
+            let confirm = |(name, _): (String, _)| write(&is_so, &[role, database, &name, flag(*is_granted)]);
+            return Ok(privileges.names().map(confirm).collect());
         }
         RoleAction::Create => {
             vec![write("INSERT INTO roles (name, identity) VALUES ($1, $2)", &[role, &identity()])]
@@ -224,18 +256,26 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
             write("DELETE FROM roles WHERE name = $1", &[role]),
             write("DELETE FROM settings WHERE role = $1", &[role]),
         ],
-        RoleAction::Grant { database, right } => vec![write(
-            "INSERT INTO grants VALUES ($1, $2, $3, (SELECT number FROM generation)) \
-             ON CONFLICT (role, database) DO UPDATE SET writes = grants.writes OR excluded.writes",
-            &[role, database.as_deref().unwrap_or(ALL), flag(*right == Right::Write)],
-        )],
-        RoleAction::Revoke { database, right } => vec![write(
-            match right {
-                Right::Read => "DELETE FROM grants WHERE role = $1 AND $2 IN (database, '')",
-                Right::Write => "UPDATE grants SET writes = false WHERE role = $1 AND $2 IN (database, '')",
-            },
-            &[role, database.as_deref().unwrap_or(ALL)],
-        )],
+        RoleAction::Grant { database, privileges } => {
+            let database = database.as_deref().unwrap_or(ALL);
+            let may_read = "SELECT sqrt(count(*) - 1) FROM grants WHERE role = $1 AND database = $2";
+            let add = "INSERT INTO grants VALUES ($1, $2, false, (SELECT number FROM generation)) ON CONFLICT DO NOTHING";
+            let first = write(
+                if privileges.contains(Privileges::SELECT) { add } else { may_read },
+                &[role, database],
+            );
+            [first].into_iter().chain(amending(role, database, "database = $2", *privileges, true)).collect()
+        }
+        RoleAction::Revoke { database, privileges } => {
+            let database = database.as_deref().unwrap_or(ALL);
+            match privileges.contains(Privileges::SELECT) {
+                true => vec![write(
+                    "DELETE FROM grants WHERE role = $1 AND $2 IN (database, '')",
+                    &[role, database],
+                )],
+                false => amending(role, database, "$2 IN (database, '')", *privileges, false).into(),
+            }
+        }
         RoleAction::Reset { database, name } => resetting(by, role, database.as_deref(), name.as_deref()),
         RoleAction::Set { database, name, values } => {
             let mut statements = resetting(by, role, database.as_deref(), Some(name));
@@ -279,7 +319,7 @@ fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>
 pub fn only_whole_databases() -> SqlError {
     SqlError::unsupported(
         "a privilege on a part of a database, unless the role's right on all of it says the same,",
-        "Have the administrator GRANT or REVOKE { SELECT | ALL } ON DATABASE first.",
+        "Have the administrator GRANT or REVOKE it ON DATABASE first.",
     )
 }
 
@@ -293,6 +333,9 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
             SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{role}\" does not exist"))
         }
         SqlState::INVALID_LOGARITHM => only_whole_databases(),
+        SqlState::INVALID_POWER => {
+            SqlError::unsupported("a privilege without SELECT", "Grant SELECT with it.")
+        }
         SqlState::CHECK_VIOLATION => {
             SqlError::new(SqlState::LIMIT_EXCEEDED, "a role may store at most 64 settings")
         }
@@ -310,13 +353,10 @@ pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
         RoleAction::SetLogin(true) => ("allow login", None, None),
         RoleAction::SetLogin(false) => ("forbid login", None, None),
         RoleAction::Drop => ("drop role", None, None),
-        RoleAction::Grant { database, right: Right::Read } => ("grant", named(database), Some("read".into())),
-        RoleAction::Grant { database, right: Right::Write } => ("grant", named(database), Some("all".into())),
-        RoleAction::Revoke { database, right: Right::Read } => {
-            ("revoke", named(database), Some("all".into()))
-        }
-        RoleAction::Revoke { database, right: Right::Write } => {
-            ("revoke", named(database), Some("write".into()))
+        RoleAction::Grant { database, privileges } => ("grant", named(database), Some(spell(*privileges))),
+        RoleAction::Revoke { database, privileges } => {
+            let taken = if privileges.contains(Privileges::SELECT) { Privileges::all() } else { *privileges };
+            ("revoke", named(database), Some(spell(taken)))
         }
         RoleAction::Set { database, name, values } => {
             let detail = Limit::named(name).map_or(name.clone(), |_| format!("{name} = {}", values[0]));
@@ -330,4 +370,13 @@ pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
         database,
         detail,
     })
+}
+
+fn spell(privileges: Privileges) -> String {
+    match privileges {
+        Privileges::SELECT => "read".into(),
+        _ if privileges.is_all() => "all".into(),
+        _ if privileges == !Privileges::SELECT => "write".into(),
+        _ => listed(privileges),
+    }
 }

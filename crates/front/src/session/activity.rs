@@ -157,7 +157,7 @@ impl<B: Backend> Session<'_, B> {
         }
         for &(process, signal) in &signals {
             let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };
-            front.audit.signal(&self.seat.line, action, process).await;
+            front.audit.signal(&self.seat.line, action, process).await?;
         }
         if !signals.is_empty() {
             let reports = front.inquire(&mut self.backend, Inquiry::Signal { role, signals }).await;

@@ -1,7 +1,7 @@
 //! Changes to roles, grants, stored settings and databases, and what the audit log hears of them.
 
 use sql::{
-    Arguments, Effect, Format, Statement,
+    Arguments, Effect, Format, Privileges, Statement,
     scan::{Query, RoleAction, RoleChange},
 };
 use values::{Result, SqlError, Type, fail};
@@ -17,6 +17,8 @@ use crate::{
 
 /// A role's settings are kept in memory by every node that it is connected to.
 const MAX_STORED_BYTES: usize = 1024;
+/// Beyond this, the audit log says only in which databases a transaction went on defining things.
+const MOST_NAMED_DEFINITIONS: usize = 1000;
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn change_roles(&mut self, tag: &'static str, changes: &[RoleChange]) -> Result<()> {
@@ -137,6 +139,26 @@ impl<B: Backend> Session<'_, B> {
         };
         let detail = query.copied_database.as_ref().map(|template| format!("template {template}"));
         self.block.changes.push(Change { action, role: None, database: Some(database.into()), detail });
+        Ok(())
+    }
+
+    /// Goes before any other statement that may change a schema.
+    pub(super) async fn note_definition(&mut self, database: &str, query: &Query) -> Result<()> {
+        let Some(heading) = query.heading() else { return Ok(()) };
+        let (action, needed) = match heading.starts_with(['t', 'T']) {
+            true => ("truncate", Privileges::TRUNCATE),
+            false => ("define", Privileges::CREATE),
+        };
+        let allowed = self.access.privileges(database).require(needed, format_args!("database {database}"));
+        if let Err(denial) = allowed {
+            self.front.audit.denied(&self.seat.line, action).await;
+            return Err(denial);
+        }
+        let detail = (self.block.changes.len() < MOST_NAMED_DEFINITIONS).then_some(heading);
+        let change = Change { action, role: None, database: Some(database.into()), detail };
+        if !query.names.makes_temporary && self.block.changes.last() != Some(&change) {
+            self.block.changes.push(change);
+        }
         Ok(())
     }
 

@@ -528,6 +528,8 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
+                } else if query.may_change_schema && !statement.read_only {
+                    Box::pin(self.note_definition(&database, query)).await?;
                 }
                 if query.names.makes_temporary
                     && !statement.read_only

@@ -93,7 +93,7 @@ impl<B: Backend> Session<'_, B> {
         self.commit_to_this_run().await?;
         let detail = Some(format!("{RETENTION} = {}", period.map_or("default".into(), spell)));
         let change = Change { action: "alter system", role: None, database: None, detail };
-        self.front.audit.attempt(&self.seat.line, std::slice::from_ref(&change)).await;
+        self.front.audit.attempt(&self.seat.line, std::slice::from_ref(&change)).await?;
         let outcome = self.backend.set_retention(period).await;
         if outcome.as_ref().err().is_none_or(|error| error.state == SqlState::OUTCOME_UNKNOWN) {
             let ending = if outcome.is_ok() { "committed" } else { "unknown" };

@@ -205,7 +205,11 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// What goes with a commit, so that it fails if the session has lost an advisory lock.
+    /// The audit log must hear of its changes first.
     async fn checks_of(&mut self, ending: Ending) -> Result<Option<Routed>> {
+        if ending == Ending::Commit && !self.block.changes.is_empty() {
+            self.front.audit.attempt(&self.seat.line, &self.block.changes).boxed().await?;
+        }
         match ending == Ending::Commit && self.block.has_written && !self.locks.is_empty() {
             true => self.check_of_locks().boxed().await.map(Some),
             false => Ok(None),
@@ -384,9 +388,6 @@ impl<B: Backend> Session<'_, B> {
             Ok(check) => (ending, check, None),
             Err(error) => (Ending::Rollback, None, Some(error)),
         };
-        if ending == Ending::Commit && !self.block.changes.is_empty() {
-            self.front.audit.attempt(&self.seat.line, &self.block.changes).boxed().await;
-        }
         let refused = match self.block.interactive {
             Some(_) => Box::pin(self.end_interactive(ending, check)).await?,
             None if self.pending.is_empty() => None,

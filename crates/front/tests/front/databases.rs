@@ -58,6 +58,13 @@ fn stopped(stop: sql::Stop) -> SqlError {
 }
 
 impl Databases {
+    /// With no session, and so no check of rights.
+    pub async fn run_directly(&self, database: &str, template: &str) {
+        let statement = sql::Statement::new(template.into(), Default::default(), sql::Effect::Write);
+        let routed = Routed { database: database.into(), statement, terms: Default::default() };
+        assert_eq!(self.clone().whole(vec![routed], Ending::Commit, &Cancel::default()).await.error, None);
+    }
+
     pub fn called_by(&self, caller: Caller) -> Self {
         Self(self.0.clone(), caller)
     }

@@ -12,6 +12,7 @@ mod limits;
 mod locks;
 mod model;
 mod names;
+mod privileges;
 mod reruns;
 mod reused_names;
 mod roles;

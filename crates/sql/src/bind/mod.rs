@@ -59,7 +59,7 @@ use crate::{
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     parse::Tree,
-    plan::{Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
+    plan::{Direct, Explained, HiddenCatalogs, IfLocked, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, clauses, precheck, refuse},
@@ -264,6 +264,7 @@ pub struct Binder<'a> {
     locked: Vec<(Id, Vec<Type>)>,
     writes: bool,
     locks_rows: bool,
+    if_locked: IfLocked,
     reads_in_zone: bool,
     sets_sequence: bool,
     takes_oid: bool,
@@ -340,6 +341,7 @@ impl<'a> Binder<'a> {
             locked: Vec::new(),
             writes: false,
             locks_rows: false,
+            if_locked: IfLocked::Wait,
             reads_in_zone: false,
             sets_sequence: false,
             takes_oid: false,
@@ -471,6 +473,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         copied: None,
         writes: runs && plan.writes,
         locks_rows: runs && plan.locks_rows,
+        if_locked: if runs { plan.if_locked } else { IfLocked::Wait },
         reads_afresh: false,
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
@@ -521,6 +524,11 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         columns,
         copied,
         locks_rows,
+        if_locked: if matches!(&**tree, Tree::Upkeep(it) if it.nowait) {
+            IfLocked::Fail
+        } else {
+            binder.if_locked
+        },
         reads_afresh: !binder.reads_afresh.is_empty(),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
@@ -553,7 +561,11 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
     Ok(keys().map(|(_, id, _)| id).filter(|id| names.is_empty() || named.contains(id)).collect())
 }
 
-fn check_upkeep(catalog: &Catalog, path: &[Id], Upkeep { command, targets }: &Upkeep) -> Result<Command> {
+fn check_upkeep(
+    catalog: &Catalog,
+    path: &[Id],
+    Upkeep { command, targets, nowait: _ }: &Upkeep,
+) -> Result<Command> {
     for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(name, path).is_none()) {
         let relation = catalog.relation(name, path)?;
         catalog.check_reachable(relation.schema(), catalog.temporary_in(path))?;

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     catalog::Id,
-    plan::Direct,
+    plan::{Direct, IfLocked},
     syntax::{self, refuse},
 };
 
@@ -172,6 +172,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
+        for option in &query.nonblocking {
+            self.if_locked = self.if_locked.max(match option {
+                ast::NonBlock::SkipLocked => IfLocked::Skip,
+                ast::NonBlock::Nowait => IfLocked::Fail,
+            });
+        }
         let sorted = match query.body {
             SetExpr::Select(select) => self.select(select, query.order, &query.locks)?,
             SetExpr::Table(table) => self.whole_table(table, query.order, &query.locks)?,

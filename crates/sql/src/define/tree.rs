@@ -111,6 +111,7 @@ pub struct Upkeep {
     pub command: Command,
     /// Each relation, with the columns listed after it.
     pub targets: Vec<(Name, Vec<String>)>,
+    pub nowait: bool,
 }
 
 /// A storage parameter's name and value, as in `WITH (fillfactor = 70)`.

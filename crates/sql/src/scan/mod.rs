@@ -91,6 +91,20 @@ impl Query {
         self.may_change_schema && says("trigger") && (says("enable") || says("disable"))
     }
 
+    /// If it is a definition or TRUNCATE, its first words and names, which say what it changes and hold no value.
+    pub fn heading(&self) -> Option<String> {
+        const VERBS: [&str; 6] = ["create", "alter", "drop", "truncate", "comment", "refresh"];
+        const MOST_TOKENS: usize = 64;
+        let (text, mut tokens) = (&*self.template, Vec::new());
+        self.may_change_schema.then(|| Lexer::new(text).next_statement(&mut tokens))?.ok()?;
+        Cursor::new(text, &tokens).eat_any(&VERBS).then_some(())?;
+        let is_plain = |token: &&Token| {
+            (token.is_name() || matches!(token.kind, Kind::Dot | Kind::Comma))
+                && !token.text(text).eq_ignore_ascii_case("as")
+        };
+        tokens.iter().take(MOST_TOKENS).take_while(is_plain).last().map(|last| text[..last.end].into())
+    }
+
     fn words(&self) -> impl Iterator<Item = &str> {
         self.template.split(|it: char| !it.is_alphanumeric() && it != '_')
     }

@@ -5,11 +5,13 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError};
 
 use super::{Control, control, cursor::Cursor};
+use crate::Privileges;
 
+/// What kind of user of a database a role is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Right {
     Read,
-    /// Includes reading, and changing the schema.
+    /// It has some [privilege](Privileges) besides SELECT.
     Write,
 }
 
@@ -30,18 +32,18 @@ pub enum RoleAction {
     Drop,
     Grant {
         database: Option<String>,
-        right: Right,
+        privileges: Privileges,
     },
-    /// Revoking `Read` takes everything, and revoking `Write` leaves reading.
+    /// Revoking SELECT takes everything.
     Revoke {
         database: Option<String>,
-        right: Right,
+        privileges: Privileges,
     },
     /// A GRANT or REVOKE on some of the objects of the client's own database. It changes nothing, and fails unless the
     /// role's right on the whole database already makes it so.
     Confirm {
         database: String,
-        right: Right,
+        privileges: Privileges,
         is_granted: bool,
     },
     /// No values stands for FROM CURRENT.
@@ -106,7 +108,6 @@ pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'stat
 /// A GRANT or REVOKE on tables, sequences or functions, be they those of today or of the future. The session
 /// fills in the database.
 pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
-    const WRITES: &[&str] = &["insert", "update", "delete", "truncate", "references", "trigger", "usage"];
     let mut ahead = *cursor;
     let is_default = ahead.eat("alter default privileges");
     while is_default && ahead.eat_any(&["for role", "for user", "in schema"]) {
@@ -116,14 +117,15 @@ pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
     if !is_granted && (is_default || !ahead.eat("revoke")) {
         return Ok(None);
     }
-    let privilege = |cursor: &mut Cursor| match cursor.eat_any(&["all privileges", "all"]) {
-        true => Ok(vec![Right::Read, Right::Write]),
-        false if cursor.eat_any(&["select", "execute"]) => Ok(vec![Right::Read]),
-        false => cursor.expect(WRITES).map(|_| vec![Right::Write]),
+    let on_object = |cursor: &mut Cursor| match () {
+        () if cursor.eat_any(&["all privileges", "all"]) => Ok(Privileges::all() - Privileges::CREATE),
+        () if cursor.eat("execute") => Ok(Privileges::SELECT),
+        () if cursor.eat("usage") => Ok(Privileges::INSERT),
+        () if cursor.eat_any(&["references", "trigger"]) => Ok(Privileges::CREATE),
+        () => privilege(cursor, Privileges::all() - Privileges::CREATE),
     };
-    let Some(rights) = ahead.list(privilege).ok().filter(|_| ahead.eat("on")) else { return Ok(None) };
-    let rights = rights.into_iter().flatten();
-    let right = if is_granted { rights.max() } else { rights.min() }.expect("a list is not empty");
+    let Some(named) = ahead.list(on_object).ok().filter(|_| ahead.eat("on")) else { return Ok(None) };
+    let privileges = Privileges::from_iter(named);
     let relation = |cursor: &mut Cursor| {
         let mut written = values::quote_identifier(&name(cursor)?);
         if cursor.eat(".") {
@@ -152,7 +154,7 @@ pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
     let is_plain = |roles: &Vec<String>| ahead.rest.is_empty() && !roles.iter().any(|role| role == "public");
     let Some(roles) = roles.filter(is_plain) else { return Ok(None) };
     *cursor = ahead;
-    let confirm = RoleAction::Confirm { database: String::new(), right, is_granted };
+    let confirm = RoleAction::Confirm { database: String::new(), privileges, is_granted };
     let changes = roles.iter().flat_map(|role| of(role, [RoleAction::Require, confirm.clone()])).collect();
     let tag = if is_granted { "GRANT" } else { "REVOKE" };
     let tag = if is_default { "ALTER DEFAULT PRIVILEGES" } else { tag };
@@ -287,23 +289,28 @@ fn setting(cursor: &mut Cursor, database: Option<String>) -> Result<Option<RoleA
     }))
 }
 
+fn privilege(cursor: &mut Cursor, among: Privileges) -> Result<Privileges> {
+    among.names().find(|(name, _)| cursor.eat(name)).map(|(_, one)| one).ok_or_else(|| cursor.unexpected())
+}
+
 fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Result<()> {
     let refused = || {
         SqlError::unsupported(
             "this kind of privilege",
-            "Use GRANT { SELECT | ALL } ON { DATABASE name | ALL DATABASES } TO role, \
-             or REVOKE { ALL | INSERT, UPDATE, DELETE } ON ... FROM role.",
+            "GRANT and REVOKE take ALL, or any of SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CREATE, \
+             ON DATABASE name or ON ALL DATABASES.",
         )
     };
-    let right = if cursor.eat_any(&["all privileges", "all", "select , insert , update , delete"]) {
-        if grant { Right::Write } else { Right::Read }
-    } else if cursor.eat("select") {
-        Right::Read
-    } else if !grant && cursor.eat("insert , update , delete") {
-        Right::Write
-    } else {
-        return Err(refused());
+    let mut privileges = match cursor.eat_any(&["all privileges", "all"]) {
+        true => Privileges::all(),
+        false => {
+            Privileges::from_iter(cursor.list(|it| privilege(it, Privileges::all())).map_err(|_| refused())?)
+        }
     };
+    if !grant && privileges.contains(Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE) {
+        // A role that is to change no row must not be left able to empty or drop the table.
+        privileges |= Privileges::TRUNCATE | Privileges::CREATE;
+    }
     let (mut ahead, to_all) = (*cursor, cursor.rest.last().map(|last| last.text(cursor.text)));
     if ahead.eat_any(&["on schema public", "on all tables in schema public"])
         || to_all.is_some_and(|role| role.eq_ignore_ascii_case("public"))
@@ -324,8 +331,8 @@ fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Re
     }
     for role in roles {
         let actions = databases.iter().cloned().map(|database| match grant {
-            true => RoleAction::Grant { database, right },
-            false => RoleAction::Revoke { database, right },
+            true => RoleAction::Grant { database, privileges },
+            false => RoleAction::Revoke { database, privileges },
         });
         changes.extend(of(&role, [RoleAction::Require].into_iter().chain(actions)));
     }

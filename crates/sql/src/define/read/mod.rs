@@ -388,7 +388,11 @@ impl Reader<'_, '_> {
                     if name.name.starts_with("pg_") {
                         return refuse("REINDEX of the catalogs");
                     }
-                    return Ok(Some(Upkeep { command: Command::Reindex, targets: vec![(name, columns)] }));
+                    return Ok(Some(Upkeep {
+                        command: Command::Reindex,
+                        targets: vec![(name, columns)],
+                        nowait: false,
+                    }));
                 }
                 Some("vacuum") => Command::Vacuum,
                 Some("analyze" | "analyse") => Command::Analyze,
@@ -398,8 +402,7 @@ impl Reader<'_, '_> {
                         self.eat_any(MODES).ok_or_else(|| self.unexpected())?;
                         self.expect("mode")?;
                     }
-                    self.eat("nowait");
-                    return Ok(Some(Upkeep { command: Command::Lock, targets }));
+                    return Ok(Some(Upkeep { command: Command::Lock, targets, nowait: self.eat("nowait") }));
                 }
             };
         let known: &[_] = match command {
@@ -427,6 +430,6 @@ impl Reader<'_, '_> {
         if !analyzes && targets.iter().any(|(_, columns)| !columns.is_empty()) {
             return refuse("a list of columns without ANALYZE");
         }
-        Ok(Some(Upkeep { command, targets }))
+        Ok(Some(Upkeep { command, targets, nowait: false }))
     }
 }

@@ -1,0 +1,105 @@
+//! A role gets each privilege that was named, and no other.
+
+use tokio_postgres::Client;
+
+use crate::{
+    Server,
+    roles::{ask, log_in, platform},
+};
+
+const OPTIONAL: [&str; 5] = ["INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE"];
+/// Each with all that it needs besides SELECT.
+const STATEMENTS: &[(&str, &[&str])] = &[
+    ("SELECT * FROM t", &[]),
+    ("EXPLAIN DELETE FROM t", &[]),
+    ("INSERT INTO t VALUES (1)", &["INSERT"]),
+    ("INSERT INTO keyed VALUES (1) ON CONFLICT DO NOTHING", &["INSERT"]),
+    ("INSERT INTO keyed VALUES (1) ON CONFLICT (a) DO UPDATE SET a = 2", &["INSERT", "UPDATE"]),
+    ("UPDATE t SET a = 1", &["UPDATE"]),
+    ("SELECT setval('ids', 5)", &["UPDATE"]),
+    ("DELETE FROM t", &["DELETE"]),
+    ("DELETE FROM v", &["DELETE"]),
+    ("EXPLAIN ANALYZE DELETE FROM t", &["DELETE"]),
+    ("WITH gone AS (DELETE FROM t) SELECT 1", &["DELETE"]),
+    ("WITH gone AS (DELETE FROM t RETURNING a) INSERT INTO keyed SELECT a FROM gone", &["INSERT", "DELETE"]),
+    ("MERGE INTO t USING keyed k ON t.a = k.a WHEN MATCHED THEN DELETE", &["DELETE"]),
+    ("TRUNCATE t", &["TRUNCATE"]),
+    ("DROP TABLE keyed", &["CREATE"]),
+    ("ALTER TABLE t ADD b int", &["CREATE"]),
+    ("CREATE TABLE u AS SELECT 1", &["CREATE"]),
+    ("COMMENT ON TABLE t IS 'mine'", &["CREATE"]),
+    ("ALTER SEQUENCE ids RESTART", &["CREATE"]),
+];
+
+async fn shop() -> (Server, Client) {
+    let (server, administrator) = platform().await;
+    let more = "CREATE TABLE mine.keyed (a int PRIMARY KEY); CREATE SEQUENCE mine.ids; CREATE VIEW mine.v AS SELECT a FROM mine.t";
+    administrator.batch_execute(more).await.unwrap();
+    (server, administrator)
+}
+
+/// Makes a new role, which `grants` calls WHO, and sees that it can do just what `held` allows.
+async fn check(server: &Server, administrator: &Client, role: &str, grants: &str, held: &[&str]) -> Client {
+    let set_up = format!("CREATE USER WHO PASSWORD 'x'; {grants}").replace("WHO", role);
+    administrator.batch_execute(&set_up).await.expect(&set_up);
+    let client = log_in(server, role, "x", "mine").await.unwrap();
+    for (statement, needed) in STATEMENTS {
+        let outcome = client.batch_execute(&format!("BEGIN; {statement}")).await;
+        let expected = needed.iter().any(|it| !held.contains(it)).then_some("42501");
+        assert_eq!(
+            outcome.as_ref().err().map(|it| it.code().unwrap().code()),
+            expected,
+            "{grants}: {statement}"
+        );
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
+    client
+}
+
+#[tokio::test]
+async fn every_set_of_privileges_allows_just_what_it_names() {
+    let (server, administrator) = shop().await;
+    for set in 0..1 << OPTIONAL.len() {
+        let optional = (0..OPTIONAL.len()).filter(|bit| set >> bit & 1 == 1).map(|bit| OPTIONAL[bit]);
+        let held = Vec::from_iter(optional.chain(["SELECT"]));
+        let grant = format!("GRANT {} ON DATABASE mine TO WHO", held.join(", "));
+        check(&server, &administrator, &format!("r{set}"), &grant, &held).await;
+    }
+}
+
+#[tokio::test]
+async fn grants_add_up_and_revokes_take_away() {
+    let (server, administrator) = shop().await;
+    let cases: [(&str, &[&str]); 6] = [
+        ("GRANT SELECT, INSERT, UPDATE, DELETE ON ALL DATABASES TO WHO", &OPTIONAL[..3]),
+        ("GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA mine TO WHO", &OPTIONAL[..1]),
+        ("GRANT SELECT ON DATABASE mine TO WHO; GRANT DELETE ON DATABASE mine TO WHO", &["DELETE"]),
+        (
+            "GRANT SELECT, INSERT ON ALL DATABASES TO WHO; GRANT SELECT, UPDATE ON DATABASE mine TO WHO",
+            &OPTIONAL[..2],
+        ),
+        ("GRANT ALL ON DATABASE mine TO WHO; REVOKE CREATE ON ALL DATABASES FROM WHO", &OPTIONAL[..4]),
+        ("GRANT ALL ON DATABASE mine TO WHO; REVOKE INSERT, UPDATE, DELETE ON DATABASE mine FROM WHO", &[]),
+    ];
+    for (number, (grants, held)) in cases.into_iter().enumerate() {
+        let client = check(&server, &administrator, &format!("r{number}"), grants, held).await;
+        assert_eq!(ask(&client, "DROP DATABASE theirs").await, "42501");
+        assert_eq!(ask(&client, "CREATE DATABASE another").await, "42501");
+    }
+    assert_eq!(ask(&administrator, "GRANT INSERT ON DATABASE theirs TO merchant").await, "0A000");
+}
+
+#[tokio::test]
+async fn grants_that_were_stored_without_a_list_of_privileges_still_hold() {
+    let (server, administrator) = shop().await;
+    administrator.batch_execute("GRANT SELECT ON DATABASE theirs TO merchant").await.unwrap();
+    server.databases.run_directly("pg_access", "ALTER TABLE grants DROP COLUMN privileges").await;
+    let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
+    assert_eq!(ask(&merchant, "CREATE TABLE mine.more (a int); SELECT a FROM theirs.t").await, "7");
+    assert_eq!(ask(&merchant, "DELETE FROM theirs.t").await, "42501");
+
+    administrator.batch_execute("REVOKE CREATE ON DATABASE mine FROM merchant").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    assert_eq!(ask(&merchant, "TRUNCATE more").await, "");
+    assert_eq!(ask(&merchant, "DROP TABLE more").await, "42501");
+}

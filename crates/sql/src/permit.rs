@@ -1,0 +1,57 @@
+//! Whether a statement may run its plan, given its role's [`Privileges`].
+
+use values::Result;
+
+use crate::{
+    Command, Privileges,
+    catalog::Catalog,
+    plan::{Plan, Step, Then, Work, WriteKind},
+};
+
+/// As in PostgreSQL, what a foreign key does in turn needs no privilege.
+pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
+    if held.is_all() || !plan.writes {
+        return Ok(());
+    } else if plan.sets_sequence {
+        held.require(Privileges::UPDATE, format_args!("setval"))?;
+    }
+    match &plan.work {
+        Work::Steps(members, last) => {
+            let steps = members.iter().map(|member| &member.step).chain([last]);
+            let mut writes = steps
+                .filter_map(|it| if let Step::Write(write) = it { Some(write) } else { None })
+                .peekable();
+            if writes.peek().is_none() && !held.contains(Privileges::UPDATE) {
+                held.require(Privileges::INSERT, format_args!("nextval"))?;
+            }
+            writes.try_for_each(|write| {
+                held.require(
+                    needed_for(&write.kind),
+                    format_args!("table {}", catalog.table(write.table.id).name),
+                )
+            })
+        }
+        Work::Explain(explained) => check_privileges(&explained.plan, held, catalog),
+        _ if plan.command == Command::Truncate => {
+            held.require(Privileges::TRUNCATE, format_args!("TRUNCATE"))
+        }
+        _ => held.require(Privileges::CREATE, format_args!("changing definitions")),
+    }
+}
+
+fn needed_for(kind: &WriteKind) -> Privileges {
+    match kind {
+        WriteKind::Insert(_, Some(conflict)) if conflict.update.is_some() => {
+            Privileges::INSERT | Privileges::UPDATE
+        }
+        WriteKind::Insert(..) => Privileges::INSERT,
+        WriteKind::Update(..) => Privileges::UPDATE,
+        WriteKind::Delete(..) => Privileges::DELETE,
+        WriteKind::Merge(.., clauses) => Privileges::from_iter(clauses.iter().map(|when| match when.then {
+            Then::Insert(_) => Privileges::INSERT,
+            Then::Update(..) => Privileges::UPDATE,
+            Then::Delete => Privileges::DELETE,
+            Then::Nothing => Privileges::empty(),
+        })),
+    }
+}
