@@ -166,6 +166,7 @@ pub struct Report {
     pub in_database: usize,
     pub sessions: Vec<Activity>,
     pub usage: Vec<sql::Usage>,
+    pub usage_losses: u64,
     /// Those that were taken on this node. With each that is still held comes what its session waits for.
     pub holds: Vec<(Hold, Option<Vec<Hold>>)>,
 }
@@ -360,7 +361,7 @@ impl Registry {
                 drop(seated);
                 match resets {
                     true => self.statistics.reset(role),
-                    false => report.usage = self.statistics.list(role),
+                    false => (report.usage, report.usage_losses) = self.statistics.list(role),
                 }
             }
             Inquiry::Locks { database, holds } => {

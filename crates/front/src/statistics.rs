@@ -1,26 +1,53 @@
 //! What `pg_stat_statements` shows: the calls and times of the statements that this node's sessions have sent.
+//!
+//! Ten statements on 40,000 databases are more rows than a node should keep. Calls that have no row for their database
+//! share one that names none, so that a statement's sums are right. As in PostgreSQL, the templates that were called
+//! least are forgotten when there are too many. `pg_stat_statements_info` counts both.
 
 use std::{sync::Arc, time::Duration};
 
 use host::Map;
 use parking_lot::Mutex;
-use sql::Usage;
+use sql::{Totals, Usage};
 
 use crate::{
     registry::{node_hash, shown},
     roles::RoleId,
 };
 
-/// An entry takes up to a kilobyte. This is also the most that one answer holds.
-const MAX_OF_ROLE: usize = 500;
-const MAX_OF_NODE: usize = 5000;
+/// A template takes up to a kilobyte.
+const TEMPLATES_OF_ROLE: usize = 500;
+const TEMPLATES_OF_NODE: usize = 5000;
+/// Each takes some 60 bytes. Beyond this many, only a template's first database gets one.
+const ROWS_OF_NODE: usize = 20_000;
 
-/// By database, and the hash of the template.
-type OfRole = Map<(Arc<str>, i64), Usage>;
+/// A name and an identity.
+type Role = (Arc<str>, String);
 
-/// By the role's name and identity.
 #[derive(Default)]
-pub struct Statistics(Mutex<Map<(Arc<str>, String), OfRole>>);
+pub struct Statistics(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    roles: Map<Role, OfRole>,
+    templates: usize,
+    rows: usize,
+    /// Those of the roles that have no template left.
+    losses: u64,
+}
+
+#[derive(Default)]
+struct OfRole {
+    /// By their hashes.
+    templates: Map<i64, Template>,
+    /// How often calls have had no row of their own.
+    losses: u64,
+}
+
+struct Template {
+    query: Arc<str>,
+    by_database: Map<Option<Arc<str>>, Totals>,
+}
 
 /// The statements that went to the backend together, each with its database.
 pub struct Sent {
@@ -28,62 +55,110 @@ pub struct Sent {
     pub statements: Vec<(Arc<str>, Arc<str>)>,
 }
 
-fn is_of(role: &Option<RoleId>, (name, identity): &(Arc<str>, String)) -> bool {
+fn is_of(role: &Option<RoleId>, (name, identity): &Role) -> bool {
     role.as_ref().is_none_or(|role| *role.name == **name && role.identity == *identity)
 }
 
-/// Forgets the tenth that were called least.
-fn thin_out(entries: &mut OfRole) {
-    let mut order = Vec::from_iter(entries.iter().map(|(key, usage)| (usage.calls, key.clone())));
-    order.sort_unstable();
-    order.iter().take(entries.len().div_ceil(10)).for_each(|(_, key)| _ = entries.remove(key));
+impl Template {
+    fn calls(&self) -> u64 {
+        self.by_database.values().map(|totals| totals.calls).sum()
+    }
+}
+
+impl State {
+    /// A role makes room out of its own templates, or out of those of the roles that have most.
+    fn make_room_for(&mut self, role: &Role) {
+        let is_full = self.roles.get(role).is_some_and(|own| own.templates.len() >= TEMPLATES_OF_ROLE);
+        if !is_full && self.templates < TEMPLATES_OF_NODE {
+            return;
+        }
+        let (mean, mut order) = (self.templates / self.roles.len(), Vec::new());
+        for (other, own) in &self.roles {
+            if if is_full { other == role } else { own.templates.len() >= mean } {
+                order.extend(
+                    own.templates.iter().map(|(&id, template)| (template.calls(), id, other.clone())),
+                );
+            }
+        }
+        order.sort_unstable();
+        for (_, id, role) in &order[..order.len().div_ceil(10)] {
+            let own = self.roles.get_mut(role).expect("it was listed");
+            self.rows -= own.templates.remove(id).map_or(0, |template| template.by_database.len());
+            (self.templates, own.losses) = (self.templates - 1, own.losses + 1);
+        }
+        self.losses +=
+            self.roles.extract_if(|_, own| own.templates.is_empty()).map(|(_, own)| own.losses).sum::<u64>();
+    }
 }
 
 impl Statistics {
-    pub fn record(
-        &self,
-        role: (Arc<str>, String),
-        database: Arc<str>,
-        template: &str,
-        time: Duration,
-        rows: u64,
-    ) {
-        let key = (database.clone(), (node_hash(shown(template)) ^ template.len() as u64) as i64);
-        let (milliseconds, mut roles) = (time.as_secs_f64() * 1000.0, self.0.lock());
-        if let Some(usage) = roles.get_mut(&role).and_then(|entries| entries.get_mut(&key)) {
-            return usage.add(1, rows, [milliseconds; 3]);
+    pub fn record(&self, role: Role, database: Arc<str>, template: &str, time: Duration, rows: u64) {
+        let (mut database, query) = (Some(database), shown(template));
+        let id = (node_hash(query) ^ template.len() as u64) as i64;
+        let state = &mut *self.0.lock();
+        if !state.roles.get(&role).is_some_and(|own| own.templates.contains_key(&id)) {
+            state.make_room_for(&role);
+            state.templates += 1;
         }
-        // A role makes room out of its own entries, or out of those of the role that has most.
-        if let Some(entries) = roles.get_mut(&role).filter(|entries| entries.len() >= MAX_OF_ROLE) {
-            thin_out(entries);
-        } else if roles.values().map(OfRole::len).sum::<usize>() >= MAX_OF_NODE {
-            roles.values_mut().max_by_key(|entries| entries.len()).map(thin_out);
-            roles.retain(|_, entries| !entries.is_empty());
+        let own = state.roles.entry(role).or_default();
+        let new = || Template { query: query.into(), by_database: Map::default() };
+        let known = &mut own.templates.entry(id).or_insert_with(new).by_database;
+        if state.rows >= ROWS_OF_NODE && !known.is_empty() && !known.contains_key(&database) {
+            (database, own.losses) = (None, own.losses + 1);
         }
-        let usage = Usage {
-            role: role.0.clone(),
-            database,
-            id: key.1,
-            query: shown(template).into(),
-            calls: 1,
-            rows,
-            times: [milliseconds; 3],
-        };
-        roles.entry(role).or_default().insert(key, usage);
+        state.rows += usize::from(!known.contains_key(&database));
+        let totals = Totals { calls: 1, rows, times: [time.as_secs_f64() * 1000.0; 3] };
+        known.entry(database).and_modify(|sum| sum.add(totals)).or_insert(totals);
     }
 
-    /// Those that have taken longest in all. A role of `None` stands for every role.
-    pub fn list(&self, role: &Option<RoleId>) -> Vec<Usage> {
-        let roles = self.0.lock();
-        let visible = roles.iter().filter(|(own, _)| is_of(role, own));
-        let mut all = Vec::from_iter(visible.flat_map(|(_, entries)| entries.values().cloned()));
-        drop(roles);
-        all.sort_by(|one, other| other.times[0].total_cmp(&one.times[0]));
-        all.truncate(MAX_OF_ROLE);
-        all
+    /// The rows, and how often calls have had none of their own. A role of `None` stands for every role.
+    pub fn list(&self, role: &Option<RoleId>) -> (Vec<Usage>, u64) {
+        let (state, mut all) = (self.0.lock(), Vec::new());
+        let mut losses = state.losses;
+        for ((name, _), own) in state.roles.iter().filter(|(own, _)| is_of(role, own)) {
+            losses += own.losses;
+            all.extend(own.templates.iter().map(|(&id, template)| Usage {
+                role: name.clone(),
+                id,
+                query: template.query.clone(),
+                by_database: template.by_database.clone().into_iter().collect(),
+            }));
+        }
+        (all, losses)
     }
 
     pub fn reset(&self, role: &Option<RoleId>) {
-        self.0.lock().retain(|own, _| !is_of(role, own));
+        let State { roles, templates, rows, .. } = &mut *self.0.lock();
+        for template in
+            roles.extract_if(|own, _| is_of(role, own)).flat_map(|(_, own)| own.templates.into_values())
+        {
+            (*templates, *rows) = (*templates - 1, *rows - template.by_database.len());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_is_bounded_and_no_number_of_databases_loses_a_call() {
+        for (roles, databases, templates) in
+            [(1, 40_000, 7), (1, 1, 9000), (23, 1, 9001), (40_000, 40_000, 3)]
+        {
+            let statistics = Statistics::default();
+            for call in 0..100_000 {
+                let role = (format!("r{}", call % roles).into(), String::new());
+                let (database, template) =
+                    (format!("m{}", call % databases), format!("q{}", call % templates));
+                statistics.record(role, database.into(), &template, Duration::ZERO, 1);
+            }
+            let (usage, losses) = statistics.list(&None);
+            let rows = Vec::from_iter(usage.iter().flat_map(|usage| &usage.by_database));
+            let calls = rows.iter().map(|(_, totals)| totals.calls).sum::<u64>();
+            assert_eq!(calls == 100_000, roles * templates < TEMPLATES_OF_ROLE);
+            assert!(losses > 0 && usage.len() <= TEMPLATES_OF_NODE, "{}", usage.len());
+            assert!(rows.len() <= ROWS_OF_NODE + 2 * usage.len());
+        }
     }
 }

@@ -62,4 +62,7 @@ pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Shortage};
 pub use staging::Staging;
 pub use statement::{Argument, Arguments, Effect, Format, Formats, Piece, Settings, Source, Statement};
-pub use system::{Activity, SessionState, Sessions, Signal, usage::Usage};
+pub use system::{
+    Activity, SessionState, Sessions, Signal,
+    usage::{Totals, Usage},
+};

@@ -29,7 +29,7 @@ use catalog::{
     temporary::{Hold, PG_TEMP},
 };
 use serde::{Deserialize, Serialize};
-use values::{Env, Type, Value};
+use values::{Env, Phase, Type, Value};
 
 use crate::{
     CurrentValues, Naming, Privileges, Staging,
@@ -392,6 +392,15 @@ impl Argument<'_> {
             _ => (bytes.split(|byte| b"{}[](),;\" ".contains(byte)))
                 .filter_map(|digits| str::from_utf8(digits).ok()?.parse().ok())
                 .collect(),
+        }
+    }
+
+    /// When PostgreSQL finds that it cannot be read.
+    pub(crate) fn read_in(&self) -> Phase {
+        match (self.source, self.bytes) {
+            (Source::Literal, _) => Phase::Parse,
+            (Source::Parameter(_), Some(_)) => Phase::Bind,
+            (Source::Parameter(_), None) => Phase::Execute,
         }
     }
 

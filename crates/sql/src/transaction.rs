@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use account::Metered;
-use values::{Env, Result, SqlError, SqlState, Value, Zone, fail};
+use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
     Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
@@ -58,13 +58,17 @@ impl<'a> Transaction<'a> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
-        self.caches.plan(&self.schema, own.as_ref().unwrap_or(statement))
+        self.caches
+            .plan(&self.schema, own.as_ref().unwrap_or(statement))
+            .map_err(|it| it.in_phase(Phase::Parse))
     }
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
-        let context = &mut *self.connection.context();
-        context.error = context.error.take().map(|cause| naming::explain_call(cause, &statement.naming));
+        let (context, phase) = (&mut *self.connection.context(), error.phase());
+        context.error =
+            context.error.take().map(|cause| naming::explain_call(cause, &statement.naming).in_phase(phase));
         naming::explain(self.schema.catalog.explain(error), statement, &context.database, context.is_missing)
+            .in_phase(phase)
     }
 
     /// Says that the image is only a stand-in for a database that does not exist.
@@ -80,8 +84,11 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
-        let plan = &self.plan(statement).map_err(|error| self.explain(error, statement))?.plan;
+        let cached = self.plan(statement).map_err(|error| self.explain(error, statement))?;
+        let plan = &cached.plan;
         check_types(plan, statement)?;
+        // Its arguments may be stand-ins, so only a value that cannot be read counts.
+        self.begin(&cached, statement).err().filter(|it| it.phase() != Phase::Execute).map_or(Ok(()), Err)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
         let fills_heap = matches!(&plan.work, Work::Steps(_, Step::Write(write))
             if plan.copied.is_some() && self.schema.catalog.table(write.table.id).indexes.is_empty());
@@ -302,7 +309,9 @@ impl<'a> Transaction<'a> {
         }
         let mut values = Vec::with_capacity(wanted);
         for (argument, &ty) in statement.arguments.iter().zip(&plan.parameters) {
-            context.catalog.finish_reading(ty, values.push_mut(argument.decode(ty, &context.env)?))?;
+            let read = argument.decode(ty, &context.env);
+            read.and_then(|value| context.catalog.finish_reading(ty, values.push_mut(value)))
+                .map_err(|error| error.in_phase(argument.read_in()))?;
         }
         if values.len() < wanted {
             fail!(UNDEFINED_PARAMETER, "there is no parameter ${wanted}");
@@ -344,7 +353,11 @@ fn parameter_types(plan: &Plan, statement: &Statement) -> impl Iterator<Item = u
 /// a replay too, checks that the types are still those that the client goes by.
 fn check_types(plan: &Plan, statement: &Statement) -> Result<()> {
     // Drivers know these words, and prepare the statement again.
-    let changed = || SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED).with_hint("Prepare it again.");
+    let changed = || {
+        SqlError::new(SqlState::NOT_SUPPORTED, Column::CHANGED)
+            .with_hint("Prepare it again.")
+            .in_phase(Phase::Bind)
+    };
     if let Some(expected) = &statement.expected_parameters
         && !parameter_types(plan, statement).eq(expected.iter().copied())
     {
@@ -363,10 +376,8 @@ fn check_types(plan: &Plan, statement: &Statement) -> Result<()> {
 fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     check_types(plan, statement)?;
     if plan.locks_rows && !plan.writes && statement.read_only {
-        fail!(
-            READ_ONLY_TRANSACTION,
-            "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction"
-        );
+        let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
+        return Err(SqlError::new(SqlState::READ_ONLY_TRANSACTION, message).in_phase(Phase::Bind));
     }
     if plan.writes && statement.read_only {
         return Err(read_only(plan.command));
@@ -385,11 +396,9 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     }
     match (&statement.result_formats, plan.types.len()) {
         (Formats::Each(formats), columns @ 1..) if formats.len() != columns => {
-            fail!(
-                PROTOCOL_VIOLATION,
-                "bind message has {} result formats but query has {columns} columns",
-                formats.len()
-            )
+            let message =
+                format!("bind message has {} result formats but query has {columns} columns", formats.len());
+            Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, message).in_phase(Phase::Bind))
         }
         // Such a column holds its name, and its binary form would be its oid.
         (formats, _)

@@ -147,6 +147,16 @@ pub struct Details {
     pub constraint: Option<String>,
     pub table: Option<String>,
     pub column: Option<String>,
+    pub phase: Phase,
+}
+
+/// The message of the extended protocol that PostgreSQL answers with an error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Parse,
+    Bind,
+    #[default]
+    Execute,
 }
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -166,6 +176,17 @@ impl SqlError {
 
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
+    }
+
+    pub fn in_phase(mut self, phase: Phase) -> Self {
+        if phase != self.phase() {
+            self.details.get_or_insert_default().phase = phase;
+        }
+        self
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.details.as_ref().map_or(Phase::Execute, |details| details.phase)
     }
 
     pub fn with_detail(mut self, detail: impl Into<String>) -> Self {

@@ -31,7 +31,7 @@ pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
 pub use codec::utf8;
 pub use env::Env;
-pub use error::{Details, Result, SqlError, SqlState};
+pub use error::{Details, Phase, Result, SqlError, SqlState};
 pub use functions::{
     EXTENSIONS, Extension, function, is_set_function, operator, overloads, quote_identifier, set_function,
 };

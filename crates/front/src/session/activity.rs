@@ -110,13 +110,16 @@ impl<B: Backend> Session<'_, B> {
             }
             visible.sort_by_key(|session| session.process);
         }
-        let mut usage = Vec::new();
+        let (mut usage, mut usage_losses) = (Vec::new(), 0);
         if query.names.lists_usage {
             for report in
                 front.inquire(&mut self.backend, Inquiry::Usage { role: role.clone(), resets: false }).await
             {
                 match report {
-                    Some(report) => usage.extend(report.usage),
+                    Some(report) => {
+                        usage.extend(report.usage);
+                        usage_losses += report.usage_losses;
+                    }
                     None => self.warn_of_silence(),
                 }
             }
@@ -136,6 +139,7 @@ impl<B: Backend> Session<'_, B> {
             visible,
             signals: Default::default(),
             usage,
+            usage_losses,
             resets_usage: Default::default(),
             lock_calls: Default::default(),
         });

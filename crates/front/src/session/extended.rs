@@ -1,7 +1,7 @@
 //! Parse, Bind, Describe, Execute and Close.
 //!
-//! A statement that is executed at once gets its types and columns with its answer, and a mistake in
-//! it is reported when it runs. The backend is asked for a description only if no Execute follows.
+//! A statement that is executed at once gets its types and columns with its answer, and a mistake in it is
+//! [put in its place](super::presumed) afterwards. The backend is asked for a description only if no Execute follows.
 
 use std::{pin::pin, sync::Arc};
 
@@ -10,7 +10,7 @@ use sql::{
     Arguments, Description, Effect, Format, Statement,
     scan::{Control, Placement, Query, Scanned},
 };
-use values::{Result, SqlError, Type, fail};
+use values::{Phase, Result, SqlError, Type, fail};
 
 use super::{
     Session, TEXT, control,
@@ -19,6 +19,7 @@ use super::{
     pending::{Describe, Fetch, Reply},
     portal::{Binding, State},
     prepared::{Prepared, zone},
+    presumed::{Presumed, is_ungrammatical, phase_of},
     transaction::Status,
 };
 use crate::{
@@ -68,8 +69,9 @@ impl<B: Backend> Session<'_, B> {
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));
         let Some(describe) = next.filter(describes) else {
-            if binds(next) != Some(name) {
-                Box::pin(self.try_typing(&prepared, None)).await;
+            match binds(next) == Some(name) {
+                true => self.position.presumed = Presumed::Parsed,
+                false => Box::pin(self.check_now(&prepared, None)).await?,
             }
             self.statements.add(name, prepared)?;
             self.replies.parse_complete();
@@ -84,7 +86,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn bind(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
-        let bind = body.bind()?;
+        let is_parsed_too = std::mem::take(&mut self.position.presumed) == Presumed::Parsed;
+        let (bind, runs_now) = (body.bind()?, next.is_some_and(|next| matches!(next.tag, b'D' | b'E')));
         let prepared = self.statements.get(bind.statement)?.clone();
         self.spend_on(prepared.statement.as_ref(), 0).await?;
         check_count(&bind, &prepared)?;
@@ -101,7 +104,6 @@ impl<B: Backend> Session<'_, B> {
                     self.make_room(query.literals.size_in_bytes()).await?;
                 }
                 if let Some(database) = database.as_ref().filter(|_| !prepared.is_typed()) {
-                    let runs_now = next.is_some_and(|next| matches!(next.tag, b'D' | b'E'));
                     let is_first = prepared.first_database.set(database.clone()).is_ok();
                     if !(is_first && runs_now) {
                         Box::pin(self.type_before_binding(&prepared, database, runs_now)).await?;
@@ -114,8 +116,17 @@ impl<B: Backend> Session<'_, B> {
         };
         let settings = self.settings.current.for_statements.clone();
         let binding = Binding { arguments, settings, is_overtaken: false };
+        // Without arguments, only a change of schema can fail it. That is worth a round trip only if the client waits.
+        let may_fail =
+            bind.count > 0 || !prepared.is_typed() || next.is_none_or(|next| matches!(next.tag, b'S' | b'H'));
+        let for_later = (!runs_now && may_fail).then(|| (prepared.clone(), database.clone()));
         self.portals.open(bind.portal, prepared, database, binding, bind.result_formats)?;
         self.replies.bind_complete();
+        self.position.presumed =
+            Presumed::Bound { portal: self.portals.newest(), is_parsed_too, described_bytes: 0 };
+        if let Some((prepared, database)) = for_later {
+            Box::pin(self.check_now(&prepared, database)).await?;
+        }
         Ok(())
     }
 
@@ -136,8 +147,19 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// Fixes the types of a statement that will run only later, when its tables may have been altered.
-    /// A mistake in it is left for then.
+    /// For a statement or a portal that will run only later, when its tables may have been altered. Fixes its types, and
+    /// fails if PostgreSQL would by now. Any other error is left for its run.
+    async fn check_now(&mut self, prepared: &Prepared, database: Option<Arc<str>>) -> Result<()> {
+        let Some(Scanned::Query(query)) = &prepared.statement else { return Ok(()) };
+        if self.pending.changes_schema && (!query.may_change_schema || query.parameters > 0) {
+            self.run_pending_in_passing().await?;
+        }
+        self.spent += TURN;
+        let error = self.description_of_own(prepared, database).await.err();
+        error.filter(|error| phase_of(error, prepared) != Phase::Execute).map_or(Ok(()), Err)
+    }
+
+    /// Fixes a statement's types. A mistake in it is left for its run.
     async fn try_typing(&mut self, prepared: &Prepared, database: Option<Arc<str>>) {
         let is_query = matches!(prepared.statement, Some(Scanned::Query(_)));
         // Describing would first run the pending definitions, whose errors could not be put off.
@@ -248,6 +270,10 @@ impl<B: Backend> Session<'_, B> {
                 description.columns.take_if(|_| query.cursor.is_some());
                 return Ok(description);
             }
+            Some(definition @ Scanned::Query(_)) => {
+                let error = self.check_syntax(&[Ok(definition.clone())]).boxed().await.err();
+                error.filter(is_ungrammatical).map_or(Ok(None), |error| Err(error.in_phase(Phase::Parse)))?
+            }
             Some(Scanned::Control(Control::Fetch { name, returns_rows: true, .. })) => {
                 self.portals.cursor(name).and_then(|cursor| cursor.all.columns.clone())
             }
@@ -263,6 +289,11 @@ impl<B: Backend> Session<'_, B> {
             arguments.push_parameter(oid, Format::Text, None);
         }
         arguments.append(&query.literals);
+        if let Some(portal) = self.position.presumed.portal().and_then(|id| self.portals.with_id(id))
+            && let (State::Bound(binding), true) = (&portal.state, std::ptr::eq(&*portal.prepared, prepared))
+        {
+            arguments = binding.arguments.clone();
+        }
         let mut statement = self.statement(query, arguments, TEXT);
         prepared.hold_to_types(&mut statement);
         statement
@@ -387,7 +418,12 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn execute(&mut self, body: Fields<'_>) -> Result<()> {
         let (name, limit) = body.execute()?;
         let prepared = match self.portals.get(name) {
-            Ok(portal) => portal.prepared.clone(),
+            Ok(portal) => {
+                if self.position.presumed.portal() != Some(portal.id) {
+                    self.position.presumed = Presumed::Nothing;
+                }
+                portal.prepared.clone()
+            }
             Err(error) => {
                 return self.check_not_failed(None).and(Err(self.refuse_to_execute_cursor(name, error)));
             }
@@ -411,8 +447,8 @@ impl<B: Backend> Session<'_, B> {
         let (database, formats) = (portal.database.clone(), portal.formats.clone());
         let learns_types = !prepared.is_typed()
             || prepared.has_guessed_types() && !prepared.is_guessed_elsewhere(database.as_ref());
-        let untyped = (learns_types && matches!(statement, Scanned::Query(_))).then(|| prepared.clone());
-        let fetch = Some(Fetch { portal: portal.id, limit, untyped });
+        let is_untyped = learns_types && matches!(statement, Scanned::Query(_));
+        let fetch = Some(Fetch { portal: portal.id, limit, prepared: prepared.clone(), is_untyped });
         let reply = Reply::Rows { describe, formats: formats.clone(), fetch };
         match (std::mem::replace(&mut portal.state, State::Run), statement) {
             (State::Bound(binding), Scanned::Query(query)) => {

@@ -31,6 +31,7 @@ mod past;
 mod pending;
 mod portal;
 mod prepared;
+mod presumed;
 mod rerun;
 mod rewind;
 mod savepoint;
@@ -54,6 +55,7 @@ use self::{
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
     prepared::Statements,
+    presumed::Presumed,
     rerun::Checkpoint,
     rewind::{InDoubt, concerns_them_all},
     transaction::{Block, Status},
@@ -87,6 +89,7 @@ struct Position {
     request: u64,
     /// The portal that the message is running.
     portal: Option<PortalId>,
+    presumed: Presumed,
 }
 
 /// The kind of message being handled, which decides what follows an error.
@@ -309,6 +312,9 @@ impl<'a, B: Backend> Session<'a, B> {
             let handled = match Frame::first(&input[self.position.next..]) {
                 _ if self.dump.is_some() => Box::pin(self.continue_dump()).await,
                 Some(frame) => {
+                    if !matches!(frame.tag, b'B' | b'D' | b'E') {
+                        self.position.presumed = Presumed::Nothing;
+                    }
                     if frame.tag != b'S' {
                         self.set_checkpoint(self.position);
                     }
@@ -330,7 +336,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             // An answer should not wait for the next transaction in the pipeline.
             let worth_sending = self.waited && self.position.origin != Origin::Extended
-                || self.replies.size_in_bytes() > SEND_BYTES;
+                || self.replies.size_in_bytes() > SEND_BYTES && self.position.presumed == Presumed::Nothing;
             if self.closed.is_some() || worth_sending && self.pending.is_empty() && !self.holds_replies_back()
             {
                 return self.position.next;
@@ -353,8 +359,18 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             b'P' => self.parse(frame.body, next).await,
             b'B' => self.bind(frame.body, next).await,
-            b'D' => self.describe(frame.body, next).await,
-            b'E' => self.execute(frame.body).await,
+            b'D' => {
+                let before = self.replies.bytes.len();
+                self.describe(frame.body, next).await?;
+                self.position.presumed =
+                    self.position.presumed.described_in(self.replies.bytes.len() - before);
+                Ok(())
+            }
+            b'E' => {
+                self.execute(frame.body).await?;
+                self.position.presumed = Presumed::Nothing;
+                Ok(())
+            }
             b'C' => self.close(frame.body).await,
             b'Q' => {
                 self.position.origin = Origin::Query;
@@ -446,6 +462,7 @@ impl<'a, B: Backend> Session<'a, B> {
     /// first error among them instead, as it would have if they had run at once.
     async fn fail(&mut self, error: SqlError) {
         let error = self.answer_without_keeping().await.err().unwrap_or(error);
+        self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
         if self.run_again(&error) {
             return;

@@ -63,8 +63,9 @@ pub struct Fetch {
     /// It keeps the rows beyond the limit.
     pub portal: PortalId,
     pub limit: Option<usize>,
-    /// The portal's statement, if it has yet to learn its types, or they are a guess.
-    pub untyped: Option<Arc<Prepared>>,
+    pub prepared: Arc<Prepared>,
+    /// That statement has yet to learn its types, or they are a guess.
+    pub is_untyped: bool,
 }
 
 impl Reply {
@@ -120,7 +121,9 @@ pub struct Pending {
     pub changes_schema: bool,
     /// If one of them fails, a savepoint may spare the portals up to this one.
     pub spares_portals: PortalId,
-    /// The one that has just failed, if its answer was to give it its types.
+    /// The one that has just failed, if it was run by an Execute.
+    pub failed: Option<Arc<Prepared>>,
+    /// The same, if its answer was to give it its types.
     pub left_untyped: Option<Arc<Prepared>>,
     /// Those that are with the backend, if `pg_stat_statements.track` is on.
     pub tracked: Option<Box<crate::statistics::Sent>>,
@@ -161,7 +164,7 @@ impl Pending {
     /// Whether one of them is a write that will check this statement's guessed types.
     pub fn checks_write(&self, prepared: &Prepared) -> bool {
         let checks = |gap: &Gap| {
-            matches!(&gap.reply, Reply::Rows { fetch: Some(Fetch { untyped: Some(own), .. }), .. }
+            matches!(&gap.reply, Reply::Rows { fetch: Some(Fetch { prepared: own, is_untyped: true, .. }), .. }
                 if std::ptr::eq(&**own, prepared))
         };
         prepared.may_write() && self.gaps.iter().rev().any(checks)
@@ -190,7 +193,7 @@ impl Pending {
         (self.bytes, self.changes_schema, self.spares_portals) = Default::default();
         // A statement may have been described since it was passed.
         for (gap, routed) in self.gaps.iter().zip(&mut self.batch.statements) {
-            if let Reply::Rows { fetch: Some(Fetch { untyped: Some(prepared), .. }), .. } = &gap.reply {
+            if let Reply::Rows { fetch: Some(Fetch { prepared, is_untyped: true, .. }), .. } = &gap.reply {
                 prepared.hold_to_types(&mut routed.statement);
             }
         }
@@ -256,7 +259,9 @@ impl<B: Backend> Session<'_, B> {
                 self.rewind(gap.mark, &error);
                 self.drew.forget();
                 if let Reply::Rows { fetch: Some(fetch), .. } = &gap.reply {
-                    self.pending.left_untyped = fetch.untyped.clone().filter(|_| !concerns_them_all(&error));
+                    self.pending.failed = Some(fetch.prepared.clone());
+                    self.pending.left_untyped =
+                        (fetch.is_untyped && !concerns_them_all(&error)).then(|| fetch.prepared.clone());
                 }
                 return Err(if let Reply::Role(role) = gap.reply {
                     roles::store::explain(error, &role)
@@ -314,7 +319,7 @@ impl<B: Backend> Session<'_, B> {
                 (self.front.host.now() - sent).as_secs_f64() * 1000.0
             ));
         }
-        if let Some(Fetch { untyped: Some(prepared), .. }) = &fetch {
+        if let Some(Fetch { prepared, is_untyped: true, .. }) = &fetch {
             prepared.fix_types(
                 std::mem::take(&mut answer.parameters),
                 answer.columns.as_deref(),

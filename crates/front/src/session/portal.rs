@@ -111,6 +111,10 @@ impl Portals {
         self.open.iter_mut().find(|portal| portal.is_named(name))
     }
 
+    pub fn with_id(&mut self, id: PortalId) -> Option<&mut Portal> {
+        self.open.iter_mut().find(|portal| portal.id == id)
+    }
+
     pub fn get(&mut self, name: &str) -> Result<&mut Portal> {
         self.find(name).ok_or_else(|| {
             SqlError::new(SqlState::UNKNOWN_PORTAL, format!("portal \"{name}\" does not exist"))
@@ -147,7 +151,7 @@ impl Portals {
 
     /// Does nothing if the portal has been closed.
     pub fn set_state(&mut self, id: PortalId, state: State) {
-        if let Some(portal) = self.open.iter_mut().find(|portal| portal.id == id) {
+        if let Some(portal) = self.with_id(id) {
             portal.state = state;
         }
     }

@@ -35,6 +35,7 @@ const MAX_STATEMENT_BYTES: usize = 96 << 20;
 const STATEMENT_OVERHEAD: usize = 400;
 
 pub struct Prepared {
+    name: Box<str>,
     /// `None` for an empty query.
     pub statement: Option<Scanned>,
     /// A type for each parameter, or 0 where the client left it to us.
@@ -72,8 +73,18 @@ impl<B: Backend> Session<'_, B> {
         let zone = Box::<str>::from(zone(&self.settings.current.for_statements));
         let size = STATEMENT_OVERHEAD + text.len() + shown.len() + zone.len() + 8 * declared.len();
         let (types, first_database) = Default::default();
-        let _weight = self.weigh_prepared(name, size + name.len() + scanned_bytes)?;
-        Ok(Arc::new(Prepared { statement, declared, types, zone, first_database, shown, size, _weight }))
+        let _weight = self.weigh_prepared(name, size + 2 * name.len() + scanned_bytes)?;
+        Ok(Arc::new(Prepared {
+            name: name.into(),
+            statement,
+            declared,
+            types,
+            zone,
+            first_database,
+            shown,
+            size,
+            _weight,
+        }))
     }
 }
 
@@ -200,6 +211,11 @@ impl Statements {
         if !name.is_empty() || self.unnamed.is_some() {
             self.change(name, None);
         }
+    }
+
+    /// Frees the name of a statement whose Parse turns out to have failed.
+    pub fn forget(&mut self, prepared: &Prepared) {
+        self.remove(&prepared.name);
     }
 
     pub fn remove_all_named(&mut self) {

@@ -147,6 +147,16 @@ impl Replies {
         }
     }
 
+    /// Takes back so many bytes, if they begin with the empty message that has this tag. Returns whether they do.
+    pub fn retract(&mut self, tag: u8, bytes: usize) -> bool {
+        let at = self
+            .bytes
+            .len()
+            .checked_sub(bytes)
+            .filter(|&at| self.bytes[at..].starts_with(&[tag, 0, 0, 0, 4]));
+        at.inspect(|&at| self.bytes.truncate(at)).is_some()
+    }
+
     pub fn parameter_description(&mut self, types: &[u32]) {
         self.message(b't', |body| {
             body.put_u16(types.len() as u16);

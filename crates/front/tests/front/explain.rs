@@ -44,6 +44,8 @@ async fn tracked_statements_are_counted_by_their_templates_and_only_so_many() {
     let count =
         "Q SELECT count(*) BETWEEN 400 AND 500 AS a FROM pg_stat_statements WHERE mean_exec_time >= 0";
     wire.check(count, "T(a:16) D(t) C(SELECT 1) Z(I)").await;
+    wire.check("Q SELECT dealloc > 0 AS a FROM pg_stat_statements_info", "T(a:16) D(t) C(SELECT 1) Z(I)")
+        .await;
     wire.check("Q SELECT pg_stat_statements_reset() AS a", "T(a:2278) D() C(SELECT 1) Z(I)").await;
     wire.check(count, "T(a:16) D(f) C(SELECT 1) Z(I)").await;
 }

@@ -50,6 +50,56 @@ async fn written_conversations() {
     }
 }
 
+/// Each mistake, in each way that drivers arrange their messages. `@` is a statement, and `~` its arguments.
+#[tokio::test]
+async fn an_error_answers_the_same_message_as_in_postgres() {
+    const MISTAKES: [(&str, &str); 12] = [
+        ("SELECT a FROM missing", ""),
+        ("SELECT a FROM missing.t", ""),
+        ("SELECT missing FROM t", ""),
+        ("SELECT missing(1)", ""),
+        ("SELECT a FROM t WHERE", ""),
+        ("SELECT a FROM t WHERE a = 'x'", ""),
+        ("SELECT a FROM t WHERE a = $1", " x"),
+        (":23 SELECT a FROM t WHERE a = $1", " x"),
+        ("SELECT $1::int AS a", " x"),
+        ("INSERT INTO t VALUES (1), (1)", ""),
+        ("CREATE TABLE u (a int", ""),
+        ("DROP TABLE missing", ""),
+    ];
+    const ARRANGEMENTS: [&str; 8] = [
+        "P s @ | B - s~ | E - | S",
+        "P s @ | B - s~ | DP - | E - | S",
+        "P s @ | B - s~ | DS s | E - | S",
+        "P s @ | S",
+        "P s @ | B - s~ | S",
+        "P s @ | B - s~ | DP - | S",
+        "P - INSERT INTO m2.t VALUES (7) | B - - | E - | P s @ | B - s~ | E - | P - SELECT 1 | B - - | E - | S",
+        "Q BEGIN; SAVEPOINT p | P s @ | B - s~ | E - | S | Q ROLLBACK TO p; COMMIT",
+    ];
+    let (_server, _postgres, mut wires) = both().await;
+    let mut compare = async |requests: &str| {
+        let count = requests.split(" | ").filter(|it| it.starts_with(['Q', 'S'])).count();
+        let mut replies = Vec::new();
+        for wire in &mut wires {
+            wire.send(requests).await;
+            replies.push(wire.receive_acknowledged(count).await);
+        }
+        assert_eq!(replies[0], replies[1], "{requests}");
+    };
+    for (statement, arguments) in MISTAKES {
+        for arrangement in ARRANGEMENTS {
+            let requests = arrangement.replace('@', statement).replace('~', arguments);
+            // The second Parse shows whether the name was taken.
+            compare(&format!("{requests} | P s SELECT 1 | S | CS s | S")).await;
+        }
+    }
+    compare("P - SELECT 1 / 0 FROM t | B - - | E - | S").await;
+    compare("P all SELECT * FROM t | B - all | E - | S | Q ALTER TABLE t ADD b int").await;
+    compare("B - all | E - | S | B - all | S | Q DROP TABLE t | B - all | E - | S | P all SELECT 1 | S")
+        .await;
+}
+
 #[tokio::test]
 async fn a_time_without_an_offset_is_refused_in_another_zone_than_it_was_prepared_in() {
     let server = Server::new(Config::default());
@@ -210,7 +260,7 @@ async fn compare_generated(control: f64, rounds: u64) {
         ours.send(&requests).await;
         theirs.send(&requests).await;
         let (got, expected) =
-            (ours.receive_until_ready(count).await, theirs.receive_until_ready(count).await);
+            (ours.receive_acknowledged(count).await, theirs.receive_acknowledged(count).await);
         assert_eq!(got, expected, "after {recent:#?}\nand {requests}");
         recent.push_back(format!("{requests} => {expected}"));
         recent.drain(..recent.len().saturating_sub(4));

@@ -59,14 +59,22 @@ impl Wire {
         replies
     }
 
-    /// Leaves out the acknowledgments just before an error: whether a statement's mistake is found
-    /// at Parse, Bind or Execute is a server's own affair.
+    /// Leaves out the acknowledgments and descriptions just before an error.
     pub async fn receive_until_ready(&mut self, times: usize) -> String {
+        self.receive_without(&['1', '2', 'T', 'n'], times).await
+    }
+
+    /// Shows whether an error answers Parse, Bind or Execute. A failing statement's description is still left out.
+    pub async fn receive_acknowledged(&mut self, times: usize) -> String {
+        self.receive_without(&['T', 'n'], times).await
+    }
+
+    async fn receive_without(&mut self, before_error: &[char], times: usize) -> String {
         let is_ready = |reply: &&String| reply.starts_with('Z');
         let mut replies =
             self.receive_until(|replies| replies.iter().filter(is_ready).count() == times).await;
         for index in (1..replies.len()).rev() {
-            if replies[index].starts_with('E') && replies[index - 1].starts_with(['1', '2', 'T', 'n']) {
+            if replies[index].starts_with('E') && replies[index - 1].starts_with(before_error) {
                 replies.remove(index - 1);
             }
         }

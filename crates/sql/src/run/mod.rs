@@ -254,7 +254,7 @@ pub fn steps(
     statement: &Statement,
     carried: &mut Carried,
 ) -> Result<Answer> {
-    let refusal = runner.fold(&plan.constants, plan.writes)?;
+    let refusal = runner.fold(&plan.constants, plan.writes).map_err(|it| it.in_phase(values::Phase::Bind))?;
     plan.checks.iter().try_for_each(|check| runner.value(check, Inputs::default()).map(drop))?;
     let unsettled = std::mem::take(&mut carried.unsettled);
     let mut changer = Changer { statement: Some(statement), unsettled, ..Changer::new(runner, schema) };

@@ -361,8 +361,9 @@ impl Walk {
         self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";
-        self.names.lists_usage |= table == "pg_stat_statements";
-        self.names.other_tables |= !matches!(table, "pg_stat_activity" | "pg_stat_statements") && !shadowed;
+        let is_usage = matches!(table, "pg_stat_statements" | "pg_stat_statements_info");
+        self.names.lists_usage |= is_usage;
+        self.names.other_tables |= table != "pg_stat_activity" && !is_usage && !shadowed;
         match schema {
             Some(schema) => self.names.system_tables |= matches!(schema, "pg_catalog" | "information_schema"),
             None if shadowed => {}

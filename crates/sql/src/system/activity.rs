@@ -54,6 +54,8 @@ pub struct Sessions {
     /// In the order of their processes.
     pub visible: Vec<Activity>,
     pub usage: Vec<super::usage::Usage>,
+    /// How often calls have had no row of their own.
+    pub usage_losses: u64,
     /// It has called `pg_stat_statements_reset`.
     pub resets_usage: Mutex<bool>,
     pub signals: Mutex<std::collections::BTreeSet<(u32, Signal)>>,

@@ -63,6 +63,7 @@ pub const TABLES: &[Table] = &[
     },
     activity::TABLE,
     super::usage::TABLE,
+    super::usage::INFO,
 ];
 
 pub const BUILTINS: &[Builtin] = &[

@@ -174,7 +174,9 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
         "pg_database" => context.databases.is_none(),
         "pg_roles" | "pg_user" => context.roles.is_none(),
         "pg_settings" => session::settings(context).is_err(),
-        "pg_stat_activity" | "pg_stat_statements" => activity::sessions(context).map(|_| false)?,
+        "pg_stat_activity" | "pg_stat_statements" | "pg_stat_statements_info" => {
+            activity::sessions(context).map(|_| false)?
+        }
         _ => false,
     };
     if is_lacking {
