@@ -1,6 +1,6 @@
 # Losing the only copy of a decision undid a payment, or halved it
 
-Kind: bug. Area: committing. Status: open.
+Kind: bug. Area: committing. Status: fixed.
 
 **How it showed.** [Two tests](bug-a-lost-object-still-halved-a-payment.md) were expected to fail. In one, a node acknowledged a payment and died, the bucket lost the decision, and the payment was gone.
 In the other, a second voter had heard of the commit and was paused, so half of it was left. We had written that no fix was possible, and had tried none.
@@ -35,7 +35,7 @@ or the sequencer was paused, or nothing failed. No payment was halved, lost or u
 The bucket loses it before that voter has written anything, and another node then seals the term, and cannot ask that voter or does not. To that node, all is as if no copy had arrived.
 
 A fix is possible, and is not made. The wait above names the loss when the second sealer is recovering a log. When it is a living voter, the same wait would stall its database for a lease whenever a sequencer
-that also votes is paused, where we promise a second. Or a sealer could store a copy before it acts, which adds a round trip to that second, of which sealing already takes most. We tried neither of those two.
+that also votes is paused, where we promise a second. Or a sealer could store a copy before it acts, which adds a round trip to that second, of which sealing already takes most. We tried neither then, and [later made the second](bug-a-sealer-acted-on-one-copy.md).
 
 **Tests,** in `lost_objects.rs`. `a_lost_last_decision_undoes_no_payment` and `..._halves_no_payment_whose_only_witness_is_paused` are the two that were expected to fail.
 `..._whose_sequencer_is_paused`, `..._whose_second_copy_is_late` and `a_term_keeps_both_copies_of_its_last_decision` are new, and so is the mistake `decided-once`.

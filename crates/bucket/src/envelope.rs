@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any that it does not [know](is_known).
-pub const FORMAT: u8 = 11;
+pub const FORMAT: u8 = 12;
 /// Earlier formats lack only the last fields of some values. We read those as zero, or empty.
 const OLDEST_FORMAT: u8 = 9;
 /// Enough for those fields.

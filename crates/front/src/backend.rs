@@ -91,6 +91,9 @@ pub enum Ending {
 pub trait Backend: Send + 'static {
     type Transaction: Transaction;
 
+    /// Notes that whatever is asked from now on has reached this node no earlier than now.
+    fn begin_request(&mut self) {}
+
     /// Runs a transaction that arrived whole. This is the fast path.
     fn whole(
         &mut self,

@@ -165,6 +165,7 @@ impl Front {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send,
         mut backend: impl Backend,
     ) {
+        backend.begin_request();
         // Boxed, so that a connection does not carry the state of its handshake for life.
         let admitted =
             Box::pin(startup::admit(self, arrival, Link::new(Box::new(stream)), &mut backend)).await;

@@ -5,8 +5,11 @@
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
 use host::{Stream, give_way};
-use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use std::{future::poll_fn, pin::pin, time::Duration};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    task::coop::has_budget_remaining,
+};
 use values::{SqlError, SqlState};
 
 use crate::{
@@ -141,10 +144,12 @@ impl<'a> Link<'a> {
     /// Returns whether the request counts as running since before `cancel` was set, if that was. A large
     /// one takes turns to read, and its client may have sent all of it, and then cancelled it, meanwhile.
     /// It is `None` if there is more than a usual request to read, and the caller `must_wait` for its turn first.
+    /// It calls `has_begun` when bytes arrive that it had to wait for, with nothing before them left to handle.
     pub async fn receive(
         &mut self,
         cancel: &Interrupt,
         must_wait: impl Fn() -> bool,
+        mut has_begun: impl FnMut(),
     ) -> Result<Option<bool>, Closed> {
         self.read_on()?;
         self.frame()?;
@@ -158,8 +163,9 @@ impl<'a> Link<'a> {
                 give_way().await;
             }
             self.input.reserve(USUAL_BYTES);
-            if self.stream.read_buf(&mut (&mut self.input).limit(TURN_BYTES)).await? == 0 {
-                return Err(Closed::Quietly);
+            let was_empty = self.input.is_empty();
+            if self.read_some().await? && was_empty {
+                has_begun();
             }
             if self.input.len() == self.input.capacity() && must_wait() {
                 self.is_under_way |= !cancel.initialized();
@@ -169,6 +175,19 @@ impl<'a> Link<'a> {
             self.frame()?;
         }
         Ok(Some(std::mem::take(&mut self.is_under_way)))
+    }
+
+    /// Returns whether there was nothing to read at first.
+    async fn read_some(&mut self) -> Result<bool, Closed> {
+        let (mut room, mut has_waited) = ((&mut self.input).limit(TURN_BYTES), false);
+        let mut read = pin!(self.stream.read_buf(&mut room));
+        let read = poll_fn(|context| {
+            // A task that has used up its turn is made to wait though there are bytes.
+            let (has_turn, polled) = (has_budget_remaining(), read.as_mut().poll(context));
+            has_waited |= has_turn && polled.is_pending();
+            polled
+        });
+        if read.await? == 0 { Err(Closed::Quietly) } else { Ok(has_waited) }
     }
 
     /// A full buffer may have cut a transaction that has a Sync after each statement.

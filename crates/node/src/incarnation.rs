@@ -328,6 +328,10 @@ impl Incarnations {
         self.current.read().clone()
     }
 
+    pub fn current_id(&self) -> IncarnationId {
+        self.current.read().me
+    }
+
     /// A fenced node starts again under a new id without exiting, so that a brief fault costs neither its
     /// caches nor its clients' connections.
     async fn reincarnate(self: Arc<Self>) {

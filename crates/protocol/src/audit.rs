@@ -89,6 +89,9 @@ impl Audit {
             self.shards.entry(shard).or_default().writers.extend(holders);
             return Ok(true);
         }
+        if let Some(term) = keys::parse_final_decision(key) {
+            return commit::log::Sealed::decode(term, body).map(|_| true);
+        }
         if let Some((term, position)) = keys::parse_decision(key) {
             match commit::log::decode(term, position, body)? {
                 Some(_) if self.last_decisions.get(&term).is_some_and(|(last, _)| *last > position) => {}

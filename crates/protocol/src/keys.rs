@@ -19,6 +19,7 @@
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
+//! <hash>/decision/<incarnation>/<term>/final   a copy of a sealed term's last decision
 //! <hash>/probe/...                      for a moment, while a node tests the bucket
 //! ```
 
@@ -153,9 +154,21 @@ pub(crate) fn decision(of: Term, position: Position) -> String {
     numbered(term(of), position.0)
 }
 
-pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
+pub(crate) fn final_decision(of: Term) -> String {
+    term(of) + "final"
+}
+
+fn term_of(key: &str) -> Option<Term> {
     let [_, _, sequencer, number, _] = key.split('/').collect::<Vec<_>>()[..] else { return None };
-    let of = Term { sequencer: IncarnationId::parse(sequencer)?, number: number.parse().ok()? };
+    Some(Term { sequencer: IncarnationId::parse(sequencer)?, number: number.parse().ok()? })
+}
+
+pub(crate) fn parse_final_decision(key: &str) -> Option<Term> {
+    term_of(key).filter(|&of| final_decision(of) == key)
+}
+
+pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
+    let of = term_of(key)?;
     Some((of, Position(number_in(&term(of), key)?)))
 }
 

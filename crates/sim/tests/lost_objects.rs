@@ -483,10 +483,9 @@ fn a_lost_last_decision_halves_no_payment_whose_sequencer_is_paused() {
 }
 
 /// The sequencer dies with one copy stored. The other voter seals the term, commits, and is paused before it has written
-/// anything. In some of the tries a third node then recovers the log, to which all is as if no copy had arrived.
+/// anything. In some of the tries a third node then recovers the log, and finds only the copy that the voter made.
 #[test]
-#[should_panic(expected = "half of the payment is left")]
-fn known_bug_a_lost_last_decision_halves_a_payment_that_a_sealer_has_read() {
+fn a_lost_last_decision_halves_no_payment_that_a_sealer_has_read() {
     for delay in 0..40 {
         on_the_first_of(3, 3600 * SECOND, async |cluster| {
             cluster.sleep(delay * SECOND).await;

@@ -263,7 +263,7 @@ impl<'a, B: Backend> Session<'a, B> {
             let must_wait = move || tenant.is_some_and(|tenant| debts.is_in_debt(tenant, host.now()));
             tokio::select! {
                 biased;
-                received = link.receive(&self.cancel, must_wait) => match received? {
+                received = link.receive(&self.cancel, must_wait, || self.backend.begin_request()) => match received? {
                     Some(was_under_way) => break was_under_way,
                     None => {
                         self.await_turn().await;

@@ -21,7 +21,7 @@ use super::{interactive::Interactive, past::moment_of, reservations::Reservation
 use crate::{
     admin::views::is_for_views,
     health::ANSWER_DEADLINE,
-    incarnation::Incarnations,
+    incarnation::{Incarnation, Incarnations},
     proof::Proven,
     rpc::{
         message::{Footing, Notice, Reply, Request, Task},
@@ -54,6 +54,8 @@ pub struct Client {
     pub calls: Arc<AtomicU64>,
     /// Whether its transaction keeps other writers waiting. Their places under way must not be what it waits for.
     pub is_ahead: Arc<AtomicBool>,
+    /// The incarnation in which its request arrived. It is zero for the node's own work.
+    arrived_in: Arc<AtomicU64>,
 }
 
 /// A transaction being put together.
@@ -92,8 +94,16 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, calls, is_ahead) = Default::default();
-        Self { node, failed_on, reservations, calls, is_ahead }
+        let (failed_on, reservations, calls, is_ahead, arrived_in) = Default::default();
+        Self { node, failed_on, reservations, calls, is_ahead, arrived_in }
+    }
+
+    /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
+    /// and its client may have written again through another node, so no later incarnation takes it on.
+    fn sender_of_changes(&self) -> Result<Arc<Incarnation>, Refusal> {
+        let incarnation = self.node.current();
+        let is_ours = [0, incarnation.me.0].contains(&self.arrived_in.load(Relaxed));
+        is_ours.then_some(incarnation).ok_or(Cause::Fenced.into())
     }
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops
@@ -171,7 +181,7 @@ impl Client {
         let (began, mut pause) = (host.now(), Duration::from_millis(2));
         let (mut losses, mut last_cause) = (0, None);
         loop {
-            let incarnation = self.node.current();
+            let incarnation = if task.may_commit() { self.sender_of_changes()? } else { self.node.current() };
             if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
                 *waited = host.now() - asked_at;
             }
@@ -384,6 +394,10 @@ impl Client {
 impl Backend for Client {
     type Transaction = Interactive;
 
+    fn begin_request(&mut self) {
+        self.arrived_in.store(self.node.current_id().0, Relaxed);
+    }
+
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         if let ([only], Ending::Commit) = (&statements[..], ending)
             && only.statement.effect == Effect::CopyDatabase
@@ -473,7 +487,10 @@ impl Backend for Client {
     }
 
     async fn set_retention(&mut self, period: Option<Duration>) -> Result<(), SqlError> {
-        let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
+        let (incarnation, retention) =
+            (self.sender_of_changes().map_err(Refusal::into_error)?, &self.node.shared.retention);
+        // No owner stands between us and this record, to refuse it if we have been replaced.
+        incarnation.prover.confirm().await.map_err(Refusal::into_error)?;
         incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(
             |refusal| match refusal {
                 // The new record may yet land.

@@ -18,6 +18,8 @@ pub struct Incoming(Mutex<State>);
 #[derive(Default)]
 struct State {
     caller: Option<IncarnationId>,
+    /// The caller has since made another connection, so it has given up all that it sent on this one.
+    is_superseded: bool,
     pings: u64,
     calls: Map<u64, Cancel>,
     /// Counted in checks and not by the clock, so that a pause of our own is not held against the peer.
@@ -53,6 +55,15 @@ impl Incoming {
 
     pub fn caller(&self) -> Option<IncarnationId> {
         self.0.lock().caller
+    }
+
+    pub fn supersede(&self) {
+        self.0.lock().is_superseded = true;
+        self.cancel_all();
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.0.lock().is_superseded
     }
 
     pub fn pinged(&self) {

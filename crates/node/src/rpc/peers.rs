@@ -214,6 +214,19 @@ impl Peers {
         incoming
     }
 
+    pub(super) fn introduce(&self, incoming: &Arc<Incoming>, caller: IncarnationId) {
+        incoming.introduce(caller);
+        let callers = self.callers.lock();
+        let earlier = callers.iter().filter_map(Weak::upgrade).take_while(|it| !Arc::ptr_eq(it, incoming));
+        earlier.filter(|it| it.caller() == Some(caller)).for_each(|it| it.supersede());
+    }
+
+    /// Whether what arrives on a connection may be of any age, because its caller has been replaced or has hung up.
+    /// A write from there could overwrite one that its client made afterwards.
+    pub(super) fn is_stale(&self, incoming: &Incoming) -> bool {
+        incoming.is_superseded() || incoming.caller().is_some_and(|caller| self.members.has_departed(caller))
+    }
+
     fn any_call_from(&self, node: IncarnationId, is_wanted: fn(&Incoming) -> bool) -> bool {
         let callers = self.callers.lock();
         callers.iter().filter_map(Weak::upgrade).any(|it| it.caller() == Some(node) && is_wanted(&it))

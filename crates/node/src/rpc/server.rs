@@ -78,7 +78,11 @@ impl Server {
             let mut inbox = Inbox::new(opening.chain(&mut reader), &self.shared.clock);
             let mut assembly = Assembly::default();
             loop {
-                match inbox.next(|| incoming.heard()).await? {
+                let frame = inbox.next(|| incoming.heard()).await?;
+                if self.peers.is_stale(&incoming) {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                match frame {
                     Frame::Call(id, request, time_left) => {
                         let (this, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
                         let cancel = incoming.open(id);
@@ -104,7 +108,7 @@ impl Server {
                         here(incoming.caller().is_some_and(|node| self.peers.is_connected(node)))
                     }
                     Frame::Hello(card, expected) if expected == self.me => {
-                        incoming.introduce(card.node);
+                        self.peers.introduce(&incoming, card.node);
                         self.members.meet(card.node, card.location, card.beat)
                     }
                     Frame::Hello(..) => {}

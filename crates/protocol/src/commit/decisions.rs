@@ -342,7 +342,7 @@ impl Decisions {
         is_gone: impl Fn(IncarnationId) -> bool,
         is_unresponsive: impl Fn(IncarnationId) -> bool,
     ) -> Vec<DecisionQuery> {
-        let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
+        let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 3 / 10);
         let (now, mut state) = (self.host.now(), self.state.lock());
         let deadline = if now < state.patient_until {
             deadline.max(state.deadline_of_slow_voters(now))

@@ -8,11 +8,14 @@
 //! Anything before a stored object may be deleted, because that object repeats it. A late PUT or a slow
 //! sealer can fill a deleted key again, which is harmless. Only the last object and the seals after it mean
 //! anything, and those are never deleted. Nor is the object before them, in case the bucket loses the last.
+//!
+//! The last object may still be the only one that lists some transaction. So nobody acts on a sealed term before its
+//! *final copy* is stored. That has one key, so sealers agree even if the last object is lost between their listings.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucket::{
-    Bucket, Listed,
+    Bucket, Created, Listed,
     envelope::{self, Corrupt},
 };
 use bytes::Bytes;
@@ -53,7 +56,7 @@ impl List {
 }
 
 /// A term that has been sealed.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
     term: Term,
     pub committed: List,
@@ -62,6 +65,32 @@ pub(crate) struct Sealed {
 }
 
 impl Sealed {
+    pub fn decode(term: Term, body: &[u8]) -> Result<Self, Corrupt> {
+        let key = keys::final_decision(term);
+        let sealed: Self = envelope::unwrap(&key, body)?;
+        (sealed.term == term).then_some(sealed).ok_or_else(|| Corrupt::new(&key, "it belongs at another key"))
+    }
+
+    /// Stores the final copy, or adopts the one that is there.
+    async fn finalize(self, bucket: &Bucket) -> Result<Self, Corrupt> {
+        match bucket.create(&keys::final_decision(self.term), envelope::wrap(&self)).await {
+            Created::Ours => Ok(self),
+            Created::Taken(body) => Self::decode(self.term, &body),
+        }
+    }
+
+    /// An object that can be read where the seals were had been lost, and an operator has put it back.
+    async fn unless_restored(self, bucket: &Bucket, last_listed: Option<Position>) -> Result<Self, Corrupt> {
+        if let Some(last) =
+            last_listed.filter(|last| (self.end.0..self.end.0.saturating_add(WINDOW)).contains(&last.0))
+            && let Some(body) = bucket.get(&keys::decision(self.term, last)).await
+            && let Some(committed) = decode(self.term, last, &body)?
+        {
+            return Ok(Self { committed, end: last.next(), ..self });
+        }
+        Ok(self)
+    }
+
     /// Fails if the term is known to have stored more than we found. Only earlier objects are ever deleted.
     pub fn expect(&self, stored_below: Position) -> Result<(), Corrupt> {
         match stored_below > self.end {
@@ -100,11 +129,15 @@ struct Survey {
     last_but_one: Option<Position>,
     /// What has the size of a seal and comes after that object, with its etag.
     seals: Vec<(Position, String)>,
+    has_final_copy: bool,
 }
 
 async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
     let (mut terms, seal_size) = (BTreeMap::<_, Survey>::new(), encode_seal().len() as u64);
     for Listed { key, size, etag, .. } in bucket.list(prefix, None).await {
+        if let Some(term) = keys::parse_final_decision(&key) {
+            terms.entry(term).or_default().has_final_copy = true;
+        }
         let Some((term, position)) = keys::parse_decision(&key) else { continue };
         let survey = terms.entry(term).or_default();
         survey.occupied.push(position);
@@ -126,9 +159,12 @@ pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt>
     let (mut tries, mut read) = (0, None::<(Position, List)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
-        let Survey { occupied, last_object, seals: found, .. } =
+        let Survey { occupied, last_object, seals: found, has_final_copy, .. } =
             survey(bucket, &keys::term(term)).await.remove(&term).unwrap_or_default();
         let first = last_object.map_or(0, |last| last.0 + 1);
+        if has_final_copy && let Some(body) = bucket.get(&keys::final_decision(term)).await {
+            return Sealed::decode(term, &body)?.unless_restored(bucket, last_object).await;
+        }
         // Whoever made a seal this far on had seen a later object. One listing can miss that, if it was stored meanwhile.
         if found.last().is_some_and(|(seal, _)| seal.0 >= first + WINDOW * FURTHEST_REACH) {
             if suspect.replace(first) == Some(first) {
@@ -157,11 +193,11 @@ pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt>
         if let Some((position, body)) = body {
             read = decode(term, position, &body)?.map(|list| (position, list));
         }
-        let sealed = |committed| Ok(Sealed { term, committed, end: Position(first) });
+        let sealed = |committed| Sealed { term, committed, end: Position(first) }.finalize(bucket);
         if has_ended {
             match read.take_if(|(position, _)| Some(*position) == last_object) {
-                Some((_, listed)) => return sealed(listed),
-                None if last_object.is_none() => return sealed(List::default()),
+                Some((_, listed)) => return sealed(listed).await,
+                None if last_object.is_none() => return sealed(List::default()).await,
                 None => {}
             }
         }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, LONGEST_WAIT, Listed, envelope};
-use host::{Host, Instant, TICK};
+use host::{Host, Instant, Set, TICK};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -102,6 +102,8 @@ pub struct Members {
     location: Location,
     state: Mutex<State>,
     roster: RwLock<Arc<Roster>>,
+    /// Every incarnation that we have seen go. One that wakes after its marks were deleted must not pass for new.
+    departed: RwLock<Set<IncarnationId>>,
     /// The number of the last completed listing. The lock is held while listing, so concurrent callers
     /// share one request.
     listing: tokio::sync::Mutex<u64>,
@@ -130,6 +132,7 @@ impl Members {
             location,
             state: Mutex::default(),
             roster: RwLock::default(),
+            departed: RwLock::default(),
             listing: tokio::sync::Mutex::new(0),
             changed: Notify::new(),
             time_marks: TimeMarks::new(bucket),
@@ -155,6 +158,11 @@ impl Members {
 
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.read().clone()
+    }
+
+    /// Whether we have seen a node go, however long ago.
+    pub fn has_departed(&self, node: IncarnationId) -> bool {
+        self.departed.read().contains(&node)
     }
 
     /// Waits for the roster to be published again. Only one task may wait at a time.
@@ -201,6 +209,9 @@ impl Members {
     /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
     pub fn meet(&self, node: IncarnationId, location: Location, beat: Beat) {
         let (now, mut state) = (self.host.now(), self.state.lock());
+        if self.has_departed(node) {
+            return;
+        }
         let met_at = state.listings_begun;
         let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
         watched.met_at = met_at;
@@ -222,6 +233,7 @@ impl Members {
         if node == self.log.writer() {
             self.log.end("our peers have given us up");
         } else if !std::mem::replace(&mut watched.gone, true) {
+            self.departed.write().insert(node);
             tracing::info!(%node, address = %watched.member.address, cause, "a node is gone");
         }
     }
@@ -350,7 +362,9 @@ impl Members {
         if !seen.contains_key(&me) {
             self.log.end("our peers have removed us");
         }
-        state.watched.retain(|node, watched| seen.contains_key(node) || watched.met_at >= listing);
+        let removed =
+            state.watched.extract_if(.., |node, it| !seen.contains_key(node) && it.met_at < listing);
+        self.departed.write().extend(removed.map(|(node, _)| node));
         let our_date = seen.get(&me).and_then(|marks| marks.date);
         state.date_still_for =
             if state.date == our_date { state.date_still_for + watched_for } else { Duration::ZERO };
@@ -375,7 +389,7 @@ impl Members {
             let gap =
                 watched.date.zip(our_date).map(|(theirs, ours)| Duration::from_micros(theirs.abs_diff(ours)));
             let term = if gap.is_some_and(|gap| gap < OUTDATED_BY) { LONGEST_TERM } else { LEASE_TERM };
-            if marks.gone {
+            if marks.gone || self.has_departed(node) {
                 self.give_up(node, watched, "the bucket says so");
             } else if watched.still_for >= term {
                 self.give_up(node, watched, "its heartbeat has expired");

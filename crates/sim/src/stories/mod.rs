@@ -36,6 +36,7 @@ mod rewinds;
 mod sealing;
 mod sequencers;
 mod sequences;
+mod sleepers;
 mod staging;
 mod strays;
 mod takeovers;
@@ -98,6 +99,8 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
     failover::a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered in watched_trio,
     failover::two_nodes_are_cut_from_each_other in watched_trio,
+    sleepers::a_woken_node_runs_no_abandoned_write in trio,
+    sleepers::a_healed_link_delivers_no_abandoned_write in trio,
     gray::one_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_bucket_has_any_latency in gray::prepare,
     gray::one_nodes_bucket_slows_gradually in gray::prepare,
