@@ -74,6 +74,8 @@ struct Attachment {
     on_miss: OnMiss,
     is_scouting: bool,
     has_deleted: bool,
+    /// The file's, before anything was defined.
+    first_cookie: u32,
     draft: Option<Draft>,
     writes: Writes,
     /// How many pages have been written, in this SQLite transaction and any before it.
@@ -124,6 +126,7 @@ impl File {
             on_miss,
             is_scouting: false,
             has_deleted: false,
+            first_cookie: self.cookie,
             draft: None,
             writes: Writes::default(),
             written: 0,
@@ -146,6 +149,28 @@ impl File {
                 Err(failure)
             }
         }
+    }
+
+    /// Nothing spills from now on, since a spill could not be gone back on.
+    pub fn image(&mut self) -> Image {
+        let attachment = self.attachment.as_mut().expect("an image is attached");
+        attachment.spill_at = None;
+        attachment.image.clone()
+    }
+
+    /// Returns whether SQLite must forget the schema that it has loaded.
+    pub fn return_to(&mut self, image: &Image) -> bool {
+        assert!(!self.locked, "an image is replaced between transactions");
+        let attachment = self.attachment.as_mut().expect("an image is attached");
+        if attachment.image.0.generation == image.0.generation {
+            return false;
+        }
+        (attachment.image, self.cached) = (image.clone(), None);
+        let has_defined = attachment.first_cookie != self.cookie;
+        if has_defined {
+            (self.cookie, self.schema) = (self.cookie.checked_add(1).unwrap_or(1), None);
+        }
+        has_defined
     }
 
     pub fn set_scouting(&mut self, is_scouting: bool) {

@@ -120,6 +120,18 @@ impl Connection {
         account::uncharged(|| self.with_file(File::offer_root));
     }
 
+    /// The attached image, with whatever SQLite has committed to it.
+    pub fn image(&self) -> Image {
+        self.with_file(|file| file.image())
+    }
+
+    /// Rolls back the open transaction, and goes back to an earlier [`image`](Self::image). Returns whether SQLite must
+    /// forget the schema that it has loaded.
+    pub fn return_to(&self, image: &Image) -> bool {
+        self.end_transaction();
+        self.with_file(|file| file.return_to(image))
+    }
+
     /// Says that the open transaction has deleted something that must [leave the bucket](crate::purge).
     pub fn note_deletion(&self) {
         self.with_file(File::note_deletion);

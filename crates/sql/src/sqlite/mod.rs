@@ -5,6 +5,7 @@ pub mod context;
 pub mod estimates;
 pub mod layout;
 pub mod moving;
+pub mod savepoint;
 
 use std::sync::Arc;
 
