@@ -176,7 +176,8 @@ async fn a_whole_transaction_does_not_conflict_on_a_busy_row_that_its_role_may_o
 async fn known_bug_reruns_queue_for_longer_than_an_answer_may_take() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, _) = shop(options(dir.path(), 1, &[])).await.unwrap();
-    let whole = "BEGIN; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; TABLE t; COMMIT";
+    let whole =
+        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; DECLARE c CURSOR FOR TABLE t; FETCH c; TABLE t; COMMIT";
     let send = async |_| {
         let mut client = log_in(&cluster).await.unwrap();
         tokio::time::timeout(5 * common::SECOND, client.query(whole)).await.is_ok()

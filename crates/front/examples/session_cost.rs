@@ -117,10 +117,10 @@ impl Transaction for Agreeable {
     ) -> Result<Vec<String>, SqlError> {
         unreachable!()
     }
-    fn savepoint(&mut self) -> usize {
+    fn savepoint(&mut self, _: Option<u32>) -> u32 {
         unreachable!()
     }
-    fn rollback_to(&mut self, _: usize) {}
+    fn rollback_to(&mut self, _: u32) {}
     async fn commit(self, _: Vec<Routed>, _: &Cancel) -> Outcome {
         unreachable!()
     }

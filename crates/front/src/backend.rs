@@ -223,10 +223,11 @@ pub trait Transaction: Send + 'static {
     /// Says whether the session itself is working at length, which is no sign of trouble elsewhere.
     fn set_at_work(&mut self, _: bool) {}
 
-    /// A mark for `rollback_to`, which may be used any number of times.
-    fn savepoint(&mut self) -> usize;
+    /// A mark for `rollback_to`, which may be used any number of times. Those made since `outer`, or with `None` all
+    /// others, have been released.
+    fn savepoint(&mut self, outer: Option<u32>) -> u32;
 
-    fn rollback_to(&mut self, savepoint: usize);
+    fn rollback_to(&mut self, savepoint: u32);
 
     /// Runs the statements that arrived together with COMMIT, and commits. Only they are answered.
     fn commit(self, statements: Vec<Routed>, cancel: &Cancel) -> impl Future<Output = Outcome> + Send;

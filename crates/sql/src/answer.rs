@@ -162,6 +162,14 @@ impl Answer {
         }
     }
 
+    /// Stands for an error that a transaction has got over, so that a replay can compare it.
+    pub fn of_failure(error: &SqlError) -> Self {
+        Self {
+            rows: postcard::to_stdvec(error).expect("errors serialize").into(),
+            ..Self::counted(Command::Show, 0)
+        }
+    }
+
     pub fn tag(&self) -> impl std::fmt::Display {
         self.command.tag(self.count)
     }

@@ -13,6 +13,7 @@ use crate::{
     Answer, Arguments, Description, Drawn, Effect, Limits, Progress, Shortage, Statement,
     database::{self, Management},
     parse,
+    program::{self, Ended, Output},
     schema::FingerprintKey,
     seats::Seats,
     worker::Worker,
@@ -145,16 +146,18 @@ impl Engine {
 
     /// An empty image is a database that does not exist, except for `postgres`, which always does.
     pub fn run(&self, image: &Image, statements: &[&Statement], options: &RunOptions) -> Result<Run, Stop> {
-        let (mut answers, mut drawn) = (Vec::with_capacity(statements.len()), Vec::new());
+        let mut output = Output { answers: Vec::with_capacity(statements.len()), drawn: Vec::new() };
         let result = self.with_worker(options, |worker| {
-            let result = run(worker, image, statements, options, &mut answers, &mut drawn)?;
+            let result = program::run(image, statements, &mut output, |image, stretch, is_last, output| {
+                run_stretch(worker, image, stretch, options, options.last && is_last, output)
+            })?;
             self.planted_bug.inspect(|bug| statements.iter().copied().for_each(bug));
             Ok(result)
         })?;
         if let Ok(after) = &result {
             options.limits.check_growth(image, after)?;
         }
-        Ok(Run { answers, result, drawn })
+        Ok(Run { answers: output.answers, result, drawn: output.drawn })
     }
 
     pub fn describe(
@@ -237,14 +240,14 @@ pub fn may_be_syntax_error(error: &SqlError) -> bool {
 
 /// Creating or dropping the database replaces its file, so it parts the statements around it. So does a
 /// statement that is confined to another database: those before it are answered, and then it fails.
-fn run(
+fn run_stretch(
     worker: &mut Worker,
     image: &Image,
     statements: &[&Statement],
     options: &RunOptions,
-    answers: &mut Vec<Answer>,
-    drawn: &mut Vec<Drawn>,
-) -> Result<Result<Image, SqlError>, Stop> {
+    ends_transaction: bool,
+    Output { answers, drawn }: &mut Output,
+) -> Ended {
     let mut image = image.clone();
     let mut rest = statements;
     loop {
@@ -252,7 +255,7 @@ fn run(
         let end = rest.iter().position(|statement| check(statement).is_err() || Management::is(statement));
         let ordinary;
         (ordinary, rest) = rest.split_at(end.unwrap_or(rest.len()));
-        let last = options.last && rest.is_empty();
+        let last = ends_transaction && rest.is_empty();
         let management = rest
             .split_off_first()
             .map(|statement| check(statement).and_then(|()| Management::parse(statement)));

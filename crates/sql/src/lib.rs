@@ -33,6 +33,7 @@ mod parse;
 mod permit;
 mod plan;
 mod privileges;
+mod program;
 mod run;
 pub mod scan;
 mod schema;
@@ -59,9 +60,9 @@ pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writ
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use privileges::Privileges;
 pub use schema::schema_fingerprint;
-pub use sequence::{CurrentValues, Drawn, Shortage};
+pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};
 pub use staging::Staging;
-pub use statement::{Argument, Arguments, Effect, Format, Formats, Piece, Settings, Source, Statement};
+pub use statement::{Argument, Arguments, Effect, Flow, Format, Formats, Piece, Settings, Source, Statement};
 pub use system::{
     Activity, SessionState, Sessions, Signal,
     usage::{Totals, Usage},

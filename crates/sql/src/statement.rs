@@ -97,6 +97,20 @@ pub struct Statement {
     pub(crate) grants: Option<Box<Grants>>,
     /// For a COPY FROM.
     pub piece: Piece,
+    /// How many savepoints its transaction had made before it.
+    pub savepoint: u32,
+    pub flow: Flow,
+}
+
+/// What a statement does in its transaction's program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flow {
+    /// If it fails, that is the end.
+    Run,
+    /// It has failed before, and its transaction went on. Its error is its [answer](crate::Answer::of_failure).
+    Failed,
+    /// It undoes the statements from the first that has its `savepoint`, or a later one.
+    RollBack,
 }
 
 /// Which of a COPY's rows a statement stands for.
@@ -228,6 +242,8 @@ impl Statement {
             sessions: None,
             grants: None,
             piece: Piece::Last,
+            savepoint: 0,
+            flow: Flow::Run,
         }
     }
 
@@ -258,6 +274,19 @@ impl Statement {
             path.extend((!path.contains(&id)).then_some(id));
         }
         path.into()
+    }
+
+    pub fn rollback_to(savepoint: u32) -> Self {
+        Self {
+            savepoint,
+            flow: Flow::RollBack,
+            ..Self::new("ROLLBACK TO SAVEPOINT".into(), Arguments::default(), Effect::Read)
+        }
+    }
+
+    /// Whether it runs, or has run, in a transaction that stays open.
+    pub(crate) fn is_step(&self) -> bool {
+        self.grants.is_some()
     }
 
     pub fn ignores_foreign_keys(&self) -> bool {

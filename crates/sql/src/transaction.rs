@@ -254,7 +254,7 @@ impl<'a> Transaction<'a> {
     /// No lock outlasts a run. A transaction that ends with this one may take whatever rows it finds, since one that
     /// "locked" them earlier then fails. But one that stays open would share them, and one that only asks would be misled.
     fn check_locking(&self, plan: &Plan, statement: &Statement) -> Result<()> {
-        let stays_open = statement.grants.is_some();
+        let stays_open = statement.is_step();
         let what = match plan.if_locked {
             IfLocked::Skip if stays_open => "SKIP LOCKED in a transaction that stays open",
             IfLocked::Fail if stays_open || self.only_reads => {

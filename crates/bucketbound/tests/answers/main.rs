@@ -12,6 +12,7 @@ mod pair;
 mod pool;
 mod psql;
 mod reports;
+mod savepoints;
 mod scripts;
 mod sequences;
 mod volatile;

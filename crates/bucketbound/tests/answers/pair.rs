@@ -115,6 +115,23 @@ impl Pair {
         self.real.run("ROLLBACK").await
     }
 
+    /// Every query must get the same reply. None may be refused.
+    pub async fn compare_script(&mut self, seed: u64, script: &[String]) -> Result<()> {
+        for (sent, sql) in script.iter().enumerate() {
+            let request = Request::parse(sql);
+            match self.compare(&request).await? {
+                Verdict::Same(_) => {}
+                Verdict::Refused(ours) => {
+                    bail!("seed {seed}:\n{}\n{}", script[..=sent].join(";\n"), ours.message)
+                }
+                Verdict::Different { ours, real } => {
+                    bail!("seed {seed}:\n{};\n{}", script[..sent].join(";\n"), report(&request, &ours, &real))
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub async fn compare(&mut self, request: &Request) -> Result<Verdict> {
         let ours = self.ours.send(request).await?;
         if ours.is_refusal() {

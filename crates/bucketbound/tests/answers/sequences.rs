@@ -1,15 +1,12 @@
 //! Random work on sequences, in transactions that end in every way, with PostgreSQL as the model. Every
 //! value must be the very one that it gives. `ROUNDS` and `SEED` are as for the other generated tests.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use lab::fuzz::setting;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
-use crate::{
-    pair::{Pair, Servers, Verdict, report},
-    wire::Request,
-};
+use crate::pair::{Pair, Servers};
 
 const SET_UP: &str = "CREATE SEQUENCE a; CREATE SEQUENCE b MAXVALUE 9 CYCLE; CREATE TABLE t (id serial PRIMARY KEY, n int CHECK (n > 0))";
 
@@ -92,19 +89,7 @@ async fn round(mut pair: Pair, seed: u64) -> Result<()> {
     let mut generator = Generator(StdRng::seed_from_u64(seed));
     let mut script = vec![SET_UP.to_owned()];
     script.extend((0..12).flat_map(|_| generator.transaction()));
-    for (sent, sql) in script.iter().enumerate() {
-        let request = Request::parse(sql);
-        match pair.compare(&request).await? {
-            Verdict::Same(_) => {}
-            Verdict::Refused(ours) => {
-                bail!("seed {seed}:\n{}\n{}", script[..=sent].join(";\n"), ours.message)
-            }
-            Verdict::Different { ours, real } => {
-                bail!("seed {seed}:\n{};\n{}", script[..sent].join(";\n"), report(&request, &ours, &real))
-            }
-        }
-    }
-    Ok(())
+    pair.compare_script(seed, &script).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

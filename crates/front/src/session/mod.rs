@@ -526,7 +526,10 @@ impl<'a, B: Backend> Session<'a, B> {
     ) -> Result<()> {
         self.check_placement(query.placement)?;
         if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.asks_what_was_drawn) {
-            Box::pin(self.run_pending_in_passing()).await?;
+            // Its owner could not know whether another had drawn last.
+            if self.pending.writes_elsewhere && query.template.to_ascii_lowercase().contains("lastval") {
+                Box::pin(self.run_pending_in_passing()).await?;
+            }
             session.drew = Some(self.drew.clone());
         }
         if let Some(declaration) = &query.cursor {

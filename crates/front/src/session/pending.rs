@@ -3,10 +3,10 @@
 //! Each leaves a gap in the replies, and a mark of the session as it was just then. An answer fills
 //! its gap. An error takes the session back to its mark, as if nothing after it had been read.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use sql::{
-    Answer, Formats,
+    Answer, Flow, Formats, Statement,
     scan::{CopyOptions, Declaration},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -94,6 +94,10 @@ pub fn sets_sequence(statements: &[Routed]) -> bool {
     statements.iter().any(|routed| routed.statement.sets_sequence())
 }
 
+pub fn looks_back(statement: &Statement) -> bool {
+    statement.flow == Flow::RollBack || statement.asks_what_was_drawn()
+}
+
 /// The sum of some statements' timeouts. A database's owner holds each statement to its own while it runs.
 /// The session cannot tell which one is running, so it gives up only once they have all had their time.
 #[derive(Clone, Copy, Default)]
@@ -117,6 +121,8 @@ pub struct Pending {
     bytes: usize,
     /// The rows of the latest COPY FROM that have been answered for.
     copied_rows: u64,
+    /// Whether one may write another database than the session's own.
+    pub writes_elsewhere: bool,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
     /// If one of them fails, a savepoint may spare the portals up to this one.
@@ -149,6 +155,27 @@ impl Pending {
 
     pub fn is_under_savepoint(&self) -> bool {
         self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
+    }
+
+    /// One for each database that may have been written since the savepoint of this number.
+    pub fn rollbacks_to(&self, number: u32) -> Vec<Routed> {
+        let is_later = |routed: &&Routed| match routed.statement.flow {
+            Flow::RollBack => routed.statement.savepoint > number,
+            _ => routed.statement.savepoint >= number,
+        };
+        let (later, mut databases) =
+            (self.batch.statements.iter().rev().take_while(is_later), BTreeSet::new());
+        let rollback = |Routed { database, terms, .. }: &Routed| Routed {
+            database: database.clone(),
+            statement: Statement::rollback_to(number),
+            terms: terms.clone(),
+        };
+        later.filter(|it| it.statement.may_write() && databases.insert(&it.database)).map(rollback).collect()
+    }
+
+    /// Whether one of them acts on what those before it have done or drawn.
+    pub fn is_program(&self) -> bool {
+        self.batch.statements.iter().any(|routed| looks_back(&routed.statement))
     }
 
     /// How many statements came before the newest savepoint that any of them is under.
@@ -190,7 +217,7 @@ impl Pending {
 
     /// The statements, to be answered by [`Session::fill_gaps`].
     pub fn take(&mut self) -> Batch {
-        (self.bytes, self.changes_schema, self.spares_portals) = Default::default();
+        (self.bytes, self.writes_elsewhere, self.changes_schema, self.spares_portals) = Default::default();
         // A statement may have been described since it was passed.
         for (gap, routed) in self.gaps.iter().zip(&mut self.batch.statements) {
             if let Reply::Rows { fetch: Some(Fetch { prepared, is_untyped: true, .. }), .. } = &gap.reply {
@@ -212,6 +239,9 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn defer_untimed(&mut self, mut routed: Routed, reply: Reply) -> Result<Option<Duration>> {
         let timeout = self.timeout(Limit::StatementTimeout, &routed.database);
         routed.statement.timeout = timeout;
+        if routed.statement.flow == Flow::Run {
+            routed.statement.savepoint = self.block.savepoints;
+        }
         let pending = &mut self.pending;
         pending.bytes += routed.statement.size_in_bytes();
         if pending.gaps.len() == MAX_STATEMENTS || pending.bytes > MAX_BYTES {
@@ -228,6 +258,7 @@ impl<B: Backend> Session<'_, B> {
         if writes {
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
+            self.pending.writes_elsewhere |= routed.database != self.own;
             routed.statement.lists_rows = self.portals.cursors.iter().any(|it| it.declaration.locks_rows);
             routed.statement.follows_unchecked_write = self.block.has_written_unchecked;
             self.block.has_written_unchecked |= routed.statement.ignores_foreign_keys();
@@ -283,7 +314,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
-        self.drew.learn(&mut answer);
+        self.drew.learn(&answer);
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Slice => return self.answer_slice(answer),

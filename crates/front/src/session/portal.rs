@@ -164,6 +164,13 @@ impl Portals {
         }
     }
 
+    /// Newer than `first`, and no newer than `last`.
+    pub fn has_any_between(&self, first: PortalId, last: PortalId) -> bool {
+        let mut all =
+            self.open.iter().map(|portal| portal.id).chain(self.cursors.iter().map(|cursor| cursor.id));
+        all.any(|id| first < id && id <= last)
+    }
+
     /// For a return to a savepoint.
     pub fn close_newer_than(&mut self, id: PortalId) {
         self.open.retain(|portal| portal.id <= id);

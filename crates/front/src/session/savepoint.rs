@@ -1,15 +1,15 @@
 //! Savepoints, which cost nothing unless a statement under one fails or is rolled back.
 //!
-//! The session runs ahead through SAVEPOINT and RELEASE as through anything else. The backend hears
-//! of a savepoint only just before it runs a statement under it, so a transaction that arrives whole
-//! and succeeds never mentions one.
+//! The session runs ahead through SAVEPOINT, RELEASE and ROLLBACK TO as through anything else. While nothing has run, a
+//! rollback is one more [statement](sql::Flow::RollBack), so a transaction that arrives whole stays whole. An interactive
+//! transaction hears of a savepoint just before it runs a statement under it.
 
 use std::sync::{Arc, OnceLock};
 
 use sql::scan::Modes;
 use values::{Result, fail};
 
-use super::{Session, portal::PortalId, transaction::Status};
+use super::{Session, pending::Reply, portal::PortalId, transaction::Status};
 use crate::{
     Backend, Transaction,
     settings::{Scoped, Settings},
@@ -30,7 +30,9 @@ pub struct Savepoint {
     /// How many of the transaction's advisory locks did.
     locks: usize,
     /// The backend's, once a statement has run under it.
-    mark: OnceLock<usize>,
+    mark: OnceLock<u32>,
+    /// Counts from 1 through its transaction.
+    number: u32,
     depth: usize,
     _weight: Weight,
     outer: Option<Arc<Savepoint>>,
@@ -53,9 +55,16 @@ impl Savepoint {
 
     /// A statement is about to run under it.
     pub fn mark(self: &Arc<Self>, transaction: &mut impl Transaction) {
-        let mut mark = None;
+        let (mut mark, outer) = (None, self.outwards().find_map(|savepoint| savepoint.mark.get().copied()));
         for savepoint in self.outwards().take_while(|savepoint| !savepoint.is_marked()) {
-            savepoint.mark.get_or_init(|| *mark.get_or_insert_with(|| transaction.savepoint()));
+            savepoint.mark.get_or_init(|| *mark.get_or_insert_with(|| transaction.savepoint(outer)));
+        }
+    }
+
+    /// Undoes what has run under the savepoint of this number, which is this one or around it.
+    pub fn undo(self: &Arc<Self>, number: u32, transaction: &mut impl Transaction) {
+        if let Some(&mark) = self.outwards().find(|it| it.number == number).and_then(|it| it.mark.get()) {
+            transaction.rollback_to(mark);
         }
     }
 
@@ -94,7 +103,12 @@ impl<B: Backend> Session<'_, B> {
         if depth == MAX_SAVEPOINTS {
             fail!(LIMIT_EXCEEDED, "a transaction may hold at most {MAX_SAVEPOINTS} savepoints");
         }
+        let Some(number) = self.block.savepoints.checked_add(1) else {
+            fail!(LIMIT_EXCEEDED, "a transaction may make at most {} savepoints", u32::MAX);
+        };
+        self.block.savepoints = number;
         self.block.savepoint = Some(Arc::new(Savepoint {
+            number,
             name: name.into(),
             settings: self.settings.clone(),
             modes: self.block.modes,
@@ -125,12 +139,29 @@ impl<B: Backend> Session<'_, B> {
         self.block.analyzing_since = None;
     }
 
+    /// A pending statement may yet fail, and then this rollback has not happened. So it must end nothing that a
+    /// [rewind](super::rewind) does not bring back.
+    fn may_run_ahead_to(&self, savepoint: &Savepoint) -> bool {
+        self.block.interactive.is_none()
+            && self.block.changes.len() == savepoint.changes
+            && self.locks.count_of_transaction() == savepoint.locks
+            && !self.portals.has_any_between(savepoint.newest_portal, self.pending.spares_portals)
+    }
+
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<()> {
         self.check_in_block("ROLLBACK TO SAVEPOINT")?;
-        self.run_pending_in_passing().await?;
         let savepoint = self.find_savepoint(name)?;
-        if let Some(&mark) = savepoint.mark.get() {
-            self.block.interactive.as_mut().expect("a savepoint keeps its transaction").rollback_to(mark);
+        if self.may_run_ahead_to(&savepoint) {
+            self.pending
+                .rollbacks_to(savepoint.number)
+                .into_iter()
+                .try_for_each(|it| self.defer_untimed(it, Reply::Silent).map(drop))?;
+        } else {
+            self.run_pending_in_passing().await?;
+            self.block
+                .interactive
+                .iter_mut()
+                .for_each(|transaction| savepoint.undo(savepoint.number, transaction));
         }
         self.block.changes.truncate(savepoint.changes);
         self.restore(&savepoint);

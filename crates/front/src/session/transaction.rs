@@ -4,7 +4,7 @@
 //! |-----------------------------------|---------------------|---------------------|
 //! | COMMIT, or Sync outside a block   | `whole`             | `commit`            |
 //! | ROLLBACK, or an error of ours     | `whole`, undone     | `run`, then dropped |
-//! | ROLLBACK TO, or no more input     | `begin` and `run`   | `run`               |
+//! | a cursor, or no more input        | `begin` and `run`   | `run`               |
 
 use std::{
     pin::pin,
@@ -13,12 +13,15 @@ use std::{
 };
 
 use futures::FutureExt;
-use sql::scan::{Control, Modes, Scanned};
+use sql::{
+    Answer, Command, Flow, Hearing,
+    scan::{Control, Modes, Scanned},
+};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Origin, Session, modes,
-    pending::{Allowance, Batch, Pending, sets_sequence},
+    pending::{Allowance, Batch, Pending, looks_back, sets_sequence},
     portal::State,
     prepared::Prepared,
     rewind::{may_have_committed, setval_in_doubt},
@@ -77,6 +80,8 @@ pub struct Block<T> {
     pub guesses: Vec<Weak<Prepared>>,
     /// Each TRUNCATE and CREATE since it last made or left a savepoint.
     pub fresh_starts: Vec<Arc<str>>,
+    /// How many it has made.
+    pub savepoints: u32,
     /// The innermost.
     pub savepoint: Option<Arc<Savepoint>>,
     /// Of the databases that it has used, the one that lets it stay idle least long.
@@ -111,6 +116,7 @@ impl<T> Default for Block<T> {
             changes: Vec::new(),
             guesses: Vec::new(),
             fresh_starts: Vec::new(),
+            savepoints: 0,
             savepoint: None,
             least_patient: None,
             sent_bytes: 0,
@@ -258,7 +264,10 @@ impl<B: Backend> Session<'_, B> {
     async fn run_whole(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
         let (sets_sequence, has_steps) = (self.pending.sets_sequence(), self.pending.reads_past_and_more());
-        if sets_sequence && (again.is_some() || has_steps) || self.goes_first() {
+        if sets_sequence && (again.is_some() || has_steps)
+            || has_steps && self.pending.is_program()
+            || self.goes_first()
+        {
             self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
         }
@@ -530,7 +539,7 @@ pub fn not_committed(error: SqlError) -> SqlError {
     SqlError::new(SqlState::RETRY, message).with_hint("Run it again.")
 }
 
-/// One call for each stretch of statements in which no new savepoint begins.
+/// One call for each stretch of statements in which no new savepoint begins, and none but the first looks back.
 async fn run_between_savepoints(
     transaction: &mut impl Transaction,
     statements: Vec<Routed>,
@@ -539,11 +548,24 @@ async fn run_between_savepoints(
     cancel: &Cancel,
 ) -> Outcome {
     let (count, mut statements, mut all) = (statements.len(), statements.into_iter(), Outcome::default());
-    while statements.len() > 0 && all.error.is_none() {
-        let first = count - statements.len();
-        pending.savepoint_of(first).inspect(|savepoint| savepoint.mark(transaction));
-        let is_marked = |&at: &usize| pending.savepoint_of(at).is_none_or(|savepoint| savepoint.is_marked());
-        let stretch = statements.by_ref().take((first..count).take_while(is_marked).count()).collect();
+    let mut hearing = Hearing::default();
+    while all.error.is_none()
+        && let Some(first) = statements.next()
+    {
+        let savepoint = pending.savepoint_of(count - statements.len() - 1);
+        if first.statement.flow == Flow::RollBack {
+            savepoint.inspect(|savepoint| savepoint.undo(first.statement.savepoint, transaction));
+            all.answers.push(Answer::counted(Command::Select, 0));
+            continue;
+        }
+        savepoint.inspect(|savepoint| savepoint.mark(transaction));
+        let goes_on = |(routed, at): &(&Routed, usize)| {
+            !looks_back(&routed.statement)
+                && pending.savepoint_of(*at).is_none_or(|savepoint| savepoint.is_marked())
+        };
+        let more = statements.as_slice().iter().zip(count - statements.len()..).take_while(goes_on).count();
+        let first = Routed { statement: hearing.told(first.statement, &all.answers), ..first };
+        let stretch = [first].into_iter().chain(statements.by_ref().take(more)).collect();
         let outcome = transaction.run(stretch, early_counts && statements.len() == 0, cancel).await;
         all.answers.extend(outcome.answers);
         all.error = outcome.error;

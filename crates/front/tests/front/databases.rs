@@ -143,7 +143,14 @@ impl Overlay {
             Some(Fault::FailCommit(state)) => outcome.error = Some(SqlError::new(state, "injected")),
             Some(Fault::LoseReply) | None => {}
         }
+        let (mut hearing, mut marks) = (sql::Hearing::default(), BTreeMap::new());
         for Routed { database, statement, .. } in statements {
+            if statement.flow != sql::Flow::RollBack {
+                marks.entry(statement.savepoint).or_insert_with(|| self.changed.clone());
+            } else if let Some((_, earlier)) = marks.split_off(&statement.savepoint).pop_first() {
+                self.changed = earlier;
+            }
+            let statement = hearing.told(statement, &outcome.answers);
             let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
             match run.map_err(stopped).and_then(|run| Ok((run.result?, run.answers))) {
                 Ok((image, answers)) => {
@@ -250,13 +257,13 @@ impl Transaction for Overlay {
         Ok(all.keys().map(ToString::to_string).collect())
     }
 
-    fn savepoint(&mut self) -> usize {
+    fn savepoint(&mut self, _: Option<u32>) -> u32 {
         self.savepoints.push(self.changed.clone());
-        self.savepoints.len() - 1
+        self.savepoints.len() as u32 - 1
     }
 
-    fn rollback_to(&mut self, savepoint: usize) {
-        self.changed = self.savepoints[savepoint].clone();
+    fn rollback_to(&mut self, savepoint: u32) {
+        self.changed = self.savepoints[savepoint as usize].clone();
     }
 
     async fn commit(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {

@@ -100,11 +100,9 @@ impl Views {
             };
             let options = RunOptions { cancel: Some(stop), ..RunOptions::new(DATABASE) };
             match shared.engine.run(&image, &Vec::from_iter(&part.statements), &options) {
-                Ok(Run { answers, result, .. }) => Some(Ok(Reply::Results(observed(Results {
-                    answers,
-                    error: result.err(),
-                    drawn: Vec::new(),
-                })))),
+                Ok(Run { answers, result, .. }) => {
+                    Some(Ok(Reply::Results(observed(Results { answers, error: result.err() }))))
+                }
                 Err(Stop::Canceled) => None,
                 Err(stop) => Some(Err(stopped(stop))),
             }

@@ -9,9 +9,10 @@
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
 mod listing;
+mod steps;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -19,9 +20,10 @@ use std::{
 use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
 use futures::future::join_all;
 use protocol::ShardId;
-use sql::{Answer, Command, Description, Drawn, Reservation, Shortage, Statement, scan::Right};
+use sql::{Answer, Command, Description, Reservation, Shortage, Statement, scan::Right};
 use values::{SqlError, SqlState};
 
+use self::steps::Steps;
 use super::{
     ahead::Ahead,
     client::{Client, Draft, new_part, outcome},
@@ -31,7 +33,7 @@ use super::{
 use crate::rpc::{
     claims::OpenClaim,
     message::{Footing, Notice, Reply, Reveal, Task},
-    plan::{Goal, Part, Results, Step, Token, digests},
+    plan::{Goal, Part, Results, Step, Token},
     refusal::{Cause, Refusal},
 };
 
@@ -39,22 +41,16 @@ const ATTEMPTS_TO_GO_FIRST: usize = 8;
 /// How long a transaction waits for precedence, in all. It then goes on with what it has, and may conflict.
 const SECONDS_TO_GO_FIRST: u64 = 10;
 
+/// For a step that has no statements, and only readies the overlay.
+const UNSEEN: Reveal = Reveal { early_counts: true, when_settled: false };
+
 /// What the transaction has done on one shard.
 struct Touched {
     shard: ShardId,
-    steps: Vec<Step>,
+    steps: Steps,
     /// The steps stay here until the transaction ends, so their tenant is charged for them.
     step_bytes: usize,
     reservation: Option<Reservation>,
-    /// The indexes of the steps that have not been undone.
-    standing: Vec<usize>,
-    /// What the standing steps did to sequences that this transaction made, by their places in `standing`.
-    drawn: Vec<Drawn>,
-    /// Each savepoint at which another number of steps stood than at the one before, and that number. Savepoints are
-    /// never released here, so they must cost nothing for a shard that was left alone between them.
-    depths: Vec<(usize, usize)>,
-    /// The depth of the last rollback, and how many steps there were after it.
-    rolled_back: Option<(usize, usize)>,
     pin: Token,
     footing: Footing,
     /// Whether the client has seen more of it than counts.
@@ -65,39 +61,10 @@ struct Touched {
 }
 
 impl Touched {
-    fn push(&mut self, statement: Statement, digest: [u8; 16]) {
-        self.steps.push(Step { statement, depth: self.standing.len(), digest });
-        self.standing.push(self.steps.len() - 1);
-    }
-
-    /// How many steps stood at a savepoint.
-    fn depth_at(&self, savepoint: usize) -> usize {
-        let earlier = &self.depths[..self.depths.partition_point(|&(made, _)| made <= savepoint)];
-        earlier.last().map_or(0, |&(_, depth)| depth)
-    }
-
     /// For a part that may run on another version than the pinned one.
     fn add_steps_to(&self, part: &mut Part) {
-        (part.earlier, part.depth) = (self.steps.clone(), self.standing.len());
+        (part.earlier, part.course) = (self.steps.all.clone(), self.steps.course());
         part.ran_on = Some(self.pin).filter(|_| self.footing == Footing::Overlay);
-    }
-
-    /// Undoes all but the first `depth` steps. What the others drew from sequences that these made stays
-    /// drawn, by steps that stand in their place.
-    fn roll_back(&mut self, depth: usize) {
-        if self.rolled_back == Some((depth, self.steps.len())) {
-            return;
-        }
-        self.standing.drain(depth..).for_each(|step| self.steps[step].statement.undo_grants());
-        self.footing = Footing::Pinned;
-        let undone = self.drawn.split_off(self.drawn.partition_point(|drawn| drawn.statement < depth));
-        let remaining: BTreeSet<_> = self.drawn.iter().map(|drawn| drawn.life).collect();
-        for drawn in Drawn::latest(&undone).filter(|drawn| remaining.contains(&drawn.life)) {
-            self.drawn.push(drawn.at(self.standing.len()));
-            self.push(drawn.restoration(), Drawn::restored().digest());
-            self.step_bytes += size_of::<Step>();
-        }
-        self.rolled_back = Some((depth, self.steps.len()));
     }
 }
 
@@ -107,7 +74,7 @@ pub struct Interactive {
     claim: OpenClaim,
     touched: Vec<Touched>,
     /// How many have been made.
-    savepoints: usize,
+    savepoints: u32,
     /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
     /// otherwise an audit of busy shards would fail at its second shard every time.
     expected: Vec<ShardId>,
@@ -146,13 +113,9 @@ impl Interactive {
         self.touched.iter().position(|touched| touched.shard == *shard).unwrap_or_else(|| {
             self.touched.push(Touched {
                 shard: shard.clone(),
-                steps: Vec::new(),
+                steps: Steps::default(),
                 step_bytes: 0,
                 reservation: None,
-                standing: Vec::new(),
-                drawn: Vec::new(),
-                depths: Vec::new(),
-                rolled_back: None,
                 pin: self.client.token(),
                 footing: Footing::Tip,
                 revealed: false,
@@ -168,7 +131,7 @@ impl Interactive {
     }
 
     fn has_written(&self) -> bool {
-        self.touched.iter().flat_map(|touched| &touched.steps).any(|step| step.statement.may_write())
+        self.touched.iter().any(|touched| touched.steps.may_write())
     }
 
     async fn run_group(
@@ -227,17 +190,8 @@ impl Interactive {
             }
         };
         let touched = &mut self.touched[index];
-        touched.footing = if results.error.is_some() { Footing::Pinned } else { Footing::Overlay };
-        let depth = touched.standing.len();
-        touched
-            .drawn
-            .extend(results.drawn.iter().map(|drawn| drawn.at(depth.saturating_add(drawn.statement))));
-        statements.iter_mut().for_each(Statement::keep_readings);
-        for (statement, results) in
-            statements.into_iter().zip(digests(&results.answers, results.error.as_ref()))
-        {
-            touched.push(statement, results);
-        }
+        touched.footing = Footing::Overlay;
+        touched.steps.record(statements, &results, self.savepoints);
         Ok(results)
     }
 
@@ -309,13 +263,30 @@ impl Interactive {
         let is_first_read =
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
         let footing = if is_first_read { Footing::Tip } else { touched.footing };
-        let mut part = self.part(index, statements);
+        match self.step_from(footing, index, statements, reveal, cancel).await? {
+            Reply::Forgotten => {
+                self.step_from(Footing::Pinned, index, &[], UNSEEN, cancel).await?;
+                self.touched[index].steps.note_replay();
+                self.step_from(footing, index, statements, reveal, cancel).await
+            }
+            reply => Ok(reply),
+        }
+    }
+
+    async fn step_from(
+        &self,
+        footing: Footing,
+        index: usize,
+        statements: &[Statement],
+        reveal: Reveal,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let (touched, mut part) = (&self.touched[index], self.part(index, statements));
         match footing {
-            Footing::Overlay => {}
-            // The steps that were undone have been compared on this version already.
+            Footing::Overlay => part.course = touched.steps.course(),
             Footing::Pinned => {
-                let standing = touched.standing.iter().map(|&step| touched.steps[step].clone());
-                (part.earlier, part.depth) = (standing.collect(), touched.standing.len());
+                touched.add_steps_to(&mut part);
+                part.ran_on = None;
             }
             Footing::Tip => touched.add_steps_to(&mut part),
         }
@@ -386,6 +357,7 @@ impl Interactive {
                     self.unpin(&self.touched[index], None);
                     let touched = &mut self.touched[index];
                     (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
+                    touched.steps.note_replay();
                 }
                 Ok(results.into_inner())
             }
@@ -525,7 +497,7 @@ impl Interactive {
             }
         }
         let mut draft =
-            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.is_empty()));
+            self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
         draft.add(statements);
         // It may have precedence on a shard where it has no steps.
         draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
@@ -593,18 +565,12 @@ impl Transaction for Interactive {
         if routed.terms.as_of.is_some() {
             return self.client.describe_on(routed, None, false, cancel).await;
         }
-        let has_written = |touched: &Touched| {
-            touched.standing.iter().any(|&step| touched.steps[step].statement.may_write())
-        };
-        let written = self
-            .touched
-            .iter()
-            .position(|touched| touched.shard.0 == routed.database && has_written(touched));
-        if let Some(index) = written.filter(|&index| self.touched[index].footing == Footing::Pinned) {
-            let reveal = Reveal { early_counts: true, when_settled: false };
-            let stepped = self.step(index, &[], reveal, cancel).await;
+        let written =
+            self.touched.iter().position(|it| it.shard.0 == routed.database && it.steps.may_write());
+        if let Some(index) = written.filter(|&index| self.touched[index].steps.has_gone_back()) {
+            let stepped = self.step(index, &[], UNSEEN, cancel).await;
             stepped.map_err(|refusal| self.fail(index, refusal).into_error())?;
-            self.touched[index].footing = Footing::Overlay;
+            self.touched[index].steps.record(Vec::new(), &Results::default(), self.savepoints);
         }
         self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true, cancel).await
     }
@@ -627,7 +593,8 @@ impl Transaction for Interactive {
         taken.first().inspect(|shard| self.note_call(shard));
         // Once their tips have settled, every way of choosing a version to read finds those.
         join_all(taken.iter().map(|shard| self.client.ask(shard, Task::Exists, false, cancel))).await;
-        let may_be_outdated = |touched: &Touched| !touched.steps.is_empty() && taken.contains(&touched.shard);
+        let may_be_outdated =
+            |touched: &Touched| !touched.steps.all.is_empty() && taken.contains(&touched.shard);
         let indexes =
             Vec::from_iter((0..self.touched.len()).filter(|&index| may_be_outdated(&self.touched[index])));
         if !indexes.is_empty() {
@@ -645,22 +612,17 @@ impl Transaction for Interactive {
         self.ahead.iter().for_each(|ahead| ahead.set_at_work(is_at_work));
     }
 
-    fn savepoint(&mut self) -> usize {
+    fn savepoint(&mut self, outer: Option<u32>) -> u32 {
         self.savepoints += 1;
-        for touched in &mut self.touched {
-            if touched.depth_at(self.savepoints) != touched.standing.len() {
-                touched.depths.push((self.savepoints, touched.standing.len()));
-            }
-        }
+        self.touched.iter_mut().for_each(|touched| touched.steps.mark(self.savepoints, outer.unwrap_or(0)));
         self.savepoints
     }
 
-    fn rollback_to(&mut self, savepoint: usize) {
+    fn rollback_to(&mut self, savepoint: u32) {
         for touched in &mut self.touched {
-            let depth = touched.depth_at(savepoint);
-            if depth < touched.standing.len() {
-                touched.roll_back(depth);
-            }
+            let count = touched.steps.all.len();
+            touched.steps.roll_back_to(savepoint);
+            touched.step_bytes += (touched.steps.all.len() - count) * size_of::<Step>();
         }
     }
 

@@ -61,7 +61,7 @@ pub enum Footing {
     Tip,
     /// The pinned version itself.
     Pinned,
-    /// What its last statement left.
+    /// What its earlier steps made of that.
     Overlay,
 }
 
@@ -358,6 +358,8 @@ pub enum Reply {
     Locked(Results, Option<Term>),
     /// The answers would reveal a second shard.
     Withheld,
+    /// The pin has not kept the image that the step was to go on from.
+    Forgotten,
     Frontier(Frontier),
     /// Whether the version that the cut names could be pinned.
     Cut(bool),

@@ -6,7 +6,7 @@ use front::Terms;
 use host::Host;
 use protocol::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Copying, Drawn, Statement};
+use sql::{Answer, Copying, Statement};
 use values::SqlError;
 
 /// Names a held lock, a pinned version or a running transaction. Drawn at random.
@@ -34,9 +34,17 @@ pub struct Heat(pub u8);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
     pub statement: Statement,
-    /// How many earlier steps stood when it ran. Less than their number after ROLLBACK TO.
-    pub depth: usize,
     pub digest: [u8; 16],
+}
+
+/// Where an interactive transaction stands on one shard. An image is named by how many steps had run when it was made.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Course {
+    pub steps: usize,
+    /// The image that it goes on from. After an error or ROLLBACK TO, that is not the latest.
+    pub from: usize,
+    /// Those that it may yet roll back to, in order.
+    pub savepoints: Vec<usize>,
 }
 
 /// All that one transaction does on one shard.
@@ -45,10 +53,8 @@ pub struct Part {
     pub shard: ShardId,
     /// To be run again and compared.
     pub earlier: Vec<Step>,
-    /// How many of those stand.
-    pub depth: usize,
-    /// A pin on which all the earlier steps have run, and whose overlay holds those that stand. On the
-    /// same version they need not run again.
+    pub course: Course,
+    /// A pin on which all the earlier steps have run. On the same version they need not run again.
     pub ran_on: Option<Token>,
     pub statements: Vec<Statement>,
     /// Whether it may claim a shard that has never had a lease.
@@ -64,7 +70,17 @@ impl Part {
     /// With nothing to do yet.
     pub fn new(shard: ShardId) -> Self {
         let (earlier, ran_on, statements, terms, interactive, claim) = Default::default();
-        Self { shard, earlier, depth: 0, ran_on, statements, creates: false, terms, interactive, claim }
+        Self {
+            shard,
+            earlier,
+            course: Course::default(),
+            ran_on,
+            statements,
+            creates: false,
+            terms,
+            interactive,
+            claim,
+        }
     }
 
     pub fn tenant(&self) -> &Arc<str> {
@@ -162,18 +178,4 @@ impl Plan {
 pub struct Results {
     pub answers: Vec<Answer>,
     pub error: Option<SqlError>,
-    /// What an interactive transaction did to its own sequences, which ROLLBACK TO must not undo.
-    pub drawn: Vec<Drawn>,
-}
-
-/// A strong digest of each thing that a client is told.
-pub fn digests<'a>(
-    answers: &'a [Answer],
-    error: Option<&'a SqlError>,
-) -> impl Iterator<Item = [u8; 16]> + 'a {
-    let of_error = |error: &SqlError| {
-        let hash = blake3::hash(&postcard::to_stdvec(error).expect("errors serialize"));
-        *hash.as_bytes().first_chunk().expect("a hash is longer")
-    };
-    answers.iter().map(Answer::digest).chain(error.into_iter().map(of_error))
 }

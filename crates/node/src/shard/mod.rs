@@ -8,6 +8,7 @@ pub mod expiry;
 pub mod lock;
 pub mod locker;
 pub mod open;
+pub mod overlay;
 pub mod pins;
 pub mod placement;
 pub mod precedence;

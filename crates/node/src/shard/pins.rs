@@ -13,9 +13,9 @@ use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
 use sql::{Reclaim, Reservation};
 
 use super::{
+    overlay::Overlay,
     readers::{Reader, Readers},
     state::Shard,
-    written::Written,
 };
 use crate::{
     proof::Proof,
@@ -41,10 +41,7 @@ pub struct Pin {
     /// The shard's when the pin was made.
     era: u64,
     pub base: Tip<Image>,
-    pub overlay: Image,
-    /// How many statements have run on the overlay.
-    pub depth: usize,
-    pub written: Written,
+    pub overlay: Overlay,
     pub basis: Basis,
     pub used_at: Instant,
     pub reader: Arc<Reader>,
@@ -63,12 +60,13 @@ pub enum Basis {
 impl Pin {
     /// A step that is running has a clone of its pin.
     fn is_idle_for(&self, time: Duration, now: Instant) -> bool {
-        now - self.used_at > time && Arc::strong_count(&self.written.reservation) == 1
+        now - self.used_at > time && Arc::strong_count(&self.overlay.written.reservation) == 1
     }
 
     fn is_recalled(&self) -> bool {
         // Whoever has locked it may be waiting for the table, to reclaim another pin.
-        self.written
+        self.overlay
+            .written
             .reservation
             .try_lock()
             .is_some_and(|it| it.as_ref().is_some_and(Reservation::is_recalled))
@@ -76,7 +74,7 @@ impl Pin {
 
     /// For the pages that it has written, and for the old ones that it keeps.
     fn reservations(&self) -> [&Mutex<Option<Reservation>>; 2] {
-        [&self.written.reservation, &self.reader.reservation]
+        [&self.overlay.written.reservation, &self.reader.reservation]
     }
 }
 
@@ -98,10 +96,9 @@ impl Pins {
 
     /// A pin that is not in the table yet.
     pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, claim: Option<Claim>) -> Pin {
-        let (overlay, reader) = (base.state.clone(), self.readers.join(&shard.id, &base.state));
-        let (written, used_at) = (Written::default(), self.host.now());
-        let (epoch, era) = (shard.epoch, shard.era());
-        Pin { epoch, era, base, overlay, depth: 0, written, basis, used_at, reader, claim }
+        let (overlay, reader) = (Overlay::new(&base.state), self.readers.join(&shard.id, &base.state));
+        let (epoch, era, used_at) = (shard.epoch, shard.era(), self.host.now());
+        Pin { epoch, era, base, overlay, basis, used_at, reader, claim }
     }
 
     pub fn insert(&self, token: Token, pin: Pin) {
@@ -129,11 +126,10 @@ impl Pins {
     /// What the part's earlier steps made of `image`, if they have run on that very content before. A rewind may have
     /// put that content back, but steps from before it know nothing of the sequence values that it lost.
     pub fn overlay_of(&self, part: &Part, shard: &Shard, image: &Image) -> Option<Image> {
-        let pin = self
-            .get(part.ran_on?, shard)
-            .ok()
-            .filter(|pin| pin.depth == part.depth && pin.era == shard.era())?;
-        pin.overlay.moved(&pin.base.state, image)
+        let Pin { overlay, base, .. } =
+            self.get(part.ran_on?, shard).ok().filter(|pin| pin.era == shard.era())?;
+        let lacks_draws = part.course.from != part.course.steps && !overlay.drawn.is_empty();
+        overlay.after(part.course.from, &base.state).filter(|_| !lacks_draws)?.moved(&base.state, image)
     }
 
     /// Ends the pins that are forgotten, evicted or recalled, or whose clients' nodes are gone.

@@ -22,7 +22,7 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        plan::{Goal, Part, Results, Step, digests},
+        plan::{Goal, Part, Results, Step},
         refusal::{Cause, Refusal, unreadable},
     },
     shared::{Context, Shared},
@@ -467,58 +467,23 @@ fn perform(
     options: RunOptions,
 ) -> Result<Ran, Halt> {
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
-    let mut options =
-        RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
-    let last = mem::replace(&mut options.last, false);
-    let mut standing: Vec<&Step> = Vec::new();
-    for step in earlier {
-        undo(engine, image, &mut standing, step.depth, &options)?;
-        standing.push(step);
-    }
-    undo(engine, image, &mut standing, part.depth, &options)?;
-    options.last = last;
-    let Run { mut answers, result, mut drawn } =
-        replay(engine, image, &standing, &part.statements, &options)?;
-    answers.drain(..standing.len().min(answers.len()));
-    drawn.retain(|drawn| drawn.statement >= standing.len());
-    drawn.iter_mut().for_each(|drawn| drawn.statement -= standing.len());
-    let own = if part.interactive.is_some() && !last { drawn.clone() } else { Vec::new() };
-    let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { results: Results { answers, error, drawn: own }, image, drawn, delta: None })
-}
-
-/// Steps that were rolled back to a savepoint still told the client something.
-fn undo(
-    engine: &Engine,
-    image: &Image,
-    standing: &mut Vec<&Step>,
-    depth: usize,
-    options: &RunOptions,
-) -> Result<(), Halt> {
-    if depth < standing.len() {
-        replay(engine, image, standing, &[], options)?;
-        standing.truncate(depth);
-    }
-    Ok(())
-}
-
-fn replay(
-    engine: &Engine,
-    image: &Image,
-    steps: &[&Step],
-    then: &[sql::Statement],
-    options: &RunOptions,
-) -> Result<Run, Halt> {
+    let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let conflict = |step: &Step| Halt::Conflict(Contest::over(options.database, &step.statement));
-    let statements: Vec<_> = steps.iter().map(|step| &step.statement).chain(then).collect();
-    let run = engine.run(image, &statements, options).map_err(|stop| match stop {
-        Stop::Short(index, _) if index < steps.len() => conflict(steps[index]),
-        Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - steps.len(), shortage)),
-        other => Halt::Stopped(other),
-    })?;
-    let differs = {
-        let mut digests_now = digests(&run.answers, run.result.as_ref().err());
-        steps.iter().find(|step| digests_now.next() != Some(step.digest))
-    };
-    differs.map_or(Ok(run), |step| Err(conflict(step)))
+    let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
+    let Run { mut answers, result, mut drawn } =
+        engine.run(image, &statements, &options).map_err(|stop| match stop {
+            Stop::Short(index, _) if index < earlier.len() => conflict(&earlier[index]),
+            Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
+            other => Halt::Stopped(other),
+        })?;
+    let mut again = answers.drain(..earlier.len().min(answers.len()));
+    if let Some(step) =
+        earlier.iter().find(|step| again.next().is_none_or(|answer| answer.digest() != step.digest))
+    {
+        return Err(conflict(step));
+    }
+    drop(again);
+    drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
+    let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
+    Ok(Ran { results: Results { answers, error }, image, drawn, delta: None })
 }

@@ -279,17 +279,15 @@ fn count_reached(plan: &Plan, held: &mut [Locked]) {
 
 /// The answers up to the first error in the client's order. A retried payment must hear
 /// "duplicate key", whichever shard was locked first.
-pub fn merge(plan: &Plan, mut parts: Vec<Results>) -> Results {
-    // In a joint snapshot, only one part runs new statements that may write.
-    let drawn = parts.iter_mut().flat_map(|results| std::mem::take(&mut results.drawn)).collect();
+pub fn merge(plan: &Plan, parts: Vec<Results>) -> Results {
     let mut parts: Vec<_> =
         parts.into_iter().map(|results| (results.answers.into_iter(), results.error)).collect();
     let mut answers = Vec::with_capacity(plan.order.len());
     for &part in &plan.order {
         match parts[part].0.next() {
             Some(answer) => answers.push(answer),
-            None => return Results { answers, error: parts[part].1.take(), drawn },
+            None => return Results { answers, error: parts[part].1.take() },
         }
     }
-    Results { answers, error: parts.into_iter().find_map(|(_, error)| error), drawn }
+    Results { answers, error: parts.into_iter().find_map(|(_, error)| error) }
 }

@@ -9,7 +9,7 @@ use front::{Cancel, Reads, Terms};
 use futures::FutureExt;
 use host::Host;
 use protocol::Cut;
-use sql::{Statement, schema_fingerprint};
+use sql::{Drawn, Statement, schema_fingerprint};
 
 use super::joint_snapshot::JointSnapshots;
 use crate::{
@@ -114,7 +114,16 @@ impl Overlays {
             }
             Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
         };
-        let image = if footing == Footing::Overlay { &pin.overlay } else { &pin.base.state };
+        let from = if footing == Footing::Overlay { part.course.from } else { 0 };
+        let Some(mut image) = pin.overlay.after(from, &pin.base.state).cloned() else {
+            return Ok(Reply::Forgotten);
+        };
+        if footing == Footing::Overlay && from != part.course.steps {
+            let restored =
+                Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
+            image = restored.map_or(image, |change| change.image);
+        }
+        let image = &image;
         let mut effort = Effort::default();
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
@@ -126,8 +135,9 @@ impl Overlays {
             answer.fetched = Some(Box::new((after.0 - before.0, after.1 - before.1)));
         }
         if let Some(after) = &ran.image {
-            pin.written.add([&pin.base.state, image, after], self.shared.engine.pool(), part.tenant())?;
+            pin.overlay.advance(part, [&pin.base.state, image, after], self.shared.engine.pool())?;
         }
+        pin.overlay.drawn = Drawn::latest(pin.overlay.drawn.iter().chain(&ran.drawn)).collect();
 
         let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
         let reply = match (proof, Counts::of(ran.results)) {
@@ -146,10 +156,6 @@ impl Overlays {
             }
         };
         pin.used_at = self.host.now();
-        if let Some(after) = ran.image {
-            let before = if footing == Footing::Overlay { pin.depth } else { part.depth };
-            (pin.overlay, pin.depth) = (after, before.saturating_add(part.statements.len()));
-        }
         match footing {
             Footing::Tip => self.pins.insert(token, pin),
             Footing::Pinned | Footing::Overlay => self.pins.update(token, pin),
@@ -178,8 +184,8 @@ impl Overlays {
         let tip = shard.tip(self.host.now())?;
         let pin = pin.map(|token| self.pins.get(token, shard)).transpose()?;
         let own_schema =
-            pin.filter(|pin| schema_fingerprint(&pin.overlay) != schema_fingerprint(&pin.base.state));
-        let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay);
+            pin.filter(|pin| schema_fingerprint(&pin.overlay.latest) != schema_fingerprint(&pin.base.state));
+        let image = own_schema.as_ref().map_or(&tip.state, |pin| &pin.overlay.latest);
 
         let described = self.runner.describe(shard, image, statement, terms, &mut Effort::default()).await?;
         let is_settled = || schema_fingerprint(image) == schema_fingerprint(&shard.settled().state);

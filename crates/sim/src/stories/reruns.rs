@@ -12,8 +12,11 @@ use lab::client::{Connection, Failure, Login, Statement, Style};
 use super::{Step, locks::set_long_work, payments::Payment, tenants::SLOW_ONE};
 use crate::{Cluster, Halt, millis, secs, storm::storm};
 
-/// What goes between the halves of a payment. Each makes the first half run before the end is in sight.
-const FORMS: [&str; 12] = [
+/// What goes between the halves of a payment. Most make the first half run before the end is in sight.
+const FORMS: [&str; 15] = [
+    "SAVEPOINT a; DELETE FROM keys; SAVEPOINT b; UPDATE d0.public.sums SET n = -1; UPDATE d1.public.sums SET n = -1; ROLLBACK TO b; DROP TABLE sums; ROLLBACK TO a",
+    "SAVEPOINT a; DELETE FROM d0.public.keys; SAVEPOINT b; DELETE FROM d1.public.keys; RELEASE b; ROLLBACK TO a",
+    "SAVEPOINT a; UPDATE sums SET n = -1; DISCARD SEQUENCES; ROLLBACK TO a",
     "SELECT pg_advisory_lock(1); SELECT pg_advisory_unlock(1)",
     "SELECT pg_advisory_xact_lock(2)",
     "DECLARE c CURSOR FOR TABLE sums; FETCH c",
@@ -27,6 +30,9 @@ const FORMS: [&str; 12] = [
     "SELECT count(*) FROM pg_roles",
     "COMMENT ON TABLE sums IS 'x'; PREPARE p AS TABLE sums; DEALLOCATE p",
 ];
+
+/// A read that makes the statements before it run first.
+const STEP: &str = "DISCARD SEQUENCES; SELECT 's'::regclass";
 
 type Client = Connection<Box<dyn host::Stream>>;
 
@@ -59,7 +65,7 @@ pub async fn a_rerun_meets_a_paused_owner(cluster: &Cluster) -> Step {
     whole.query(&create).await.map_err(|_| Halt::Astray)?;
     cluster.sleep(secs(2)).await;
     cluster.pause(participant);
-    let request = format!("SELECT setval('s', 5); SELECT currval('s'); TABLE d{far}.public.t");
+    let request = format!("SELECT setval('s', 5); {STEP}; TABLE d{far}.public.t");
     let write = async {
         cluster.sleep(millis(300)).await;
         write_as_a_bystander(cluster, &mut plain).await
@@ -75,7 +81,7 @@ pub async fn a_rerun_stops_hearing_from_its_owner(cluster: &Cluster) -> Step {
     whole.query("CREATE SEQUENCE s; CREATE TABLE t (n int)").await.map_err(|_| Halt::Astray)?;
     cluster.sleep(secs(2)).await;
     set_long_work(cluster, owner, secs(1));
-    let request = format!("SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s')");
+    let request = format!("SELECT setval('s', 5); {STEP}, {SLOW_ONE}; {STEP}");
     let write = async {
         cluster.sleep(millis(800)).await;
         cluster.wires.set_cut(owner, gateway, true);
@@ -107,9 +113,7 @@ pub async fn a_rerun_passes_the_writers_that_wait_for_it(cluster: &Cluster) -> S
     };
     let (mut whole, mut crowd) = (log_in().await?, try_join_all((0..300).map(|_| log_in())).await?);
     cluster.machines().for_each(|node| set_long_work(cluster, node, secs(1)));
-    let request = format!(
-        "SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s'); INSERT INTO t VALUES (0)"
-    );
+    let request = format!("SELECT setval('s', 5); {STEP}, {SLOW_ONE}; {STEP}; INSERT INTO t VALUES (0)");
     let write = async {
         cluster.sleep(millis(800)).await;
         try_join_all(crowd.iter_mut().map(|plain| plain.query("INSERT INTO t VALUES (1)"))).await
@@ -125,7 +129,7 @@ pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
     let (mut whole, mut plain) = two_clients(cluster, create, secs(3)).await?;
     let request = format!(
         "BEGIN; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT a; UPDATE d1.public.t SET n = {SLOW_ONE}; \
-         ROLLBACK TO a; UPDATE d1.public.t SET n = 1; COMMIT"
+         DISCARD SEQUENCES; ROLLBACK TO a; UPDATE d1.public.t SET n = 1; COMMIT"
     );
     let keep_writing = async {
         loop {
@@ -146,11 +150,11 @@ pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
 pub async fn a_wait_for_precedence_ends_in_time(cluster: &Cluster) -> Step {
     let create = "CREATE SEQUENCE s; CREATE SEQUENCE u";
     let (mut slow, mut quick) = two_clients(cluster, create, secs(40)).await?;
-    let request = format!("SELECT setval('s', 5); SELECT currval('s'), {SLOW_ONE}; SELECT currval('s')");
+    let request = format!("SELECT setval('s', 5); {STEP}, {SLOW_ONE}; {STEP}");
     let wait = async {
         cluster.sleep(secs(2)).await;
         cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
-        expect_refusal_in_time(cluster, &mut quick, "SELECT setval('u', 5); SELECT currval('u')").await
+        expect_refusal_in_time(cluster, &mut quick, &format!("SELECT setval('u', 5); {STEP}")).await
     };
     join!(slow.query(&request), wait).1
 }

@@ -1,5 +1,6 @@
 //! `currval` and `lastval`. Each answer says what its statement drew. The session adds those up, and sends the sum
-//! with a statement that asks. A connection to `postgres` does without, so that the main job does not pay for it.
+//! with a statement that asks. The owner adds what the statements that were sent together with it have drawn.
+//! A connection to `postgres` does without, so that the main job does not pay for it.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,7 @@ use values::{Result, SqlError, Value, fail};
 
 use super::Counters;
 use crate::{
-    Answer, Command, Naming, Reached,
+    Answer, Command, Naming, Reached, Statement,
     catalog::{Catalog, Id, Sequence},
     sqlite::context::Context,
 };
@@ -41,18 +42,50 @@ impl CurrentValues {
         *self = Self { is_partial: true, ..Self::default() };
     }
 
-    pub fn learn(&mut self, answer: &mut Answer) {
+    pub fn learn(&mut self, answer: &Answer) {
         if matches!(answer.command, Command::Create(_) | Command::Alter(_) | Command::Drop(_)) {
             return self.forget();
         }
-        match answer.drew.take() {
+        match &answer.drew {
             None => {}
             Some(later) if later.is_partial => self.forget(),
             Some(later) => {
-                self.values.extend(later.values);
+                self.values.extend(&later.values);
                 self.last = later.last.or(self.last);
             }
         }
+    }
+}
+
+/// Tells the statements of one batch what was drawn earlier in it.
+#[derive(Default)]
+pub struct Hearing {
+    values: Option<CurrentValues>,
+    heard: usize,
+}
+
+impl Hearing {
+    /// `answers` are those of the batch so far.
+    pub fn told(&mut self, mut statement: Statement, answers: &[Answer]) -> Statement {
+        if let Some(drew) = statement.naming.session.as_mut().and_then(|session| session.drew.as_mut()) {
+            let values = self.values.get_or_insert_with(|| drew.clone());
+            answers[std::mem::replace(&mut self.heard, answers.len())..]
+                .iter()
+                .for_each(|answer| values.learn(answer));
+            drew.clone_from(values);
+        }
+        statement
+    }
+}
+
+impl Statement {
+    pub fn asks_what_was_drawn(&self) -> bool {
+        self.naming.session.as_ref().is_some_and(|session| session.drew.is_some())
+    }
+
+    /// A step has been told by its session, and must hear the same in a replay.
+    pub(crate) fn has_yet_to_hear(&self) -> bool {
+        self.asks_what_was_drawn() && !self.is_step()
     }
 }
 

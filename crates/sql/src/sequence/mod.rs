@@ -23,7 +23,7 @@ use std::{
     sync::LazyLock,
 };
 
-pub use current::{CurrentValues, currval};
+pub use current::{CurrentValues, Hearing, currval};
 pub(crate) use grants::Grants;
 pub use grants::Shortage;
 use grants::{Lack, Want};
@@ -58,10 +58,6 @@ pub struct Drawn {
 }
 
 impl Drawn {
-    pub fn at(self, statement: usize) -> Self {
-        Self { statement, ..self }
-    }
-
     /// The last word on each counter.
     pub fn latest<'a>(all: impl IntoIterator<Item = &'a Self>) -> impl Iterator<Item = Self> {
         let mut latest = BTreeMap::new();

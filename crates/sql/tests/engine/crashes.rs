@@ -221,7 +221,7 @@ fn a_statement_counts_the_sequence_values_that_it_carries() {
     database.run(&String::from_iter((0..100).map(|at| format!("CREATE SEQUENCE s{at};"))));
     let draws = "SELECT count(nextval(oid)) FROM pg_class WHERE relkind = 'S'";
     let mut drew = sql::CurrentValues::default();
-    drew.learn(&mut attempt_on_a_path(&database, draws).answers[0]);
+    drew.learn(&attempt_on_a_path(&database, draws).answers[0]);
     let mut statement = crate::statements("SELECT lastval()", 0).unwrap().remove(0);
     let (database, path, settings) = Default::default();
     let names =

@@ -63,8 +63,8 @@ impl LocalTransactions {
         part.all_statements().all(|statement| statement.may_build() || statement.is_for_locks())
             && part.all_statements().any(|statement| statement.may_build())
             && goal == Goal::Commit
-            // After ROLLBACK TO, a run repeats the undone steps and then starts over, which one that has spilled cannot.
-            && part.depth == part.earlier.len()
+            // One that has spilled cannot go back.
+            && part.all_statements().all(|statement| statement.flow == sql::Flow::Run)
             && self.shared.config.tuning.threads_may_block
             && shard.state.lock().history.tip_state().bytes_in_use() > LARGE_BYTES
     }

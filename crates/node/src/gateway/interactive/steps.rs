@@ -1,0 +1,102 @@
+//! The statements that an interactive transaction has run on one shard, as a program that can be run again.
+
+use sql::{Answer, Command, Flow, Statement};
+
+use crate::rpc::plan::{Course, Results, Step};
+
+/// The owner keeps the images of so many of the innermost savepoints.
+const SAVED_IMAGES: usize = 64;
+
+/// Savepoints between which no step ran share one.
+#[derive(Default)]
+struct Mark {
+    /// The first of them.
+    savepoint: u32,
+    /// See [`Course::from`].
+    from: usize,
+    /// The first step that a rollback to it would undo.
+    first_step: usize,
+}
+
+pub struct Steps {
+    pub all: Vec<Step>,
+    from: usize,
+    marks: Vec<Mark>,
+}
+
+impl Default for Steps {
+    fn default() -> Self {
+        Self { all: Vec::new(), from: 0, marks: vec![Mark::default()] }
+    }
+}
+
+impl Steps {
+    pub fn course(&self) -> Course {
+        let innermost = &self.marks[self.marks.len().saturating_sub(SAVED_IMAGES).max(1)..];
+        Course {
+            steps: self.all.len(),
+            from: self.from,
+            savepoints: innermost.iter().map(|mark| mark.from).collect(),
+        }
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.all.iter().any(|step| step.statement.may_write())
+    }
+
+    /// Whether the owner's latest image has been given up.
+    pub fn has_gone_back(&self) -> bool {
+        self.from != self.all.len()
+    }
+
+    /// The owner has run them all on a pin, and knows the result only by their number.
+    pub fn note_replay(&mut self) {
+        let same = self.marks.iter_mut().skip(1).rev().take_while(|mark| mark.from == self.from);
+        same.for_each(|mark| mark.from = self.all.len());
+        self.from = self.all.len();
+    }
+
+    /// Keeps statements with what they were answered. `savepoint` is the latest that has been made.
+    pub fn record(&mut self, statements: Vec<Statement>, results: &Results, savepoint: u32) {
+        let failure = results.error.as_ref().map(Answer::of_failure);
+        let answers = results
+            .answers
+            .iter()
+            .map(|it| (it, Flow::Run))
+            .chain(failure.iter().map(|it| (it, Flow::Failed)));
+        for (mut statement, (answer, flow)) in statements.into_iter().zip(answers) {
+            statement.keep_readings();
+            (statement.savepoint, statement.flow) = (savepoint, flow);
+            self.all.push(Step { statement, digest: answer.digest() });
+        }
+        // Statements that ran together are under the same savepoints, so an error undoes them all.
+        if results.error.is_none() {
+            self.from = self.all.len();
+        }
+    }
+
+    /// Those made after `outer` have been released.
+    pub fn mark(&mut self, savepoint: u32, outer: u32) {
+        if self.forget_marks_after(outer).first_step != self.all.len() {
+            self.marks.push(Mark { savepoint, from: self.from, first_step: self.all.len() });
+        }
+    }
+
+    /// The steps that are undone stay, since they too have told the client something.
+    pub fn roll_back_to(&mut self, savepoint: u32) {
+        let count = self.all.len();
+        let mark = self.forget_marks_after(savepoint);
+        if mark.first_step < count {
+            let undone;
+            (undone, self.from) = (std::mem::replace(&mut mark.first_step, count + 1), mark.from);
+            self.all[undone..].iter_mut().for_each(|step| step.statement.undo_grants());
+            let digest = Answer::counted(Command::Select, 0).digest();
+            self.all.push(Step { statement: Statement::rollback_to(savepoint), digest });
+        }
+    }
+
+    fn forget_marks_after(&mut self, savepoint: u32) -> &mut Mark {
+        self.marks.truncate(self.marks.partition_point(|mark| mark.savepoint <= savepoint));
+        self.marks.last_mut().expect("the first is before every savepoint")
+    }
+}
