@@ -125,6 +125,11 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
+fn is_tuning(name: &str) -> bool {
+    TUNING.iter().any(|family| name.starts_with(family))
+        && POSTGRES_SETTINGS.split_whitespace().any(|own| own == name)
+}
+
 /// The name as PostgreSQL spells it, such as `TimeZone`.
 pub fn spelling(name: &str) -> &str {
     known(name).map_or(name, |(spelling, ..)| spelling)
@@ -306,8 +311,12 @@ impl Settings {
                 );
                 return Err(error.with_hint("It is the whole cluster's. Use ALTER SYSTEM SET."));
             }
-            None if !name.contains('.') && !TUNING.iter().any(|family| name.starts_with(family)) => {
-                return Err(unrecognized(name));
+            None if !name.contains('.') && !is_tuning(name) => return Err(unrecognized(name)),
+            None if name.starts_with("enable_")
+                && is_tuning(name)
+                && values::Type::Bool.parse_text(&value, &Default::default()).is_err() =>
+            {
+                return Err(invalid(name, &value));
             }
             None if !name.split('.').all(is_word) => {
                 fail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")

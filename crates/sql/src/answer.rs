@@ -51,6 +51,8 @@ pub struct Column {
     /// Set by the session, if its client knows the type by a [moved](crate::oids) oid.
     #[serde(skip)]
     pub moved_oid: Option<u32>,
+    /// The oid of the relation that it is a column of, and its number there.
+    pub source: Option<(u32, i16)>,
 }
 
 impl Column {
@@ -58,7 +60,7 @@ impl Column {
     pub const CHANGED: &str = "cached plan must not change result type";
 
     pub fn new(name: &str, oid: u32, modifier: i32) -> Self {
-        Self { name: name.into(), oid, modifier, moved_oid: None }
+        Self { name: name.into(), oid, modifier, moved_oid: None, source: None }
     }
 
     pub fn shown_oid(&self) -> u32 {
@@ -250,7 +252,12 @@ impl Answer {
     pub fn digest(&self) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
         let drew = self.drew.as_ref().map(|drew| drew.without_ids());
-        let head = postcard::to_stdvec(&(self.command, self.count, &self.columns, &self.parameters, drew));
+        // A replay may give another id to a table that its transaction creates.
+        let columns = self
+            .columns
+            .as_ref()
+            .map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.oid, it.modifier))));
+        let head = postcard::to_stdvec(&(self.command, self.count, columns, &self.parameters, drew));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);

@@ -90,7 +90,7 @@ fn moved_to(database: &str, (id, place): (Id, Id)) -> Id {
     (origin(database) + place).saturating_add((id - FIRST_ID).saturating_mul(STRIDE))
 }
 
-/// What a client of `postgres` is shown for the type of a column or a parameter. `None` if all databases have that type.
+/// What a client of `postgres` is shown for a column's type or table, or a parameter's type. `None` if all databases have it.
 pub fn of_type(oid: Id, database: &str) -> Option<Id> {
     counted_from(oid).map(|counted| moved_to(database, counted))
 }

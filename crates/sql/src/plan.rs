@@ -27,6 +27,8 @@ pub struct Plan {
     pub columns: Option<Arc<[Column]>>,
     /// The types of the result's columns.
     pub types: Vec<Type>,
+    /// Those that hold an `int2vector` or an `oidvector` as an array, which counts from 0.
+    pub from_zero: Vec<usize>,
     /// The columns that a COPY FROM fills.
     pub copied: Option<Arc<[Column]>>,
     /// Of `columns` or `copied`, whichever it has.

@@ -15,6 +15,8 @@ use tokio::{
 };
 
 const MAX_RETRIES: usize = 50;
+/// From here on, each installation of PostgreSQL has its own.
+const FIRST_UNFIXED_OID: u32 = 10_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Request {
@@ -169,7 +171,8 @@ impl Wire {
                 Message::RowDescription(body) => {
                     let columns = body.fields().map(|field| {
                         let modifier = if request.without_modifiers { 0 } else { field.type_modifier() };
-                        Ok(format!("{}:{}:{modifier}", field.name(), portable(field.type_oid())))
+                        let source = (field.table_oid().min(FIRST_UNFIXED_OID), field.column_id());
+                        Ok(format!("{}:{}:{modifier}:{source:?}", field.name(), portable(field.type_oid())))
                     });
                     heading.push(format!("columns {}", columns.collect::<Vec<_>>()?.join(" ")));
                 }
@@ -229,9 +232,11 @@ fn portable(oid: u32) -> u32 {
     oid.min(16_000)
 }
 
-/// Whether there is an ORDER BY outside all brackets.
+/// Whether there is an ORDER BY outside all brackets, or a comment that says that the order matters anyway.
 fn is_ordered(sql: &str) -> bool {
-    sql.to_ascii_uppercase()
-        .match_indices("ORDER BY")
-        .any(|(at, _)| sql[..at].matches('(').count() == sql[..at].matches(')').count())
+    sql.contains("/* in order */")
+        || sql
+            .to_ascii_uppercase()
+            .match_indices("ORDER BY")
+            .any(|(at, _)| sql[..at].matches('(').count() == sql[..at].matches(')').count())
 }

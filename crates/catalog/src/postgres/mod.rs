@@ -68,3 +68,11 @@ pub fn type_named(name: &str) -> Option<Id> {
     let (element, field) = name.strip_suffix("[]").map_or((name, 0), |element| (element, 9));
     TYPES.iter().find(|record| record[1] == element).map(|record| oid(record[field]))
 }
+
+/// Whether PostgreSQL's own table of this name has a row with this oid.
+pub fn has(catalog: &str, id: Id) -> bool {
+    static OIDS: Records = LazyLock::new(|| records(include_str!("oids.txt")));
+    let ranges = OIDS.iter().filter(|record| record[0] == catalog).flat_map(|record| &record[1..]);
+    let mut ranges = ranges.filter_map(|range| range.split_once('-')).inspect(|_| account::charge(1));
+    ranges.any(|(first, last)| (oid(first)..=oid(last)).contains(&id))
+}

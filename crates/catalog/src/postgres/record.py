@@ -48,3 +48,10 @@ write("operator_classes.txt", map(" ".join, rows(
 
 write("keywords.txt", map(" ".join, rows(
     "SELECT catcode, barelabel, string_agg(word, ' ') FROM pg_get_keywords() GROUP BY 1, 2 ORDER BY 1, 2")))
+
+# The oids from 10000 on differ from one installation to the next.
+CATALOGS = "proc operator opclass opfamily conversion collation ts_config ts_dict ts_parser ts_template"
+write("oids.txt", (f"pg_{name} " + " ".join(span for span, in rows(f"""
+    SELECT min(oid) || '-' || max(oid)
+    FROM (SELECT oid, oid::int - row_number() OVER (ORDER BY oid) AS run FROM pg_{name} WHERE oid < 10000) numbered
+    GROUP BY run ORDER BY run""")) for name in CATALOGS.split()))

@@ -20,6 +20,8 @@ pub struct Origins {
     databases: Arc<VecDeque<Arc<str>>>,
     /// The types that the client has been told of, and that its driver may look up, the latest last.
     types: Arc<VecDeque<(u32, Arc<str>)>>,
+    /// The last few whose tables a result has named, which a driver may look up next. Nearly every request changes this.
+    described: [Option<Arc<str>>; 4],
 }
 
 /// Makes `item` the last of at most `most`.
@@ -45,12 +47,21 @@ impl Origins {
         moved
     }
 
-    /// Gives the types of a database's own the oids that the client knows them by.
+    /// Gives the types and tables of a database's own the oids that the client knows them by.
     pub fn show_columns(&mut self, database: &Arc<str>, columns: &mut Option<Arc<[Column]>>) {
         let Some(columns) = columns else { return };
         for at in 0..columns.len() {
             if let Some(moved) = self.show_type(database, columns[at].oid) {
                 Arc::make_mut(columns)[at].moved_oid = Some(moved);
+            }
+            if let Some((relation, number)) = columns[at].source
+                && let Some(moved) = oids::of_type(relation, database)
+            {
+                Arc::make_mut(columns)[at].source = Some((moved, number));
+                if self.described[0].as_ref() != Some(database) {
+                    self.described.rotate_right(1);
+                    self.described[0] = Some(database.clone());
+                }
             }
         }
     }
@@ -74,7 +85,9 @@ impl Origins {
             return givers.all(|other| other == giver).then_some(giver);
         }
         let below = |name: &'a Arc<str>| Some((oid.checked_sub(oids::origin(name))?, name));
-        let candidates = || self.databases.iter().chain([at_hand]).filter_map(below);
+        let candidates = || {
+            self.databases.iter().chain(self.described.iter().flatten()).chain([at_hand]).filter_map(below)
+        };
         let (distance, nearest) = candidates().min()?;
         candidates().all(|(other, name)| name == nearest || other > distance + TOO_CLOSE).then_some(nearest)
     }

@@ -171,8 +171,9 @@ impl Replies {
             body.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
                 put_text(body, &column.name);
-                // The table and column that it came from: none.
-                body.put_slice(&[0; 6]);
+                let (relation, number) = column.source.unwrap_or_default();
+                body.put_u32(relation);
+                body.put_i16(number);
                 body.put_u32(column.shown_oid());
                 body.put_i16(Type::from_oid(column.oid).map_or(-1, Type::length));
                 body.put_i32(column.modifier);

@@ -29,7 +29,7 @@ use super::{
 };
 
 /// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x13";
+const PREAMBLE: [u8; 8] = *b"BKBPEER\x14";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
 /// A buffer that has grown past this is not kept.

@@ -167,7 +167,11 @@ impl Binder<'_> {
                     .collect::<Result<Vec<_>>>()?,
             );
         }
+        let aggregated = std::mem::take(&mut self.scope().aggregated);
         let mut filter = call.filter.map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        if std::mem::replace(&mut self.scope().aggregated, aggregated) {
+            fail!(GROUPING_ERROR, "aggregate functions are not allowed in FILTER");
+        }
         // For a window, SQLite works the filter out as a value.
         filter = filter.map(|filter| if window.is_none() { filter.tested() } else { filter });
         // SQLite gives an aggregate to an outer query unless its SQL reads a column of this one. What was written may

@@ -418,15 +418,17 @@ impl Binder<'_> {
             && syntax::is_plain(name)
         {
             match alias {
-                Alias::Class if !name.starts_with("pg_") => {
-                    return Err(catalog::no_relation(name));
-                }
+                Alias::Class if !is_system_index(name) => return Err(catalog::no_relation(name)),
                 Alias::Type if system::type_named(name).is_none() => {
                     self.data_type(&syntax::parse(name, |parser| parser.parse_data_type())?)?;
                 }
                 _ => {}
             }
         }
+        // What any other name means depends on the session, so it is looked up as each run begins.
+        let is_checked = self.stored.is_none()
+            && matches!(alias, Alias::Class | Alias::Type | Alias::Namespace)
+            && matches!((value.ty, &value.direct), (Type::Unknown, Some(Direct::Constant(Value::Text(name)))) if !is_system_index(name));
         let oid = match value.ty.category() {
             Category::String | Category::Unknown => self.builtin(alias.input(), vec![value])?,
             _ => {
@@ -434,6 +436,7 @@ impl Binder<'_> {
                 self.coerce(value, Type::Oid, Coercion::Explicit)?
             }
         };
+        self.checks.extend(is_checked.then(|| oid.clone().into_scalar()));
         Ok(Typed { alias: Some(alias), ..oid })
     }
 
@@ -486,6 +489,11 @@ impl Binder<'_> {
         self.row_calls += usize::from(direct.is_none() && ty != Type::Bool && joins::reads_a_row(&sql));
         Typed { typmod, direct, volatility, alias, collation, ..Typed::new(sql, ty) }
     }
+}
+
+/// PostgreSQL has these, and we do not.
+fn is_system_index(name: &str) -> bool {
+    name.starts_with("pg_") && name.ends_with("_index")
 }
 
 /// A number has the narrowest of `integer`, `bigint` and `numeric` that holds it.

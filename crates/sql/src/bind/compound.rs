@@ -42,9 +42,10 @@ impl Binder<'_> {
                 compound = result.sql();
             }
             compound += &format!(" {operator} {}", right.sql());
+            let is_sorted = operator == "UNION ALL" && (result.is_sorted || right.is_sorted);
             let source = self.new_source();
             result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
-            result.volatility = self.volatility;
+            (result.volatility, result.is_sorted) = (self.volatility, is_sorted);
             account::spend(compound.len() / SQL_BYTES_PER_STEP)?;
             if compound.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());
@@ -87,6 +88,7 @@ impl Binder<'_> {
             let mut pair = self.unify(&name, vec![left.value.clone(), right.value.clone()])?;
             (right.value, left.value) = (pair.remove(1), pair.remove(0));
             left.value.nullable |= right.value.nullable;
+            left.source = None;
             left.copied_bytes += right.copied_bytes + right.value.sql.len();
             if !all {
                 comparable_key(&left.value)?;

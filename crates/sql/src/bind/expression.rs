@@ -445,7 +445,14 @@ fn is_keyword_function(ident: &ast::Ident) -> bool {
 
 /// The name of an output that was given none: that of the column or function inside it, or failing
 /// that, of the outermost cast's type.
-pub fn column_name(mut expr: &Expr) -> String {
+pub fn column_name(expr: &Expr) -> String {
+    written_name(expr).unwrap_or_else(|_| NAMELESS.into())
+}
+
+const NAMELESS: &str = "?column?";
+
+/// The same, or the subquery whose `*` stands for the column that gives the name.
+pub fn written_name(mut expr: &Expr) -> Result<String, &ast::Query> {
     let of_type = |data_type| match syntax::data_type(data_type) {
         Ok((ty, _)) => ty.name().to_owned(),
         Err(_) => syntax::own_type(data_type).map_or_else(
@@ -457,10 +464,12 @@ pub fn column_name(mut expr: &Expr) -> String {
     let name = loop {
         expr = match expr {
             Expr::Nested(inner) | Expr::Collate { expr: inner, collation: _ } => inner,
-            Expr::CompoundFieldAccess { root, access_chain } => match access_chain.first() {
-                Some(AccessExpr::Dot(field)) => field,
-                _ => root,
-            },
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                match access_chain.iter().rfind(|step| matches!(step, AccessExpr::Dot(_))) {
+                    Some(AccessExpr::Dot(field)) => field,
+                    _ => root,
+                }
+            }
             Expr::Cast { expr: inner, data_type, kind: _, format: _ } => {
                 fallback.get_or_insert_with(|| of_type(data_type));
                 inner
@@ -478,14 +487,14 @@ pub fn column_name(mut expr: &Expr) -> String {
                 let name = syntax::qualified(&function.name).ok().map(|(_, name)| name);
                 break name.filter(|name| name != crate::statement::DECLARED);
             }
-            Expr::Subquery(query) => break first_output(&query.body),
+            Expr::Subquery(query) => break Some(first_output(&query.body).ok_or(&**query)?),
             Expr::Exists { negated: false, subquery: _ } => break Some("exists".into()),
             Expr::Array(_) => break Some("array".into()),
             Expr::Tuple(_) => break Some("row".into()),
             other => break super::function::special_name(other).map(String::from),
         };
     };
-    name.or(fallback).unwrap_or_else(|| "?column?".into())
+    Ok(name.or(fallback).unwrap_or_else(|| NAMELESS.into()))
 }
 
 fn first_output(mut body: &ast::SetExpr) -> Option<String> {
@@ -495,10 +504,11 @@ fn first_output(mut body: &ast::SetExpr) -> Option<String> {
             ast::SetExpr::SetOperation { left, op: _, set_quantifier: _, right: _ } => body = left,
             ast::SetExpr::Select(select) => match select.projection.first()? {
                 ast::SelectItem::ExprWithAlias { alias, expr: _ } => return Some(syntax::name(alias)),
-                ast::SelectItem::UnnamedExpr(expr) => return Some(column_name(expr)),
+                ast::SelectItem::UnnamedExpr(expr) => return written_name(expr).ok(),
                 _ => return None,
             },
-            _ => return Some("column1".into()),
+            ast::SetExpr::Values(_) => return Some("column1".into()),
+            _ => return None,
         }
     }
 }

@@ -15,7 +15,7 @@ use super::{
     join,
     joins::{self, Stands},
     query::{Query, seen_as},
-    scope::{Clause, Kind, Namespace, Scope, only, table_fields},
+    scope::{Clause, Kind, Namespace, Scope, only, set_sources, table_fields},
     system::{counter, fields, handles},
     volatile::{FENCE, most_volatile},
     with::{Rows, misplaced_recursion},
@@ -313,6 +313,7 @@ impl Binder<'_> {
             && let Some(member) = self.member_named(name)?
         {
             member.references += usize::from(is_row_by_row || !matches!(member.rows, Rows::Inlined(..)));
+            let is_sorted = member.is_sorted;
             let (fields, rows, outline) =
                 (member.fields.clone(), member.rows.clone(), member.outline.clone());
             self.constants.found.extend(outline);
@@ -336,6 +337,7 @@ impl Binder<'_> {
                 Rows::None => refuse(format_args!("reading WITH query \"{name}\", which has no RETURNING,")),
             }?;
             source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
+            self.sorted.extend(is_sorted.then(|| joins::alias(&source.sql).into()));
             return Ok((source, None));
         }
         let known = self.view_sources.iter().find(|source| source.written == *written);
@@ -345,6 +347,10 @@ impl Binder<'_> {
             }
             let mut source = self.shelved(&handles(table), fields(&table.columns), false);
             self.compute_columns(table, &mut source.fields)?;
+            set_sources(&mut source.fields, table.oid);
+            if let Some(tableoid) = source.fields.last_mut() {
+                tableoid.source = Some((table.oid, -6));
+            }
             self.catalog_reads += 1;
             return Ok((
                 Source { kind: Kind::System, ..source },
@@ -375,10 +381,9 @@ impl Binder<'_> {
                     ("log_cnt", "0".into(), Type::Int8),
                     ("is_called", called, Type::Bool),
                 ];
-                self.derived(&Query::new(
-                    columns.map(|(name, sql, ty)| Field::new(name, Typed::new(sql, ty))).into(),
-                    rest,
-                ))
+                let mut fields = columns.map(|(name, sql, ty)| Field::new(name, Typed::new(sql, ty)));
+                set_sources(&mut fields, sequence.id);
+                self.derived(&Query::new(fields.into(), rest))
             }
             Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
@@ -414,6 +419,7 @@ impl Binder<'_> {
         self.note_stored_query(&view.query, catalog_reads)?;
         self.used.truncate(used);
         self.view_sources = outer;
+        set_sources(&mut source.fields, id);
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
             (field.name, field.origin) =
                 (column.name.clone(), Some(Part { relation: id, column: Some(position) }));
@@ -470,7 +476,11 @@ impl Binder<'_> {
             let field = |field: Field| {
                 let value =
                     field.value.moved_to(format!("(CASE WHEN {source}.c0 THEN {} END)", field.value.sql));
-                Field { copied_bytes: field.copied_bytes + value.sql.len(), ..Field::new(field.name, value) }
+                Field {
+                    copied_bytes: field.copied_bytes + value.sql.len(),
+                    source: field.source,
+                    ..Field::new(field.name, value)
+                }
             };
             let fields = query.outputs.into_iter().map(field).collect();
             return Source { sql: format!("(SELECT 1 AS c0) {source}"), kind, fields };
@@ -489,6 +499,7 @@ impl Binder<'_> {
 
     fn derived(&mut self, query: &Query) -> Source {
         let source = self.new_source();
+        self.sorted.extend((query.is_sorted && !query.at_most_one_row).then(|| source.clone()));
         Source {
             sql: format!("({}) {source}", query.sql()),
             kind: Kind::Computed,
@@ -503,7 +514,8 @@ impl Binder<'_> {
         let cell = |(at, field): (usize, Field)| match field.value.sql == ORDINALITY {
             true => Field::new(field.name, field.value.moved_to(format!("({source}.key + 1)"))),
             false => {
-                Field::new(field.name, field.value.moved_to(format!("{}({source}.value, {at})", names::CELL)))
+                let value = field.value.moved_to(format!("{}({source}.value, {at})", names::CELL));
+                Field { source: field.source, ..Field::new(field.name, value) }
             }
         };
         let fields = fields.into_iter().enumerate().map(cell).collect();
@@ -544,6 +556,7 @@ impl Binder<'_> {
                 true => Source { sql: query.rest, kind: Kind::Computed, fields: query.outputs },
                 false => Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) },
             };
+            source.fields.iter_mut().for_each(|field| field.source = None);
             if let Returns::RowsOf(relation) = function.returns {
                 let columns = self.catalog.find_id(relation).into_iter().flat_map(Relation::columns);
                 let live = columns.enumerate().filter(|(_, column)| !column.dropped);

@@ -32,6 +32,8 @@ pub struct Joins {
     pub equality: Option<(String, [Typed; 2])>,
     /// For each subquery that has a [guard](super::query::Query::guard), the hidden column that holds it. For a view that is written to, its condition.
     pub guards: Vec<Typed>,
+    /// The alias of the entry that SQLite must read in its outermost loop.
+    pub outermost: Option<String>,
 }
 
 pub struct Entry {
@@ -224,6 +226,20 @@ impl Binder<'_> {
         joins.conditions.iter().filter(|condition| condition.filters(entry)).filter_map(key).collect()
     }
 
+    /// What the entry's rows must pass, as far as that needs no other entry and cannot fail.
+    pub(super) fn plain_filters(&self, entry: &Entry) -> String {
+        let is_plain = |it: &&Condition| {
+            it.filters(entry) && is_of(&it.sql, alias(&entry.sql)) && !it.sql.contains(names::PREFIX)
+        };
+        let own = self.joins.conditions.iter().filter(is_plain).map(|it| it.sql.clone());
+        let implied = self.keys_of(entry, &self.joins).into_iter().filter_map(|(_, key, other)| {
+            let value = if other.direct.is_some() { other } else { self.joins.value_of(other)? };
+            (is_column(key) && key.ty.collation() == other.ty.collation())
+                .then(|| format!("{} = {}", key.collated(), value.collated()))
+        });
+        join(own.chain(implied).chain(["1".into()]), " AND ")
+    }
+
     /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
         let joins = std::mem::take(&mut self.joins);
@@ -234,8 +250,11 @@ impl Binder<'_> {
         let mut replace =
             |old: &str, new: &str| texts.iter_mut().for_each(|text| **text = replace_whole(text, old, new));
         let is_local = |name: &&str| joins.entries.iter().any(|entry| alias(&entry.sql) == *name);
+        let is_inner = |entry: &Entry| joins.outermost.as_deref() != Some(alias(&entry.sql));
         let mut keyed = Vec::new();
-        for entry in joins.entries.iter().rev().filter(|entry| entry.sql.starts_with(['"', '('])) {
+        for entry in
+            joins.entries.iter().rev().filter(|entry| entry.sql.starts_with(['"', '(']) && is_inner(entry))
+        {
             let (own, keys) = (alias(&entry.sql), self.keys_of(entry, &joins));
             account::spend((1 + keys.len()) * bytes / SQL_BYTES_PER_STEP)?;
             for (condition, key, other) in keys.iter().filter(|_| entry.table.is_none()) {
@@ -255,10 +274,9 @@ impl Binder<'_> {
                 let is_join = !sources.is_empty() && sources.iter().all(is_local);
                 // In an inner join, SQLite may look up the other side instead.
                 let is_reversible = || {
-                    let mut others = joins
-                        .entries
-                        .iter()
-                        .filter(|it| is_of(&other.sql, alias(&it.sql)) && condition.filters(it));
+                    let mut others = joins.entries.iter().filter(|it| {
+                        is_of(&other.sql, alias(&it.sql)) && condition.filters(it) && is_inner(it)
+                    });
                     others
                         .any(|it| is_column(other) || self.is_indexed(it, other) || keyed.contains(&&it.sql))
                 };
@@ -356,7 +374,7 @@ fn has_rowid(table: &Table) -> bool {
 }
 
 /// Replaces `old` outside string constants, and not where it is the start of a longer alias.
-fn replace_whole(text: &str, old: &str, new: &str) -> String {
+pub fn replace_whole(text: &str, old: &str, new: &str) -> String {
     let (mut replaced, mut copied, mut seen, mut quotes) = (String::new(), 0, 0, 0);
     for (at, _) in text.match_indices(old) {
         quotes += text[std::mem::replace(&mut seen, at)..at].matches('\'').count();

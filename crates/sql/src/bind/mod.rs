@@ -28,6 +28,7 @@ mod record;
 mod scope;
 mod select;
 mod sets;
+mod sorted;
 mod system;
 mod target;
 mod types;
@@ -46,7 +47,7 @@ use values::{Result, Type, Typmod, Value, Volatility, fail};
 pub use clauses::plain_arguments;
 pub use collation::check_collation;
 use constants::Constants;
-pub use expression::column_name;
+pub use expression::{column_name, written_name};
 pub use function::special_name;
 pub use meaning::{Meanings, Reach};
 use scope::{Clause, Scope};
@@ -140,6 +141,11 @@ impl Typed {
         Self { sql, direct: None, volatility: Volatility::Immutable, ..*self }
     }
 
+    fn is_same(&self, other: &Self) -> bool {
+        (&self.sql, self.ty, self.typmod, self.domain, self.alias)
+            == (&other.sql, other.ty, other.typmod, other.domain, other.alias)
+    }
+
     pub fn collated(&self) -> String {
         layout::collate(&self.sql, self.ty)
     }
@@ -225,6 +231,8 @@ pub struct Binder<'a> {
     pub named: Vec<ViewSource>,
     /// Of the innermost FROM.
     joins: joins::Joins,
+    /// The aliases of the entries of any FROM whose rows are [sorted](sorted).
+    sorted: Set<String>,
     /// Every entry of any FROM, if the statement is being explained.
     labelled: Option<Vec<Labelled>>,
     depth: usize,
@@ -319,6 +327,7 @@ impl<'a> Binder<'a> {
             view_sources: &[],
             named: Vec::new(),
             joins: Default::default(),
+            sorted: Set::default(),
             labelled: None,
             depth: 0,
             sources: 0,
@@ -448,7 +457,7 @@ impl<'a> Binder<'a> {
             }
             let target = if alias.is_some() { Type::Text } else { field.value.ty };
             let value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
-            field.value = Typed { alias, ..self.resolved(value)? };
+            field.value = Typed { alias: field.value.alias, ..self.resolved(value)? };
         }
         Ok(())
     }
@@ -470,6 +479,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         fingerprint: Column::fingerprint(&columns),
         columns: Some(columns.into()),
         types: vec![Type::Text],
+        from_zero: Vec::new(),
         copied: None,
         writes: runs && plan.writes,
         locks_rows: runs && plan.locks_rows,
@@ -509,9 +519,12 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         }
         *ty = Type::Text;
     }
-    let column = |Field { name, value, .. }: &Field| {
-        Column::new(name, value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid()), value.typmod.0)
+    let column = |Field { name, value, source, .. }: &Field| Column {
+        source: *source,
+        ..Column::new(name, value.alias.and_then(Alias::oid).unwrap_or(value.ty.oid()), value.typmod.0)
     };
+    let counts_from_zero =
+        |(at, field): (usize, &Field)| (field.value.alias == Some(Alias::FromZero)).then_some(at);
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
     let plan = Plan {
         parameters,
@@ -534,6 +547,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         sets_sequence: binder.sets_sequence,
         takes_oid: binder.takes_oid && binder.catalog_reads == 0,
         hidden_catalogs: binder.hidden_catalogs,
+        from_zero: fields.iter().flatten().enumerate().filter_map(counts_from_zero).collect(),
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,

@@ -171,6 +171,10 @@ impl Binder<'_> {
             if output.is_some_and(|at| {
                 outputs.iter().any(|f| f.name == name && f.value.sql != outputs[at].value.sql)
             }) {
+                // Two copies of a subquery differ in their SQL.
+                if outputs.iter().all(|field| field.name != name || field.value.sql.contains(" FROM ")) {
+                    return refuse(format_args!("a name in {clause} that two subqueries have"));
+                }
                 fail!(AMBIGUOUS_COLUMN, "{clause} \"{name}\" is ambiguous");
             }
         }

@@ -32,6 +32,8 @@ pub struct Query {
     /// Whether it ends in a LIMIT. If it is volatile, an OFFSET follows, which fences it.
     pub is_limited: bool,
     pub at_most_one_row: bool,
+    /// Whether it has an ORDER BY, or hands on the rows of a subquery that has.
+    pub is_sorted: bool,
     /// What it is as an entry of FROM.
     pub kind: Kind,
     /// Whether it has a FOR UPDATE or FOR SHARE.
@@ -54,6 +56,7 @@ impl Query {
             closed: false,
             is_limited: false,
             at_most_one_row: false,
+            is_sorted: false,
             kind: Kind::Merged,
             locks: false,
             guard: None,
@@ -64,8 +67,8 @@ impl Query {
 
     /// A query that reads this one's rows, all of them and no others.
     pub fn read_as(&self, outputs: Vec<Field>, rest: String) -> Self {
-        let &Self { at_most_one_row, kind, volatility, .. } = self;
-        Self { at_most_one_row, kind, volatility, ..Self::new(outputs, rest) }
+        let &Self { at_most_one_row, is_sorted, kind, volatility, .. } = self;
+        Self { at_most_one_row, is_sorted, kind, volatility, ..Self::new(outputs, rest) }
     }
 
     pub fn sql(&self) -> String {
@@ -116,6 +119,7 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
         Type::Unknown => Field { stand_in: None, ..field.clone() },
         _ => Field {
             copied_bytes: field.copied_bytes + field.value.sql.len(),
+            source: field.source,
             ..Field::new(&field.name, field.value.moved_to(format!("{source}.c{at}")))
         },
     };
@@ -185,7 +189,8 @@ impl Binder<'_> {
             body if query.order.is_empty() => self.body(body)?,
             body => self.sorted(body, query.order)?,
         };
-        Ok(Query { locks: !query.locks.is_empty(), ..self.limited(sorted, query)? })
+        let is_sorted = sorted.is_sorted || !query.order.is_empty();
+        Ok(Query { locks: !query.locks.is_empty(), is_sorted, ..self.limited(sorted, query)? })
     }
 
     /// VALUES or a set operation, with its ORDER BY.

@@ -7,7 +7,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{Binder, Typed, aggregate::Window, clauses, collation};
 use crate::{
-    catalog::{Name, Part, Table},
+    catalog::{Id, Name, Part, Table},
     naming::{PUBLIC, PUBLIC_ALIAS},
     plan::{Direct, Slot},
     sqlite::layout,
@@ -23,6 +23,8 @@ pub struct Field {
     pub name: String,
     pub value: Typed,
     pub(super) origin: Option<Part>,
+    /// The relation and the number of the column that it is, through any subqueries. Clients are told of it.
+    pub(super) source: Option<(Id, i16)>,
     /// Its table's primary key. Grouping by that leaves this field one value in each group.
     pub(super) key: Option<Rc<[String]>>,
     /// For a column of USING, the columns that it is computed from. It is grouped if they all are.
@@ -44,6 +46,7 @@ impl Field {
             name: name.into(),
             value,
             origin: None,
+            source: None,
             key: None,
             parts: Rc::default(),
             copied_bytes: 0,
@@ -61,7 +64,8 @@ impl Field {
 
     /// This column as USING shows it, in the type that it has in common with the other side's.
     pub(super) fn cast_to(self, value: Typed) -> Self {
-        Self { value, parts: [self.clone()].into(), behind: None, ..self }
+        let source = self.source.filter(|_| self.value.is_same(&value));
+        Self { value, parts: [self.clone()].into(), source, behind: None, ..self }
     }
 }
 
@@ -242,6 +246,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         name: column.name.clone(),
         value: place.value(table, position),
         origin: Some(Part { relation: table.id, column: Some(position) }),
+        source: Some((table.id, position as i16 + 1)),
         key: key.clone(),
         parts: Rc::default(),
         copied_bytes: 0,
@@ -251,6 +256,11 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         behind: None,
     };
     table.live_columns().map(field).collect()
+}
+
+/// Makes these the columns of a relation, in their order.
+pub fn set_sources(fields: &mut [Field], relation: Id) {
+    fields.iter_mut().zip(1..).for_each(|(field, number)| field.source = Some((relation, number)));
 }
 
 pub fn rename(fields: &mut [Field], name: &str, columns: &[String]) -> Result<()> {

@@ -1,14 +1,12 @@
 //! One SELECT: its sources, outputs and grouping.
 
-use std::collections::BTreeSet;
-
 use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, SelectItem};
 use values::{Result, SqlError, fail};
 
 use super::{
     Binder, Field, Place, Typed,
     clauses::{Select, check_star},
-    expression::column_name,
+    expression::written_name,
     joins,
     order::comparable_key,
     query::Query,
@@ -68,13 +66,6 @@ fn rejects_nulls(filter: &Expr, relation: &str) -> bool {
         }
     }
     false
-}
-
-/// A key may name two outputs, if they are the same expression.
-fn repeats_a_label(outputs: &[SelectItem]) -> bool {
-    let mut labels = BTreeSet::new();
-    let is_repeated = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { expr: _, alias } if !labels.insert(syntax::name(alias)));
-    outputs.iter().any(is_repeated)
 }
 
 /// An entry of a select list once stars are spelt out.
@@ -159,21 +150,23 @@ impl Binder<'_> {
         let &Select { distinct, distinct_on, outputs, from: _, filter, group_by, having, windows } = select;
         // Expressions are matched by their SQL, in which two lifted literals would differ.
         let is_name = |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-        let computed = Vec::from_iter(outputs.iter().filter_map(|item| match item {
-            SelectItem::UnnamedExpr(expr) if !is_name(expr) => Some(column_name(expr)),
-            SelectItem::ExprWithAlias { expr, alias } if !is_name(expr) => Some(syntax::name(alias)),
-            _ => None,
-        }));
-        let is_column = |key: &Expr| match key {
-            Expr::Identifier(name) => !computed.contains(&syntax::name(name)),
-            other => is_name(other),
+        let mut items = self.items(outputs)?;
+        let computed_outputs_named = |key: &Expr| {
+            let Expr::Identifier(name) = key else { return 0 };
+            account::charge(items.len() / 4);
+            let name = syntax::name(name);
+            let is_it = |(own, item): &&(String, Item)| {
+                *own == name && matches!(item, Item::Written(expr) if !is_name(expr))
+            };
+            items.iter().filter(is_it).count()
         };
+        let is_column = |key: &Expr| is_name(key) && computed_outputs_named(key) == 0;
+        // A key may name two outputs, if they are the same expression.
         let matched = !group_by.iter().chain(distinct_on).all(is_column)
             || (distinct && !order.iter().all(|key| is_name(&key.expr)))
-            || (!(order.is_empty() && distinct_on.is_empty()) && repeats_a_label(outputs));
+            || order.iter().map(|key| &key.expr).any(|key| computed_outputs_named(key) > 1);
 
         let (group, windows_aggregate, mut outputs) = self.inlining(matched, |binder| {
-            let mut items = binder.items(outputs)?;
             let group = binder.group_clause(group_by, &mut items)?;
             binder
                 .in_clause(Clause::Grouped("window definitions"), |binder| binder.define_windows(windows))?;
@@ -187,6 +180,10 @@ impl Binder<'_> {
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
         let guard = self.guard(&filter);
+        let scope = self.scope();
+        let (shows_order, generates) =
+            (order.is_empty() || scope.aggregated || scope.windowed, scope.generators.is_some());
+        let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
@@ -248,6 +245,7 @@ impl Binder<'_> {
         let from = if from.is_empty() { String::new() } else { format!(" FROM {}", from.join(", ")) };
         let mut query = Query {
             at_most_one_row,
+            is_sorted: is_sorted && !grouped,
             guard,
             volatility: self.volatility,
             ..Query::new(outputs, from + &filter + &grouping)
@@ -273,7 +271,7 @@ impl Binder<'_> {
         for item in list {
             let (level, fields) = match item {
                 SelectItem::UnnamedExpr(expr) => {
-                    items.push((column_name(expr), Item::Written(expr)));
+                    items.push((self.output_name(expr)?, Item::Written(expr)));
                     continue;
                 }
                 SelectItem::ExprWithAlias { expr, alias } => {
@@ -306,6 +304,28 @@ impl Binder<'_> {
         Ok(items)
     }
 
+    fn output_name(&mut self, expr: &Expr) -> Result<String> {
+        written_name(expr).or_else(|starred| {
+            let (mut query, _) = self.unlisted(|binder| binder.expression_subquery(starred))?;
+            query.only_value()?;
+            Ok(query.outputs.remove(0).name)
+        })
+    }
+
+    /// The [source](Field::source) of an output, which it has if it is nothing but a column.
+    fn source_of(&self, item: &Item, value: &Typed) -> Option<(Id, i16)> {
+        match item {
+            Item::Starred(_, field) => return field.source,
+            Item::Written(Expr::Function(_) | Expr::Collate { .. } | Expr::UnaryOp { .. }) => return None,
+            Item::Written(_) | Item::Key(_) => {}
+        }
+        let entries = self.scopes.iter().rev().flat_map(|scope| &scope.names.relations);
+        let mut fields = entries
+            .inspect(|entry| account::charge(entry.fields.len() / 4))
+            .flat_map(|entry| entry.fields.iter().chain(&entry.hidden));
+        fields.find(|field| field.value.is_same(value))?.source
+    }
+
     fn item(&mut self, item: &Item) -> Result<Typed> {
         match item {
             Item::Written(expr) => self.expression(expr),
@@ -318,7 +338,8 @@ impl Binder<'_> {
         let field = |(name, item)| {
             let before = self.copied_bytes;
             let (value, behind) = self.as_output(|binder| binder.item(&item))?;
-            Ok(Field { copied_bytes: self.copied_bytes - before, behind, ..Field::new(name, value) })
+            let source = self.source_of(&item, &value);
+            Ok(Field { copied_bytes: self.copied_bytes - before, behind, source, ..Field::new(name, value) })
         };
         items.into_iter().map(field).collect()
     }
@@ -342,7 +363,7 @@ impl Binder<'_> {
                 Expr::Identifier(name)
                     if only(&self.scope().names.visible, &syntax::name(name))?.is_none() =>
                 {
-                    output_named(items, &syntax::name(name))?
+                    self.output_named(items, &syntax::name(name))?
                 }
                 _ => self.position(key, items.len(), "GROUP BY")?,
             };
@@ -367,15 +388,19 @@ impl Binder<'_> {
         }
         Ok(if written.is_empty() { String::new() } else { format!(" GROUP BY {}", written.join(", ")) })
     }
-}
 
-fn output_named(items: &[(String, Item)], name: &str) -> Result<Option<usize>> {
-    let mut named = items.iter().enumerate().filter(|(_, (own, _))| own == name);
-    let Some((at, (_, first))) = named.next() else { return Ok(None) };
-    let is_same =
-        |other: &Item| matches!((first, other), (Item::Written(one), Item::Written(other)) if one == other);
-    if named.any(|(_, (_, other))| !is_same(other)) {
-        fail!(AMBIGUOUS_COLUMN, "GROUP BY \"{name}\" is ambiguous");
+    fn output_named(&mut self, items: &[(String, Item)], name: &str) -> Result<Option<usize>> {
+        let mut named = items.iter().enumerate().filter(|(_, (own, _))| own == name);
+        let Some((at, (_, first))) = named.next() else { return Ok(None) };
+        for (_, (_, other)) in named {
+            let is_repeated =
+                matches!((first, other), (Item::Written(one), Item::Written(other)) if one == other);
+            if !is_repeated
+                && !self.unlisted(|binder| Ok(binder.item(first)?.is_same(&binder.item(other)?)))?
+            {
+                fail!(AMBIGUOUS_COLUMN, "GROUP BY \"{name}\" is ambiguous");
+            }
+        }
+        Ok(Some(at))
     }
-    Ok(Some(at))
 }

@@ -109,6 +109,7 @@ impl Binder<'_> {
         let mut fields = seen_as(&source, &arms[0].1.outputs);
         for (at, field) in fields.iter_mut().enumerate() {
             field.value.nullable = true;
+            field.source = arms.iter().find_map(|(_, arm)| arm.outputs[at].source);
             field.copied_bytes = arms.iter().map(|(_, arm)| arm.outputs[at].value.sql.len()).sum();
         }
         let mut keys = Vec::new();

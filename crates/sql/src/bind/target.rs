@@ -226,6 +226,7 @@ impl<'a> Binder<'a> {
             })?;
             self.view_sources = outer;
             fields = outputs;
+            super::scope::set_sources(&mut fields, view.id);
             conditions.push(condition);
         }
         Ok((fields, conditions))

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, Statement};
 use syntax::walk::{Met, Walk};
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::{
     Binder, Field,
@@ -52,6 +52,7 @@ pub struct CommonTable {
     pub references: usize,
     /// Whether it reads a row of an outer query.
     pub is_correlated: bool,
+    pub is_sorted: bool,
     /// Its constants are alive only where it is read.
     pub outline: Option<Fold>,
 }
@@ -160,7 +161,9 @@ impl Binder<'_> {
             .filter(|(_, _, step)| matches!(step, SetExpr::Table(_)) || mentions(*step, &member.name) > 0)
         {
             Some((anchor, quantifier, step)) => {
-                let anchor = self.body(anchor).and_then(|anchor| self.resolve_outputs(anchor))?;
+                let anchor = self.body(anchor)?;
+                let written = super::coerce::types(&anchor.values());
+                let anchor = self.resolve_outputs(anchor)?;
                 let mut anchor = self.open(anchor);
                 anchor.outputs.iter_mut().for_each(|field| field.value.nullable = true);
                 self.declare(member, anchor.outputs.clone(), Rows::Recursing(name.clone()), first)?;
@@ -174,11 +177,17 @@ impl Binder<'_> {
                     ));
                 }
                 let mut step = self.open(step);
+                // A bare literal is text to the recursive term, but the UNION gives it that term's type.
+                let is_retyped = |(&ty, field): (&Type, &Field)| {
+                    ty == Type::Unknown && ![Type::Unknown, Type::Text].contains(&field.value.ty)
+                };
+                let retypes_literal = written.iter().zip(&step.outputs).any(is_retyped);
                 let operator = self.reconcile(&mut anchor, &SetOperator::Union, quantifier, &mut step)?;
                 let declared = self.common_tables.pop().expect("it was declared above");
                 let kind = |field: &Field| (field.value.ty, field.value.typmod);
                 if declared.references > 0
-                    && declared.fields.iter().map(kind).ne(anchor.outputs.iter().map(kind))
+                    && (retypes_literal
+                        || declared.fields.iter().map(kind).ne(anchor.outputs.iter().map(kind)))
                 {
                     fail!(
                         DATATYPE_MISMATCH,
@@ -193,6 +202,8 @@ impl Binder<'_> {
             None => {
                 let mut query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
                 self.declare(member, query.outputs.clone(), Rows::None, first)?;
+                self.common_tables.last_mut().expect("it was just declared").is_sorted =
+                    query.is_sorted && !query.at_most_one_row;
                 if !member.is_materialized {
                     let behind = Behind::constants_of(&query, member.query.body)?;
                     let fields = &mut self.common_tables.last_mut().expect("it was declared above").fields;
@@ -238,6 +249,7 @@ impl Binder<'_> {
             rows,
             references: 0,
             is_correlated: false,
+            is_sorted: false,
             outline: None,
         });
         Ok(())

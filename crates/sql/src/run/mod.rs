@@ -234,6 +234,33 @@ fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     buffer[start..start + 4].copy_from_slice(&(bytes as u32 - 4).to_be_bytes());
 }
 
+/// The same rows, with a lower bound of 0 on the arrays of numbers in these columns.
+fn counted_from_zero(rows: &[u8], columns: &[usize], formats: &Formats) -> Vec<u8> {
+    const LOWER_BOUND: std::ops::Range<usize> = 16..20;
+    let mut buffer = Vec::with_capacity(rows.len());
+    let write = |buffer: &mut Vec<u8>, at, field: &[u8]| match formats.of(at) {
+        Format::Text if columns.contains(&at) && field != b"{}" => {
+            let last = field.iter().filter(|&&byte| byte == b',').count();
+            buffer.extend([format!("[0:{last}]=").as_bytes(), field].concat());
+        }
+        Format::Binary if columns.contains(&at) && field.len() > LOWER_BOUND.end => {
+            buffer.extend([&field[..LOWER_BOUND.start], &[0; 4], &field[LOWER_BOUND.end..]].concat());
+        }
+        _ => buffer.extend(field),
+    };
+    for row in crate::Row(rows).fields().flatten().metered() {
+        length_prefixed(&mut buffer, |buffer| {
+            for (at, field) in crate::Row(row).fields().enumerate() {
+                match field {
+                    Some(field) => length_prefixed(buffer, |buffer| write(buffer, at, field)),
+                    None => buffer.extend((-1i32).to_be_bytes()),
+                }
+            }
+        });
+    }
+    buffer
+}
+
 /// What the earlier pieces of a COPY have left for foreign keys to settle, since a row may refer to a later one.
 #[derive(Default)]
 pub struct Carried {
@@ -281,6 +308,9 @@ pub fn steps(
         _ => changer.keep_foreign_keys()?,
     }
     refusal.map_or(Ok(()), Err)?;
+    if !plan.from_zero.is_empty() {
+        rows = counted_from_zero(&rows, &plan.from_zero, &statement.result_formats);
+    }
     Ok(Answer {
         columns: plan.columns.clone(),
         rows: rows.into(),

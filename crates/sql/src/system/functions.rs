@@ -9,7 +9,7 @@ use values::{
 use super::{
     ADMINISTRATOR, Alias, Datum, Row, alias, bounds,
     describe::{self, Describer},
-    pg_catalog, postgres, row, session, spell, table,
+    pg_catalog, postgres, row, session, table,
 };
 use crate::{
     catalog::{Id, Part, Relation},
@@ -186,18 +186,9 @@ define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0]
         crate::advisory::call("pg_advisory_unlock_all", context, &[])
     })
     .has_effects(),
-    define("format_type", &[Oid, Int4], Text, |context, arguments| {
-if let Some(name) = Some(&arguments[0]).filter(|oid| !oid.is_null()).and_then(|_| context.own_type_with_oid(id(arguments))) {
-    return Ok(name.into());
-}
-        let typmod =
-            if let Value::Int(typmod @ 0..) = arguments[1] { Typmod(typmod as i32) } else { Typmod::NONE };
-        let name = || {
-            Type::from_oid(id(arguments)).map_or_else(|| postgres::type_name(id(arguments)).unwrap_or(if id(arguments) == 0 { "-" } else { "???" }.into()), |ty| {
-                if arguments[1].is_null() { ty.format(typmod) } else { spell::type_name(ty, typmod) }
-            })
-        };
-        Ok((!arguments[0].is_null()).then(name).into())
+    define("format_type", &[Oid, Int4], Text, |context, it| {
+        let modifier = (!it[1].is_null()).then(|| it[1].int() as i32);
+        (!it[0].is_null()).then(|| format_type(context, id(it), modifier)).transpose().map(Datum::datum)
     })
     .takes_nulls(),
     // A bit for each of UPDATE, INSERT and DELETE. The flag asks about triggers too.
@@ -219,7 +210,7 @@ if let Some(name) = Some(&arguments[0]).filter(|oid| !oid.is_null()).and_then(|_
         let composite = || context.catalog.composites().find(|(_, own)| own.relation == id(oid)).map(|(it, _)| context.is_on_path(it.schema));
         Ok(context.catalog.find_id(id(oid)).map(|relation| context.is_visible(relation)).or_else(system).or_else(composite).into())
     }),
-    define("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_collation_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_collation", id(oid)))),
     define("pg_get_expr", &[Text, Oid, Bool], Text, |_, arguments| {
         Ok(describe::read_tree(arguments[0].text(), is_pretty(arguments, 2)).datum())
     })
@@ -381,15 +372,15 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
     })
     .with_columns(KEYWORD_COLUMNS),
     define("pg_tablespace_location", &[Oid], Text, |_, _| Ok("".into())),
-    define("pg_operator_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_conversion_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_ts_config_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_ts_dict_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_ts_parser_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
-    define("pg_ts_template_is_visible", &[Oid], Bool, |_, _| Ok(true.into())),
+    define("pg_operator_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_operator", id(oid)))),
+    define("pg_opclass_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_opclass", id(oid)))),
+    define("pg_opfamily_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_opfamily", id(oid)))),
+    define("pg_conversion_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_conversion", id(oid)))),
+    define("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(Value::Null)),
+    define("pg_ts_config_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_ts_config", id(oid)))),
+    define("pg_ts_dict_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_ts_dict", id(oid)))),
+    define("pg_ts_parser_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_ts_parser", id(oid)))),
+    define("pg_ts_template_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_ts_template", id(oid)))),
     // What we have none of.
     define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
     define("pg_get_triggerdef", &[Oid, Bool], Text, |_, _| Ok(Value::Null)).optional(1),
@@ -409,6 +400,46 @@ const KEYWORD_COLUMNS: &str = "word:text catcode:char barelabel:bool catdesc:tex
 
 fn shelved(context: &mut Context, columns: &'static str, rows: Vec<Row>) -> Result<Value> {
     Ok(context::list(table::shelve_rows(&table::columns(columns), rows, context)?).into())
+}
+
+/// For the kinds of object that only the system and its extensions define. NULL if there is no such object.
+fn is_visible(context: &Context, catalog: &str, object: Id) -> Value {
+    let is_listed = || {
+        let tables = pg_catalog::TABLES.iter().filter(|table| table.name == catalog);
+        tables.flat_map(|table| (table.rows)(context)).any(|row| row.contains(&("oid", object.datum())))
+    };
+    (postgres::has(catalog, object) || is_listed()).then_some(true).datum()
+}
+
+/// The modifier may be any number, and not only one that the type could have.
+fn format_type(context: &Context, oid: Id, modifier: Option<i32>) -> Result<String> {
+    let name = context.own_type_with_oid(oid).or_else(|| Type::from_oid(oid).map(|ty| ty.to_string()));
+    let Some(name) = name.or_else(|| postgres::type_name(oid)) else {
+        return Ok(if oid == 0 { "-" } else { "???" }.into());
+    };
+    let (element, brackets) = name.split_at(name.trim_end_matches("[]").len());
+    let element = match (element, modifier) {
+        ("character", Some(..0)) => "bpchar".into(),
+        ("bit", Some(..0)) => "\"bit\"".into(),
+        (_, None | Some(..0))
+        | ("boolean" | "smallint" | "integer" | "bigint" | "real" | "double precision", _)
+        | ("character" | "character varying", Some(..=4))
+        | ("numeric", Some(..4)) => element.into(),
+        ("character" | "character varying", Some(modifier)) => {
+            format!("{element}({})", Typmod(modifier).length())
+        }
+        ("numeric", Some(modifier)) => Type::Numeric.format(Typmod(modifier)),
+        ("interval", Some(modifier)) => match (modifier >> 16, modifier & 0xffff) {
+            (0x7fff, 0xffff) => element.into(),
+            (0x7fff, digits) => format!("interval({digits})"),
+            _ => return syntax::refuse("the name of an interval that is limited to some units"),
+        },
+        (_, Some(digits)) if element.ends_with(" time zone") => {
+            element.replacen(' ', &format!("({digits}) "), 1)
+        }
+        (_, Some(modifier)) => format!("{element}({modifier})"),
+    };
+    Ok(element + brackets)
 }
 
 fn is_pretty(arguments: &[Value], at: usize) -> bool {

@@ -38,6 +38,8 @@ pub const TABLES: &[Table] = &[
             relations(context)
                 .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
                 .map(of)
+                .chain(system_relations(context, false))
+                .chain(system_relations(context, true))
                 .collect()
         },
     },
@@ -54,7 +56,7 @@ pub const TABLES: &[Table] = &[
                          is_updatable: writable, is_insertable_into: writable],
                 )
             };
-            context.catalog.views.iter().map(of).collect()
+            context.catalog.views.iter().map(of).chain(system_relations(context, true)).collect()
         },
     },
     Table {
@@ -328,6 +330,14 @@ fn relations(context: &Context) -> impl Iterator<Item = Relation<'_>> {
         it.kind() != crate::Object::MaterializedView && !context.is_others_temporary(it.schema())
     };
     context.catalog.relations().filter(is_shown)
+}
+
+/// The system's views, or else its tables.
+fn system_relations(context: &Context, views: bool) -> impl Iterator<Item = Row> {
+    super::table::all_of_kind(views).map(move |it| {
+        row![table_catalog: context.connected_to(), table_schema: context.schema(it.schema), table_name: it.name,
+             table_type: if views { "VIEW" } else { "BASE TABLE" }, is_insertable_into: yes(!views), is_updatable: "NO", check_option: "NONE"]
+    })
 }
 
 pub fn yes(truth: bool) -> &'static str {

@@ -560,7 +560,8 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_get_function_sqlbody", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_function_is_visible", &[Oid], Type::Bool, |context, oid| {
         let is_visible = |object: &Defined| context.object_name(object, &object.name) == quote(&object.name);
-        Ok(context.catalog.object(id(oid)).is_none_or(is_visible).into())
+        let own = context.catalog.object(id(oid)).filter(|object| object.as_function().is_some());
+        Ok(own.map(is_visible).or_else(|| postgres::has("pg_proc", id(oid)).then_some(true)).datum())
     }),
     define("pg_type_is_visible", &[Oid], Type::Bool, |context, oid| {
         let own =

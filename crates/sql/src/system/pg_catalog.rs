@@ -23,6 +23,16 @@ const HEAP: Id = 2;
 
 const COLLATIONS: [(&str, Id); 4] = [("default", 100), ("C", 950), ("POSIX", 951), ("ucs_basic", 12_340)];
 
+/// Each with its type's oid and length. They are numbered from -1 down.
+const SYSTEM_COLUMNS: [(&str, Id, i32); 6] = [
+    ("ctid", 27, 6),
+    ("xmin", 28, 4),
+    ("cmin", 29, 4),
+    ("xmax", 28, 4),
+    ("cmax", 29, 4),
+    ("tableoid", 26, 4),
+];
+
 /// The oids of each range, of its multirange, and of its subtype's operator class.
 const RANGES: [[Id; 3]; 6] = [
     [3904, 4451, 1978],
@@ -40,7 +50,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let system = table::ALL.iter().map(|table| {
                 row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" },
-                     relam: if table.is_view { 0 } else { HEAP }]
+                     relam: if table.is_view { 0 } else { HEAP }, relnatts: table.columns.len() - 1, relhasindex: !table.is_view, relhasrules: table.is_view]
             });
             let composites = context.catalog.composites().map(|(object, own)| {
 row![oid: own.relation, relname: &object.name, relnamespace: object.schema, reltype: object.id, relkind: "c", relnatts: own.fields.len()]
@@ -385,7 +395,12 @@ fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
                 .into()
         }
     };
-    attribute_rows(relation.id(), &columns)
+    let is_stored = matches!(relation, Relation::Table(_) | Relation::Sequence(_));
+    let system = SYSTEM_COLUMNS.iter().zip(1..).filter(|_| is_stored).map(|(&(name, ty, length), number): (_, i32)| {
+        row![attrelid: relation.id(), attname: name, atttypid: ty, attlen: length, attnum: -number, atttypmod: -1,
+             attbyval: length == 4, attalign: if length == 4 { "i" } else { "s" }, attstorage: "p", attnotnull: true]
+    });
+    attribute_rows(relation.id(), &columns).into_iter().chain(system).collect()
 }
 
 fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Vec<Column> {

@@ -20,6 +20,12 @@ use crate::{Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Cont
 /// The role that owns `public`.
 pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
 
+/// In the order of their numbers.
+const ENCODINGS: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8 MULE_INTERNAL LATIN1 LATIN2 LATIN3 \
+    LATIN4 LATIN5 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 WIN866 WIN874 KOI8R WIN1251 WIN1252 ISO_8859_5 \
+    ISO_8859_6 ISO_8859_7 ISO_8859_8 WIN1250 WIN1253 WIN1254 WIN1255 WIN1257 KOI8U SJIS BIG5 GBK UHC GB18030 JOHAB \
+    SHIFT_JIS_2004";
+
 pub const TABLES: &[Table] = &[
     Table {
         name: "pg_database",
@@ -59,7 +65,14 @@ pub const TABLES: &[Table] = &[
     Table {
         name: "pg_settings",
         columns: "pending_restart=f",
-        rows: |context| settings(context).unwrap_or_default().iter().map(setting).collect(),
+        rows: |context| {
+            // Those that an application has made up are not listed.
+            let is_listed = |(name, _): &&(String, String)| {
+                name.split_once('.')
+                    .is_none_or(|(owner, _)| ["bucketbound", "pg_stat_statements"].contains(&owner))
+            };
+            settings(context).unwrap_or_default().iter().filter(is_listed).map(setting).collect()
+        },
     },
     activity::TABLE,
     super::usage::TABLE,
@@ -74,7 +87,7 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_client_encoding", &[], Name, |_, _| Ok("UTF8".into())),
     define("getdatabaseencoding", &[], Name, |_, _| Ok("UTF8".into())),
     define("pg_encoding_to_char", &[Int4], Name, |_, code| {
-        Ok(if code[0].int() == 6 { "UTF8" } else { "" }.into())
+        Ok(ENCODINGS.split(' ').nth(code[0].int() as usize).unwrap_or_default().into())
     }),
     define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
     define("pg_cancel_backend", &[Int4], Bool, |context, it| {

@@ -137,6 +137,11 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
     })
 });
 
+/// The system's views, or else its tables.
+pub fn all_of_kind(views: bool) -> impl Iterator<Item = &'static SystemTable> {
+    ALL.iter().filter(move |table| table.is_view == views)
+}
+
 /// Whether any of the catalogs' columns of this name is for oids. `None` if they have none.
 pub fn holds_oid(column: &str) -> Option<bool> {
     static NAMES: LazyLock<host::Map<&str, bool>> = LazyLock::new(|| {

@@ -1,12 +1,13 @@
 //! The views of `pg_catalog` that list a database's relations.
 
 use super::{
-    Table,
+    Row, Table,
     describe::Describer,
     pg_catalog::{indexes, is_linked},
     row,
+    table::all_of_kind,
 };
-use crate::catalog;
+use crate::{catalog, sqlite::context::Context};
 
 /// A column that the binder computes when it is read holds the relation's oid: see `bind::system`.
 pub const TABLES: &[Table] = &[
@@ -18,7 +19,15 @@ pub const TABLES: &[Table] = &[
                 row![schemaname: context.schema(table.schema), tablename: &table.name,
                 hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table)]
             };
-            context.catalog.tables.iter().filter(|table| table.query.is_none()).map(of).collect()
+            let system = all_of_kind(false).map(|it| row![schemaname: context.schema(it.schema), tablename: it.name, hasindexes: it.name.starts_with("pg_"), hastriggers: false]);
+            context
+                .catalog
+                .tables
+                .iter()
+                .filter(|table| table.query.is_none())
+                .map(of)
+                .chain(system)
+                .collect()
         },
     },
     Table {
@@ -37,7 +46,9 @@ pub const TABLES: &[Table] = &[
         columns: "viewowner=postgres",
         rows: |context| {
             let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, definition: view.id.to_string()];
-            context.catalog.views.iter().map(of).collect()
+            let system =
+                all_of_kind(true).map(|it| row![schemaname: context.schema(it.schema), viewname: it.name]);
+            context.catalog.views.iter().map(of).chain(system).collect()
         },
     },
     Table {
@@ -59,13 +70,12 @@ pub const TABLES: &[Table] = &[
         },
     },
     // Nothing is counted for each table or index, so the counts are NULL. Tools use these as lists all the same.
+    Table { name: "pg_stat_user_tables pg_statio_user_tables", columns: "", rows: user_tables },
+    Table { name: "pg_stat_sys_tables pg_statio_sys_tables", columns: "", rows: system_tables },
     Table {
-        name: "pg_stat_all_tables pg_stat_user_tables pg_statio_all_tables pg_statio_user_tables",
+        name: "pg_stat_all_tables pg_statio_all_tables",
         columns: "",
-        rows: |context| {
-            let of = |table: &catalog::Table| row![relid: table.id, schemaname: context.schema(table.schema), relname: &table.name];
-            context.catalog.tables.iter().map(of).collect()
-        },
+        rows: |context| [user_tables(context), system_tables(context)].concat(),
     },
     Table {
         name: "pg_stat_all_indexes pg_stat_user_indexes pg_statio_all_indexes pg_statio_user_indexes",
@@ -87,3 +97,14 @@ pub const TABLES: &[Table] = &[
         },
     },
 ];
+
+fn user_tables(context: &Context) -> Vec<Row> {
+    let of = |table: &catalog::Table| row![relid: table.id, schemaname: context.schema(table.schema), relname: &table.name];
+    context.catalog.tables.iter().map(of).collect()
+}
+
+fn system_tables(context: &Context) -> Vec<Row> {
+    all_of_kind(false)
+        .map(|it| row![relid: it.oid, schemaname: context.schema(it.schema), relname: it.name])
+        .collect()
+}

@@ -326,7 +326,7 @@ impl Scope<'_> {
         let mut written: Vec<(Field, Option<String>, bool)> = Vec::new();
         for item in items {
             let (expr, name) = match item {
-                SelectItem::UnnamedExpr(expr) => (expr, column_name(expr)),
+                SelectItem::UnnamedExpr(expr) => (expr, crate::bind::written_name(expr).ok()?),
                 SelectItem::ExprWithAlias { expr, alias } => (expr, syntax::name(alias)),
                 star => {
                     let fields = match star {

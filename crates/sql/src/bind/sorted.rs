@@ -1,0 +1,81 @@
+//! A sorted subquery keeps its order in a join.
+//!
+//! SQL does not promise that, but PostgreSQL mostly gives it, and programs page and number rows by it. SQLite drops such
+//! an ORDER BY, and may read the subquery in an inner loop, through an index of its own making.
+
+use values::{Result, Type};
+
+use super::{
+    Binder, SQL_BYTES_PER_STEP, Typed,
+    joins::{alias, replace_whole},
+    volatile::{FENCE, mentioning},
+};
+
+/// Takes the place of an entry that has moved, so that the joins around it stay as they are.
+const ONE_ROW: &str = "(SELECT 1)";
+/// No column is stored under a name with two spaces.
+const NUMBER: &str = "\"number of row\"";
+
+impl Binder<'_> {
+    /// Rewrites the FROM and the WHERE at hand, and says whether any entry is sorted. The first such entry becomes the
+    /// outermost loop if it can. Of any other, the rows that match one outer row keep their order.
+    ///
+    /// `generates` says that a set-returning function will be joined to them.
+    pub(super) fn keep_orders(
+        &mut self,
+        from: &mut Vec<String>,
+        filter: &mut String,
+        generates: bool,
+    ) -> Result<bool> {
+        let entries = &self.joins.entries;
+        let sorted =
+            Vec::from_iter((0..entries.len()).filter(|&at| self.sorted.contains(alias(&entries[at].sql))));
+        if sorted.is_empty() || self.is_outline || (entries.len() == 1 && !generates) {
+            return Ok(!sorted.is_empty());
+        }
+        let (mut text, mut numbers) = (from.join(", "), Vec::new());
+        for at in sorted {
+            account::spend(text.len() / SQL_BYTES_PER_STEP)?;
+            let entry = &self.joins.entries[at];
+            let own = alias(&entry.sql);
+            let rows = format!("* FROM {} WHERE {}{FENCE}", entry.sql, self.plain_filters(entry));
+            let before = text.find(&entry.sql).map(|start| &text[..start]);
+            let before = before.filter(|_| !entry.is_nullable && self.joins.outermost.is_none());
+            let mut kept = format!("(SELECT {rows}) {own}");
+            if before.is_some_and(|before| before.bytes().all(|byte| byte == b'(')) {
+                text = text.replacen(&entry.sql, &format!("{kept} CROSS JOIN {ONE_ROW}"), 1);
+                self.joins.outermost = Some(own.into());
+            } else if before.is_some_and(can_be_overtaken) {
+                text = format!("{kept} CROSS JOIN {}", replace_whole(&text, &entry.sql, ONE_ROW));
+                self.joins.outermost = Some(own.into());
+            } else {
+                // SQLite's index sorts rows of one key by the other columns that are read, from the first on.
+                kept = format!("(SELECT row_number() OVER () AS {NUMBER}, {rows}) {own}");
+                text = replace_whole(&text, &entry.sql, &kept);
+                numbers.push(Typed::new(format!("{own}.{NUMBER}"), Type::Int8));
+            }
+            self.joins.entries[at].sql = kept;
+        }
+        if !numbers.is_empty() {
+            *filter += if filter.is_empty() { " WHERE " } else { " AND " };
+            *filter += &mentioning(&numbers, "1");
+        }
+        *from = vec![text];
+        Ok(true)
+    }
+}
+
+/// Whether an entry of FROM that follows this text means the same at the front.
+fn can_be_overtaken(before: &str) -> bool {
+    let (mut depth, mut quote, mut outermost) = (0, None, String::new());
+    for letter in before.chars() {
+        match (quote, letter) {
+            (Some(open), _) => quote = (open != letter).then_some(open),
+            (None, '\'' | '"') => quote = Some(letter),
+            (None, '(') => depth += 1,
+            (None, ')') => depth -= 1,
+            (None, _) => outermost.extend((depth == 0).then_some(letter)),
+        }
+    }
+    depth == 0 && !["CROSS JOIN", "RIGHT JOIN", "FULL JOIN"].iter().any(|join| outermost.contains(join))
+}
