@@ -10,8 +10,12 @@ use crate::roles::{ask, log_in, platform};
 const REFUSED: &str = "0A000";
 
 async fn check(client: &Client, steps: &[(&str, &str)]) {
+    // Every database lists the system's own tables.
+    let is_systems = |row: &str| row.starts_with("pg_catalog") || row.starts_with("information_schema");
     for (query, expected) in steps {
-        assert_eq!(ask(client, query).await, *expected, "{query}");
+        let answer = ask(client, query).await;
+        let rows = answer.split(',').filter(|row| !is_systems(row) || expected.contains(row));
+        assert_eq!(Vec::from_iter(rows).join(","), *expected, "{query}");
     }
 }
 
