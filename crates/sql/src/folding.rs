@@ -12,7 +12,7 @@ use std::sync::Arc;
 use values::{Result, SqlError, Value};
 
 use crate::{
-    plan::{Direct, Scalar},
+    plan::{Construct, Direct, Scalar},
     sqlite::{context::STEPS_PER_ROW, names},
 };
 
@@ -56,13 +56,22 @@ impl Fold {
     pub fn may_fail(&self) -> bool {
         match self {
             Self::Constant(scalar) => match &**scalar {
-                Scalar::Direct(direct) => matches!(direct, Direct::Call(..)),
+                Scalar::Direct(direct) => may_fail(direct),
                 Scalar::Query(sql, _) => sql.text.contains(names::PREFIX),
             },
             Self::Of(_, operands) => {
                 account::spend(operands.len()).is_ok() && operands.iter().any(Self::may_fail)
             }
         }
+    }
+}
+
+fn may_fail(constant: &Direct) -> bool {
+    match constant {
+        Direct::Call(function, arguments) if function.native.is_some() => arguments.iter().any(may_fail),
+        Direct::Call(..) | Direct::Construct(Construct::Quantified(..), _) => true,
+        Direct::Construct(_, operands) => operands.iter().any(may_fail),
+        _ => false,
     }
 }
 

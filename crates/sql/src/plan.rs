@@ -177,19 +177,52 @@ impl Scalar {
     }
 }
 
-/// An expression that is simple enough to work out without SQLite.
+/// An expression that is worked out without SQLite, as any can be that reads no table.
 #[derive(Clone)]
 pub enum Direct {
     Constant(Value),
     Slot(Slot),
     Call(Arc<Function>, Vec<Direct>),
     Builtin(&'static Builtin, Vec<Direct>),
+    Construct(Construct, Arc<[Direct]>),
+}
+
+/// What is no call of a function, mostly because it works out only the operands that it needs.
+#[derive(Clone)]
+pub enum Construct {
+    And,
+    Or,
+    Not,
+    /// `IS TRUE`, `IS FALSE` or `IS NULL`.
+    Is(Option<bool>),
+    /// `IS NOT DISTINCT FROM`.
+    Same(Type),
+    /// Each test with its result, and then that of ELSE.
+    Case,
+    /// A subject, each value that it may equal with its result, and then that of ELSE.
+    Match(Type),
+    Coalesce,
+    NullIf(Type),
+    /// A subject, and then the list.
+    In(Type),
+    /// A subject and an array: ANY if `true` decides, and ALL if `false` does.
+    Quantified(Arc<Function>, bool),
 }
 
 impl Direct {
+    /// Whether each of its parts is sure to be worked out.
+    pub fn only_calls(&self) -> bool {
+        match self {
+            Self::Call(_, arguments) | Self::Builtin(_, arguments) => arguments.iter().all(Self::only_calls),
+            other => !matches!(other, Self::Construct(..)),
+        }
+    }
+
     pub fn height(&self) -> usize {
         match self {
             Self::Constant(_) | Self::Slot(_) => 1,
+            // It takes twice as much of the stack.
+            Self::Construct(_, operands) => 2 + operands.iter().map(Self::height).max().unwrap_or(0),
             Self::Call(_, arguments) | Self::Builtin(_, arguments) => {
                 1 + arguments.iter().map(Self::height).max().unwrap_or(0)
             }
@@ -199,6 +232,7 @@ impl Direct {
     pub fn draws(&self) -> bool {
         match self {
             Self::Constant(_) | Self::Slot(_) => false,
+            Self::Construct(_, operands) => operands.iter().any(Self::draws),
             Self::Call(_, arguments) => arguments.iter().any(Self::draws),
             Self::Builtin(builtin, arguments) => builtin.draws || arguments.iter().any(Self::draws),
         }

@@ -38,7 +38,7 @@ pub use functions::{
 pub use numeric::{Decimal, Numeric};
 pub use range::Range;
 pub use resolve::is_builtin;
-pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility};
+pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility, decide};
 pub use time::{Interval, Zone};
 pub use types::{Category, MAX_NAME_BYTES, Type, Typmod};
 pub use value::Value;

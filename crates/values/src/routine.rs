@@ -127,7 +127,31 @@ pub(crate) fn parse_symbol(symbol: &str) -> Option<(&str, Vec<Type>, Option<Typm
     Some((name, types, typmod))
 }
 
+/// OR if `true` is `decisive`, and else AND. It takes no more of the `truths` than it needs.
+pub fn decide(decisive: bool, truths: impl Iterator<Item = Result<Value>>) -> Result<Value> {
+    let mut answer = Value::Bool(!decisive);
+    for truth in truths {
+        match truth? {
+            Value::Null => answer = Value::Null,
+            truth if truth.bool() == decisive => return Ok(truth),
+            _ => {}
+        }
+    }
+    Ok(answer)
+}
+
 impl Function {
+    /// `subject operator ANY (array)` if `true` is `decisive`, and else ALL.
+    pub fn quantify(&self, subject: Value, array: Value, decisive: bool, env: &Env) -> Result<Value> {
+        let Value::Array(elements) = array else { return Ok(Value::Null) };
+        let mut operands = [subject, Value::Null];
+        let test = |element| {
+            operands[1] = element;
+            self.call(&operands, env)
+        };
+        decide(decisive, elements.into_iter().map(test))
+    }
+
     #[inline]
     pub fn call(&self, args: &[Value], env: &Env) -> Result<Value> {
         let Some(call) = self.bind(args, env)? else { return Ok(Value::Null) };

@@ -509,11 +509,16 @@ pub fn types(values: &[Typed]) -> Vec<Type> {
     values.iter().map(|value| value.ty).collect()
 }
 
-/// The arguments of a direct call. Functions and views put one expression inside another, so what is built can be far
-/// higher than anything that was written. That is left to SQLite, which has the same bound and refuses it with 54001.
+/// The arguments of a direct call.
 pub fn directs(values: Vec<Typed>) -> Option<Vec<Direct>> {
+    values.into_iter().map(|value| value.direct.filter(is_low)).collect()
+}
+
+/// Functions and views put one expression inside another, so what is built can be far higher than anything that was
+/// written. That is left to SQLite, which has the same bound and refuses it with 54001.
+pub fn is_low(direct: &Direct) -> bool {
     const MAX_HEIGHT: usize = 1000;
-    values.into_iter().map(|value| value.direct.filter(|direct| direct.height() < MAX_HEIGHT)).collect()
+    direct.height() < MAX_HEIGHT
 }
 
 /// A routine's symbol and arguments, as a callback takes them.

@@ -4,7 +4,7 @@
 //! use an index.
 
 use sqlparser::ast::{self, Expr, InTarget};
-use values::{Coercion, Native, Result, Type, Value, fail};
+use values::{Coercion, Function, Native, Result, Type, Value, fail};
 
 use super::{
     Binder, Typed,
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     catalog::{Part, Relation},
-    plan::{Direct, Slot},
+    plan::{Construct, Direct, Slot},
     sqlite::{estimates, names},
     syntax::{self, refuse},
 };
@@ -153,7 +153,11 @@ impl Binder<'_> {
             |row: &[Typed]| matches!(row, [value] if value.ty == Type::Unknown && value.sql == "NULL");
         let needs_equality = !(left.len() == right.len() && (is_null(&left) || is_null(&right)));
         let (left, right) = if needs_equality { self.comparable(left, "=", right)? } else { (left, right) };
-        Ok(boolean(format!("({} {test} {})", collated_row(&left), collated_row(&right))))
+        let value = boolean(format!("({} {test} {})", collated_row(&left), collated_row(&right)));
+        Ok(match (&left[..], &right[..]) {
+            ([left], [right]) => value.testing(test, Construct::Same(left.ty), [left, right]),
+            _ => value,
+        })
     }
 
     pub(super) fn between(&mut self, operand: &Expr, low: &Expr, high: &Expr) -> Result<Typed> {
@@ -190,7 +194,7 @@ impl Binder<'_> {
         &mut self,
         operand: &Expr,
         candidates: impl Iterator<Item = &'e Expr> + Clone,
-    ) -> Result<(String, Vec<Typed>)> {
+    ) -> Result<(Option<Typed>, Vec<Typed>)> {
         let (earlier_constants, references) = (self.constants.found.len(), self.references());
         let written = (operand, candidates.clone());
         let operand = self.expression(operand).and_then(|operand| self.resolved(operand))?;
@@ -198,7 +202,7 @@ impl Binder<'_> {
         if operand.volatility.is_volatile() && candidates.len() > 1 {
             let alike = self.alike(&operand, &candidates)?;
             let mut alike = alike.ok_or_else(|| unrepeatable("as the operand of this CASE"))?;
-            return Ok((alike.remove(0).collated(), alike));
+            return Ok((Some(alike.remove(0)), alike));
         }
         let tests = candidates.into_iter().map(|candidate| self.operator(operand.clone(), "=", candidate));
         let tests = tests.collect::<Result<Vec<_>>>()?;
@@ -209,7 +213,7 @@ impl Binder<'_> {
             Some(tests.clone())
         };
         self.constants.note_case_tests(earlier_constants, plain.unwrap_or_default());
-        Ok((String::new(), tests))
+        Ok((None, tests))
     }
 
     pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {
@@ -244,6 +248,7 @@ impl Binder<'_> {
                 self.quantify(alike[0].clone(), "=", array, true, None)?
             } else {
                 boolean(format!("({} IN {})", alike[0].collated(), collated_row(&alike[1..])))
+                    .built(Construct::In(alike[0].ty), &alike)
             };
             tests.push(Typed { volatility: most_volatile(&alike), ..test });
         }
@@ -314,6 +319,19 @@ impl Binder<'_> {
         let operand = self.coerce(operand, function.args[0], Coercion::Implicit)?;
         let array = self.coerce(array, array_type, Coercion::Implicit)?;
         self.note(function.volatility);
+        let construct = Construct::Quantified(function.clone().into(), any);
+        Ok(Self::quantified_sql(&function, &operand, &array, any, lookup)?
+            .built(construct, [&operand, &array]))
+    }
+
+    fn quantified_sql(
+        function: &Function,
+        operand: &Typed,
+        array: &Typed,
+        any: bool,
+        lookup: Option<bool>,
+    ) -> Result<Typed> {
+        let array_type = array.ty;
 
         if let (Some(is_category), Some(Native::Comparison)) = (lookup, function.native) {
             // A dump spells a list as an array. SQLite takes only the list in an index.

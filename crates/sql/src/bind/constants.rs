@@ -294,7 +294,7 @@ pub fn folded(direct: &Direct) -> Option<Value> {
         Direct::Call(function, arguments) if function.volatility == Volatility::Immutable => {
             function.call(&arguments.iter().map(folded).collect::<Option<Vec<_>>>()?, &Env::default()).ok()
         }
-        Direct::Call(..) | Direct::Slot(_) | Direct::Builtin(..) => None,
+        Direct::Call(..) | Direct::Slot(_) | Direct::Builtin(..) | Direct::Construct(..) => None,
     }
 }
 
@@ -305,6 +305,8 @@ fn is_constant(direct: &Direct) -> bool {
             function.volatility == Volatility::Immutable && arguments.iter().all(is_constant)
         }
         Direct::Slot(Slot::Input(..)) | Direct::Builtin(..) => false,
+        // Its outline says which of its operands are worked out.
+        Direct::Construct(..) => false,
     }
 }
 
@@ -312,8 +314,8 @@ impl Binder<'_> {
     /// Works out those listed so far, for a statement that is about to fail and so will never run.
     pub(super) fn try_constants(&self) -> Result<()> {
         let value_of = |scalar: &Scalar| match scalar {
-            Scalar::Direct(direct) => self.value_of(direct).map(Some),
-            Scalar::Query(..) => Ok(None),
+            Scalar::Direct(direct) if is_constant(direct) => self.value_of(direct).map(Some),
+            _ => Ok(None),
         };
         folding::fold(&self.constants.found, false, &value_of).map(drop)
     }
@@ -328,7 +330,7 @@ impl Binder<'_> {
                 let values = arguments.iter().map(|it| self.value_of(it)).collect::<Result<Vec<_>>>()?;
                 function.call(&values, &Env::default())
             }
-            Direct::Slot(_) | Direct::Builtin(..) => Ok(Value::Null),
+            Direct::Slot(_) | Direct::Builtin(..) | Direct::Construct(..) => Ok(Value::Null),
         }
     }
 

@@ -11,7 +11,7 @@ use super::{
     volatile::{most_volatile, short_circuit},
 };
 use crate::{
-    plan::Direct,
+    plan::{Construct, Direct},
     sqlite::names,
     syntax::{self, refuse},
     system::Alias,
@@ -26,6 +26,7 @@ pub fn negate(value: Typed, negated: bool) -> Typed {
         guarded(negate(value.tested(), true))
     } else if negated {
         Typed { volatility: value.volatility, ..boolean(format!("(NOT {})", value.sql)) }
+            .built(Construct::Not, [&value])
     } else {
         value
     }
@@ -37,7 +38,7 @@ const GUARD: [&str; 3] = ["(CASE WHEN ", " THEN 1 WHEN NOT ", " THEN 0 END)"];
 /// SQLite stops at the operand that decides a condition, but works out all of them for a value. So `n <> 0 AND x / n > 1`
 /// is written as a value that tests it, which is safe anywhere.
 fn guarded(condition: Typed) -> Typed {
-    Typed { sql: GUARD.join(&condition.sql), direct: None, ..condition }
+    Typed { sql: GUARD.join(&condition.sql), ..condition }
 }
 
 impl Typed {
@@ -45,6 +46,37 @@ impl Typed {
         let both = self.sql.strip_prefix(GUARD[0])?.strip_suffix(GUARD[2])?;
         let (first, rest) = both.split_at_checked(both.len().checked_sub(GUARD[1].len())? / 2)?;
         (rest.strip_prefix(GUARD[1]) == Some(first)).then_some(first)
+    }
+
+    pub(super) fn connecting<'t>(
+        self,
+        operator: &str,
+        conditions: impl IntoIterator<Item = &'t Typed>,
+    ) -> Self {
+        self.built(if operator == "AND" { Construct::And } else { Construct::Or }, conditions)
+    }
+
+    /// For `IS` something, or `IS NOT` if the `test` says so.
+    pub(super) fn testing<'t>(
+        self,
+        test: &str,
+        is: Construct,
+        operands: impl IntoIterator<Item = &'t Typed>,
+    ) -> Self {
+        let mut value = self.built(is, operands);
+        if test.starts_with("IS NOT") {
+            value.direct = value.direct.map(|is| Direct::Construct(Construct::Not, [is].into()));
+        }
+        value
+    }
+
+    /// `IS NULL` or `IS NOT NULL` of the value as a whole, even if it is a row.
+    pub(super) fn null_test(&self, test: &str) -> Self {
+        Self { volatility: self.volatility, ..boolean(format!("({} {test} NULL)", self.sql)) }.testing(
+            test,
+            Construct::Is(None),
+            [self],
+        )
     }
 
     pub(super) fn is_guarded(&self) -> bool {
@@ -76,6 +108,7 @@ pub fn connect(conditions: &[Typed], operator: &str) -> Typed {
     }
     let sql = join(conditions.iter().map(|condition| &condition.sql), &format!(" {operator} "));
     Typed { volatility: most_volatile(conditions), ..boolean(format!("({sql})")) }
+        .connecting(operator, conditions)
 }
 
 /// Joins conditions with AND or OR, so that none can fail once an earlier one has decided.
@@ -255,14 +288,17 @@ impl Binder<'_> {
             return Ok(*of_members);
         }
         let value = self.expression(operand)?;
-        Ok(boolean(match value.ty {
-            Type::Composite(_) => self.row_null_test(&value, test)?,
-            _ => format!("({} {test} NULL)", value.sql),
-        }))
+        match value.ty {
+            Type::Composite(_) => self.row_null_test(&value, test).map(boolean),
+
+            _ => Ok(value.null_test(test)),
+        }
     }
 
     fn truth_test(&mut self, operand: &Expr, name: &str, test: &str) -> Result<Typed> {
-        Ok(boolean(format!("({} {test})", self.condition(operand, name)?.sql)))
+        let (value, truth) =
+            (self.condition(operand, name)?, (!test.ends_with("NULL")).then(|| test.ends_with('1')));
+        Ok(boolean(format!("({} {test})", value.sql)).testing(test, Construct::Is(truth), [&value]))
     }
 
     fn case(
@@ -274,7 +310,7 @@ impl Binder<'_> {
         let tests = arms.iter().map(|arm| &arm.condition);
         let (subject, tests) = match operand {
             None => (
-                String::new(),
+                None,
                 tests
                     .map(|test| self.condition(test, "CASE/WHEN").map(Typed::tested))
                     .collect::<Result<_>>()?,
@@ -290,8 +326,13 @@ impl Binder<'_> {
             .iter()
             .zip(&results[1..])
             .map(|(test, result)| format!("WHEN {} THEN {}", test.collated(), result.sql));
-        let sql = format!("(CASE {subject} {} ELSE {} END)", join(arms, " "), results[0].sql);
-        Ok(Typed { nullable: true, ..results[0].moved_to(sql) })
+        let (construct, head) = subject
+            .as_ref()
+            .map_or((Construct::Case, String::new()), |it| (Construct::Match(it.ty), it.collated()));
+        let sql = format!("(CASE {head} {} ELSE {} END)", join(arms, " "), results[0].sql);
+        let arms = tests.iter().zip(&results[1..]).flat_map(|(test, result)| [test, result]);
+        let operands = subject.iter().chain(arms).chain([&results[0]]);
+        Ok(Typed { nullable: true, ..results[0].moved_to(sql) }.built(construct, operands))
     }
 
     fn exists(&mut self, query: &ast::Query, negated: bool) -> Result<Typed> {

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Name},
-    plan::{Direct, Slot},
+    plan::{Construct, Direct, Slot},
     sqlite::names,
     statement::DECLARED,
     syntax::{self, refuse},
@@ -131,7 +131,10 @@ impl Binder<'_> {
                 let values = self.unify("COALESCE", arguments)?;
                 let sql = format!("coalesce({}, NULL)", join(values.iter().map(|value| &value.sql), ", "));
                 let nullable = values.iter().all(|value| value.nullable);
-                self.check_lazy(Typed { nullable, ..values[0].moved_to(sql) }, "COALESCE")
+                self.check_lazy(
+                    Typed { nullable, ..values[0].moved_to(sql) }.built(Construct::Coalesce, &values),
+                    "COALESCE",
+                )
             }
             ("greatest" | "least", [_, ..]) => {
                 let values = self.unify(&name.to_uppercase(), arguments)?;
@@ -158,7 +161,8 @@ impl Binder<'_> {
                 let sql = format!("nullif({}, {})", left[0].collated(), right[0].collated());
                 let collation =
                     collation::strongest(&arguments).filter(|_| collation::is_collatable(left[0].ty));
-                Ok(Typed { nullable: true, alias: None, domain: None, collation, ..left[0].moved_to(sql) })
+                let value = left[0].moved_to(sql).built(Construct::NullIf(left[0].ty), [&left[0], &right[0]]);
+                Ok(Typed { nullable: true, alias: None, domain: None, collation, ..value })
             }
             ("current_timestamp" | "localtimestamp" | "localtime", [digits])
                 if let Some(Direct::Constant(Value::Int(digits))) = digits.direct =>

@@ -225,10 +225,11 @@ impl<'a> Binder<'a> {
         let (outlines, reads) =
             ([earlier, self.constants.found.len()], self.reads.len() + self.catalog_reads);
         let value = self.inline(object, function, given.clone())?;
+        let only_calls = value.direct.as_ref().is_some_and(crate::plan::Direct::only_calls);
         let folded = match function.volatility {
             _ if value.volatility != Volatility::Immutable
                 || self.reads.len() + self.catalog_reads > reads
-                || (given.is_empty() && value.direct.is_none()) =>
+                || (given.is_empty() && !only_calls) =>
             {
                 Folded::Perhaps
             }
@@ -238,7 +239,7 @@ impl<'a> Binder<'a> {
             }
             _ => Folded::InPlace,
         };
-        let has_every_argument = value.direct.is_some() && given.iter().all(|it| value.sql.contains(&it.sql));
+        let has_every_argument = only_calls && given.iter().all(|it| value.sql.contains(&it.sql));
         self.constants.note_call(outlines, folded, has_every_argument);
         Ok(value)
     }
@@ -323,7 +324,12 @@ impl<'a> Binder<'a> {
             // In brackets, so that nothing takes it for a plain column.
             false => format!("({})", value.sql),
         };
-        Ok(Typed { nullable: true, volatility, ..value.moved_to(sql) })
+        let called = Typed { nullable: true, volatility, ..value.moved_to(sql) };
+        let null = Typed::constant(Value::Null, value.ty);
+        let tests =
+            Vec::from_iter(arguments.iter().filter(|_| function.is_strict).map(|it| it.null_test("IS")));
+        Ok(called
+            .built(crate::plan::Construct::Case, tests.iter().flat_map(|test| [test, &null]).chain([&value])))
     }
 
     fn is_stored_value(&mut self) -> bool {

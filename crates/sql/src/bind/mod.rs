@@ -60,7 +60,9 @@ use crate::{
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     parse::Tree,
-    plan::{Direct, Explained, HiddenCatalogs, IfLocked, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
+    plan::{
+        Construct, Direct, Explained, HiddenCatalogs, IfLocked, Labelled, Pin, Plan, Scalar, Slot, Sql, Work,
+    },
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, clauses, precheck, refuse},
@@ -134,6 +136,12 @@ impl Typed {
             Slot::Input(index, ty) => format!("$r{index}_{}", ty.oid()),
         };
         Self { direct: Some(Direct::Slot(slot)), ..Self::new(sql, ty) }
+    }
+
+    /// Says how to work it out without SQLite, if its operands can be.
+    fn built<'t>(self, construct: Construct, operands: impl IntoIterator<Item = &'t Typed>) -> Self {
+        let operands = operands.into_iter().map(|value| value.direct.clone().filter(coerce::is_low));
+        Self { direct: operands.collect::<Option<_>>().map(|all| Direct::Construct(construct, all)), ..self }
     }
 
     /// The same kind of value, found somewhere else.

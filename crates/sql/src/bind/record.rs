@@ -7,7 +7,7 @@ use values::{Coercion, Result, Type, Typmod, fail};
 use super::{
     Binder, Typed,
     clauses::{Call, Form},
-    expression::{boolean, connect},
+    expression::connect,
     scope::{Field, only},
     volatile::most_volatile,
 };
@@ -88,10 +88,7 @@ impl Binder<'_> {
     pub(super) fn members_null_test(&mut self, expr: &Expr, test: &str) -> Result<Option<Box<Typed>>> {
         let Some(row) = self.record(expr)? else { return Ok(None) };
         self.constants.defer();
-        let tests = row.fields.iter().map(|Field { value, .. }| Typed {
-            volatility: value.volatility,
-            ..boolean(format!("({} {test} NULL)", value.sql))
-        });
+        let tests = row.fields.iter().map(|field| field.value.null_test(test));
         Ok(Some(connect(&Vec::from_iter(tests), "AND").into()))
     }
 

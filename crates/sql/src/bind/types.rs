@@ -9,6 +9,7 @@ use values::{Coercion, Result, Type, Value};
 use super::{
     Binder, Field, MAX_SQL_BYTES, SQL_BYTES_PER_STEP, Typed,
     constants::Behind,
+    expression::boolean,
     join,
     scope::{Clause, Kind, Namespace, Scope},
     string,
@@ -16,6 +17,7 @@ use super::{
 use crate::{
     catalog::{Id, Part},
     objects::{Declared, Label},
+    plan::Construct,
     sqlite::names,
     syntax::{self, refuse},
 };
@@ -58,28 +60,43 @@ impl<'a> Binder<'a> {
     /// What orders as the value does.
     pub(super) fn ranked(&self, value: Typed) -> Result<Typed> {
         let Some(arms) = self.ranks(value.ty)? else { return Ok(value) };
-        Ok(Typed {
+        let rank = Typed {
             ty: Type::Int4,
             domain: None,
             ..value.within(format!("(CASE {} {arms} END)", value.collated()))
-        })
+        };
+        Ok(self.looked_up(rank, &value, value.ty, |label, rank| [label, rank]))
+    }
+
+    /// Says how to work `value` out from `key`, when one is a label of an enum and the other its rank.
+    fn looked_up(&self, value: Typed, key: &Typed, ty: Type, arm: fn(Typed, Typed) -> [Typed; 2]) -> Typed {
+        let labels = self.catalog.labels(ty).iter().zip(0..).take_while(|_| key.direct.is_some());
+        let arms = labels.flat_map(|(label, rank)| {
+            arm(
+                Typed::constant(label.text.as_str().into(), ty),
+                Typed::constant(Value::Int(rank), Type::Int4),
+            )
+        });
+        let rest = Vec::from_iter(arms.chain([Typed::constant(Value::Null, value.ty)]));
+        value.built(Construct::Match(key.ty), [key].into_iter().chain(&rest))
     }
 
     /// The value of an enum that has this rank.
     pub(super) fn unranked(&self, rank: Typed, ty: Type) -> Typed {
         let labels = self.catalog.labels(ty).iter().enumerate();
         let arms = join(labels.map(|(rank, label)| format!("WHEN {rank} THEN {} ", string(&label.text))), "");
-        Typed { ty, ..rank.within(format!("(CASE {} {arms}WHEN NULL THEN NULL END)", rank.sql)) }
+        let label = Typed { ty, ..rank.within(format!("(CASE {} {arms}WHEN NULL THEN NULL END)", rank.sql)) };
+        self.looked_up(label, &rank, ty, |label, rank| [rank, label])
     }
 
     /// Has text that was cast to an enum or a composite type checked against its definition.
     pub(super) fn checked_as_defined(&mut self, value: Typed) -> Result<Typed> {
-        let cell = Typed { ty: Type::Text, ..value.within(value.sql.clone()) };
+        let cell = Typed { ty: Type::Text, direct: value.direct.clone(), ..value.within(value.sql.clone()) };
         let checked = self.builtin(
             "pg_enum_input",
             vec![Typed::constant(i64::from(value.ty.oid()).into(), Type::Int8), cell],
         )?;
-        Ok(Typed { volatility: checked.volatility, ..value.moved_to(checked.sql) })
+        Ok(Typed { volatility: checked.volatility, direct: checked.direct, ..value.moved_to(checked.sql) })
     }
 
     /// A written row as a value of `ty`. `None` unless it is a row, and `ty` is a composite type.
@@ -185,20 +202,29 @@ impl<'a> Binder<'a> {
         }
         let (unchecked, mut failures) = (arms.len(), Vec::new());
         if chain.iter().any(|(_, domain)| domain.not_null) {
-            failures.push((format!("{} IS NULL", steady.sql), Value::Null));
+            failures.push((
+                boolean(format!("{} IS NULL", steady.sql)).built(Construct::Is(None), [&steady]),
+                Value::Null,
+            ));
         }
         for check in chain.iter().flat_map(|(_, domain)| &domain.checks) {
             let holds = self.nested(1, |binder| {
                 binder.domain_check(&syntax::expression(&check.condition.text)?, &steady)
             })?;
-            failures.push((format!("NOT {}", holds.sql), Value::from(&*check.name)));
+            failures.push((
+                boolean(format!("NOT {}", holds.sql)).built(Construct::Not, [&holds]),
+                Value::from(&*check.name),
+            ));
         }
         self.used.truncate(used);
+        let mut operands = Vec::new();
         for (test, constraint) in failures {
             let names =
                 [Value::from(&*outermost.name), constraint].map(|name| Typed::constant(name, Type::Text));
-            arms += &format!("WHEN {test} THEN {} ", self.function("domain_violation", names.into())?.sql);
-            account::spend(test.len() / SQL_BYTES_PER_STEP)?;
+            let violation = self.function("domain_violation", names.into())?;
+            arms += &format!("WHEN {} THEN {} ", test.sql, violation.sql);
+            account::spend(test.sql.len() / SQL_BYTES_PER_STEP)?;
+            operands.extend([test, violation]);
             if arms.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());
             }
@@ -207,7 +233,9 @@ impl<'a> Binder<'a> {
             value
         } else {
             self.constants.defer();
-            value.within(format!("(CASE {arms}ELSE {} END)", steady.sql))
+            value
+                .within(format!("(CASE {arms}ELSE {} END)", steady.sql))
+                .built(Construct::Case, operands.iter().chain([&steady]))
         };
         Ok(Typed { domain, ..checked })
     }

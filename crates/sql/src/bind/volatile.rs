@@ -50,7 +50,7 @@ pub fn short_circuit(left: &Typed, operator: &str, right: &Typed) -> Typed {
         "(CASE {0} WHEN {decisive} THEN {decisive} WHEN {neutral} THEN {1} ELSE (NULL {operator} {1}) END)",
         left.sql, right.sql
     );
-    Typed { volatility: most_volatile([left, right]), ..boolean(sql) }
+    Typed { volatility: most_volatile([left, right]), ..boolean(sql) }.connecting(operator, [left, right])
 }
 
 /// The same value, from SQL in which SQLite also sees these others, though it never evaluates them.

@@ -3,6 +3,7 @@
 //! `write` works out which rows change, `table` changes each one under its constraints, and `foreign`
 //! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
+mod construct;
 mod explain;
 mod foreign;
 mod scan;
@@ -167,8 +168,14 @@ impl<'a> Runner<'a> {
             Direct::Constant(value) => value.copy(),
             Direct::Slot(slot) => self.slot(*slot, inputs).1.copy(),
             Direct::Call(function, arguments) => {
-                function.call(&all(arguments)?, &self.connection.context().env)
+                let call = |arguments: &[Value]| function.call(arguments, &self.connection.context().env);
+                match &arguments[..] {
+                    [only] => call(&[self.direct(only, inputs)?]),
+                    [left, right] => call(&[self.direct(left, inputs)?, self.direct(right, inputs)?]),
+                    _ => call(&all(arguments)?),
+                }
             }
+            Direct::Construct(construct, operands) => self.construct(construct, operands, inputs),
             Direct::Builtin(builtin, arguments) => {
                 let arguments = all(arguments)?;
                 if let (true, Some(&Value::Int(sequence))) = (builtin.draws, arguments.first()) {

@@ -173,21 +173,11 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.progress_handler(INSTRUCTIONS_BETWEEN_POLLS.into(), Some(poll))
 }
 
-fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Option<bool>> {
+fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Bound<Value>> {
     let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
-    let Value::Array(elements) = read(array_type, call.get_raw(3))? else { return Ok(None) };
+    let (subject, array) = (read(operator.args[0], call.get_raw(1))?, read(array_type, call.get_raw(3))?);
     let decisive = call.get_raw(4) == ValueRef::Integer(1);
-    let mut operands = [read(operator.args[0], call.get_raw(1))?, Value::Null];
-    let mut answer = Some(!decisive);
-    for element in elements {
-        operands[1] = element;
-        match operator.call(&operands, &context.env)? {
-            Value::Null => answer = None,
-            holds if holds.bool() == decisive => return Ok(Some(decisive)),
-            _ => {}
-        }
-    }
-    Ok(answer)
+    Ok(Bound(Type::Bool, operator.quantify(subject, array, decisive, &context.env)?))
 }
 
 fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Context) -> Result<String> {
