@@ -10,6 +10,7 @@ before, so an object is modelled as the set of positions whose transactions it l
 - Anyone may delete anything below a stored object.
 - A sealer lists the log. If the WINDOW positions after the last object are seals, that object is
   final. Otherwise it seals the free ones, and lists again.
+- A listing may begin anywhere. One that shows no object is repeated from lower down.
 
 A PUT that was sent can land at any time, again and again, even after its key was deleted. A listing
 is not atomic: it visits one key at a time, in order.
@@ -45,6 +46,7 @@ MISTAKES = {
     "taken-is-stored": ("in-order", "the sequencer takes a seal for its own first try"),
     "no-last-listing": ("in-order", "a sealer trusts its seals, which may be in deleted positions"),
     "delete-last-object": ("in-order", "the last object is deleted too"),
+    "empty-is-nothing": ("in-order", "a listing that began too high shows that nothing committed"),
     "delete-seal": ("in-order", "a seal after the last object is deleted"),
     "delete-below-unstored": ("pipelined", "deleting goes up to a position that was only sent"),
 }
@@ -57,6 +59,7 @@ class Sealer(NamedTuple):
     last: int = -1
     seals: int = 0
     conclusion: frozenset | None = None
+    has_skipped: bool = False
 
 
 class State(NamedTuple):
@@ -120,7 +123,10 @@ class Model:
                 yield f"{event} {position}", state._replace(bucket=replaced(state.bucket, position, now_held))
 
     def sealer(self, state, sealer):
-        cursor, last, seals, _ = sealer
+        cursor, last, seals, _, has_skipped = sealer
+        if cursor == 0:
+            for start in range(1, len(state.bucket) + 1):
+                yield f"a listing begins at {start}", Sealer(start, has_skipped=True), state
         trusts_seals = self.mistake == "no-last-listing" and seals == self.seals_needed
         if cursor < len(state.bucket) and not trusts_seals:
             held = state.bucket[cursor]
@@ -128,7 +134,11 @@ class Model:
                 seals += 1
             elif held not in (None, SEAL):
                 last, seals = cursor, 0
-            yield f"a listing passes {cursor}", Sealer(cursor + 1, last, seals), state
+            yield f"a listing passes {cursor}", Sealer(cursor + 1, last, seals, None, has_skipped), state
+        elif has_skipped and last < 0 and self.mistake == "empty-is-nothing":
+            yield "a sealer concludes that nothing committed", Sealer(conclusion=frozenset()), state
+        elif has_skipped and last < 0:
+            yield "a sealer lists from lower down", Sealer(), state
         elif seals >= self.seals_needed:
             yield f"a sealer concludes that {last} is final", Sealer(conclusion=self.content(last)), state
         else:

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Allowance, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
+    Allowance, Bookmark, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
     deletion::Owed,
     flow::{self, Request, Scheduler, Verb},
     stall::Outstanding,
@@ -161,7 +161,8 @@ impl Bucket {
         while found.len() < limit {
             let after = found.last().map(|last| last.key.as_str()).or(after);
             let wanted = KEYS_PER_REQUEST.min(limit - found.len());
-            let send = || self.store.list(prefix, after, wanted);
+            let bookmark = Bookmark::default();
+            let send = || self.store.resume_list(prefix, after, wanted, &bookmark);
             let page = self.with_retries(prefix, self.request(Verb::List, prefix, 0, wanted), send).await;
             let is_last = page.len() < wanted;
             found.extend(page);

@@ -15,13 +15,14 @@ mod retry;
 mod sounding;
 mod stall;
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 pub use client::Bucket;
 pub use flow::{Allowance, Class, ClassReport, LONGEST_WAIT, Limit, Report};
 pub use format::FORMAT_KEY;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 pub use stall::{Likeness, NARROWEST_LINK, Unanswered};
 
 /// The most keys that S3 lists, or deletes, in one request.
@@ -72,7 +73,21 @@ pub trait Store: Send + Sync + 'static {
     fn delete(&self, keys: Vec<String>) -> Reply<()>;
     /// The first `limit` (at most 1,000) keys above `after` that start with `prefix`, in order.
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>>;
+    /// The same, for one of several attempts. A store that needs several requests for it goes on from the `bookmark`.
+    fn resume_list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        _bookmark: &Bookmark,
+    ) -> Reply<Vec<Listed>> {
+        self.list(prefix, after, limit)
+    }
 }
+
+/// How far the attempts at one listing have got: the keys so far, and the token that asks for more. Among delete markers
+/// S3 sends one empty page after another, and a listing that started over at each failure might never end.
+pub type Bookmark = Arc<Mutex<(Vec<Listed>, Option<String>)>>;
 
 /// Who holds a key after [`Bucket::create`].
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use host::Instant;
 
 use crate::{
     Bucket, Fault, Listed, Reply,
-    flow::{self, Connection, Flight, LONGEST_WAIT, Request},
+    flow::{self, Connection, Flight, LONGEST_WAIT, Request, Verb},
     stall::Awaited,
 };
 
@@ -141,10 +141,11 @@ impl Bucket {
     }
 
     /// Repeats do not wait for an attempt to time out, so its limit serves only to free its connection. It
-    /// is generous to a transfer, which may be sharing a narrow link.
+    /// is generous to a transfer, which may be sharing a narrow link, and to a listing, which may have millions of
+    /// delete markers to step over.
     fn attempt<T: Answer>(&self, flight: &Flight, connection: Connection, reply: Reply<T>) -> Attempt<T> {
-        let (host, limit) =
-            (self.host.clone(), LONGEST_WAIT * if flight.request.is_transfer() { 120 } else { 6 });
+        let may_be_long = flight.request.is_transfer() || flight.request.verb == Verb::List;
+        let (host, limit) = (self.host.clone(), LONGEST_WAIT * if may_be_long { 120 } else { 6 });
         let late = move || Err(Fault::Unknown(format!("no answer in {limit:.0?}")));
         let reply = Box::pin(async move { host.timeout(limit, reply).await.unwrap_or_else(late) });
         Attempt { sent: flight.last_sent, reply, _connection: connection }

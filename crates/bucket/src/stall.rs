@@ -184,7 +184,8 @@ impl Bucket {
         let request = async {
             match verb {
                 Verb::Get => store.get(key, Some(0..bytes.max(1) as u64)).await.map(drop),
-                Verb::List => store.list(key, None, 1).await.map(drop),
+                // It begins past every key, since the markers of deleted ones would slow it on any node.
+                Verb::List => store.list(key, Some(&format!("{key}~")), 1).await.map(drop),
                 // No other trial has this key, so a conflict is a failure.
                 Verb::Create if like.has_conflicted => {
                     let scratch = Scratch::beside(self, &format!("{key}-{:x}", self.host.random()));

@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -284,4 +284,29 @@ async fn reads_that_hang_stop_no_write_of_their_class() {
     is_reading.store(false, Relaxed);
     assert!(host.timeout(millis(100), bucket.put("key", BODY)).await.is_some());
     assert!(bucket.batch_gap() < millis(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_listing_is_neither_given_up_nor_copied_again_and_again() {
+    let is_prompt = Arc::new(AtomicBool::new(false));
+    let next_is_prompt = is_prompt.clone();
+    let (host, bucket, _) =
+        scripted(
+            move |_, _| if is_prompt.swap(false, Relaxed) { Cue::Answer } else { Cue::Delay(millis(35_000)) },
+        );
+    let mut others = 0;
+    let list_others = async {
+        for _ in 0..40 {
+            host.sleep(millis(1400)).await;
+            next_is_prompt.store(true, Relaxed);
+            others += 1;
+            bucket.list("nodes/", None).await;
+        }
+    };
+    tokio::select! {
+        _ = async { bucket.for_class(Class::Background).list("slow/", None).await } => {}
+        () = list_others => panic!("it never ended"),
+    }
+    // Its hedge, and one each for the chance that all were lost in 2.5 and in 10 s.
+    assert!(bucket.counts().list - others <= 4, "it was sent {} times", bucket.counts().list - others);
 }

@@ -248,7 +248,8 @@ async fn adopt(host: &Host, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
 /// With a new key, we and the nodes that are running would refuse each other. If none is, a new one does no harm.
 async fn refuse_a_lost_key(host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
     // A node stores the key before its first heartbeat, so we look in the other order.
-    let has_marks = bucket.first(keys::NODES, |key| keys::parse_mark(key).is_some()).await.is_some();
+    let listed = bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await;
+    let has_marks = listed.iter().any(|object| keys::parse_mark(&object.key).is_some());
     if has_marks && bucket.get(ClusterKey::OBJECT).await.is_none() {
         let is_running = host.timeout(HEARTBEAT_PATIENCE, until_heartbeat(host, bucket)).await.is_some();
         ensure!(

@@ -1,8 +1,15 @@
 //! What the S3 client makes of answers that have status 200, and are not what they seem.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use bucket::{Fault, Store};
+use bucket::{Bucket, Fault, Store};
 use hyper::{Request, Response, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use lab::bucket::variables;
@@ -86,4 +93,26 @@ async fn keys_that_we_could_not_have_written_neither_fail_a_listing_nor_end_it()
     });
     let listed = store.await.list("a/", None, 5).await.unwrap();
     assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.key)), ["a/2 ", "a/3&"]);
+}
+
+#[tokio::test]
+async fn a_listing_keeps_its_place_among_empty_pages_when_a_request_fails() {
+    let requests = Arc::new(AtomicU32::new(0));
+    let count = requests.clone();
+    let store = answering(move |query| {
+        let token = query.split('&').find_map(|it| it.strip_prefix("continuation-token=")?.parse().ok());
+        match token.unwrap_or(0) + 1 {
+            _ if count.fetch_add(1, Relaxed) % 3 == 2 => FAILURE.into(),
+            10 => listing(&["a/1"], LAST),
+            next => listing(
+                &[],
+                &format!(
+                    "<IsTruncated>true</IsTruncated><NextContinuationToken>{next}</NextContinuationToken>"
+                ),
+            ),
+        }
+    });
+    let bucket = Bucket::new(host::Host::real(), Arc::new(store.await));
+    let listed = tokio::time::timeout(Duration::from_secs(20), bucket.list("a/", None)).await;
+    assert_eq!(listed.map(|keys| keys.len()), Ok(1), "after {requests:?} requests");
 }

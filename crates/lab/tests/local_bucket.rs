@@ -119,7 +119,7 @@ async fn requests_are_delayed_and_counted() {
     rig.victim.get("two", None).await.unwrap();
     rig.victim.list("", None, 10).await.unwrap();
     rig.victim.delete(vec!["two".into(), "three".into()]).await.unwrap();
-    assert!(started.elapsed() >= 6 * Latency::S3.least);
+    assert!(started.elapsed() >= 6 * Latency::S3.quantile(stores::Method::Get, 0.0));
     let expected =
         Stats { put: 3, get: 1, list: 1, delete: 2, throttled: 0, objects: 1, bytes: 6, ..Stats::default() };
     assert_eq!(rig.requests_and_objects().await, expected);

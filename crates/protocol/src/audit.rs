@@ -72,6 +72,9 @@ impl Audit {
         if keys::parse_time_mark(key).is_some() {
             return envelope::unwrap(key, body).map(|_: Timestamp| true);
         }
+        if keys::is_signpost(key) {
+            return envelope::unwrap(key, body).map(|_: u64| true);
+        }
         if keys::retention_number(key).is_some() {
             self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
             return Ok(true);

@@ -9,7 +9,7 @@
 //! cluster/backup..., <hash>/backup/...   only in a bucket that backups have gone to
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
-//! nodes/time-<moment>                   the latest moment that a client has been told
+//! nodes/-time-<moment>                  the latest moment that a client has been told
 //! <hash>/db/<shard>/lease/<epoch>       newest first
 //! <hash>/witness/<shard>!witness<epoch>   a copy of that lease, once it has been served; the first is under db/
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
@@ -20,6 +20,7 @@
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
 //! <hash>/decision/<incarnation>/<term>/final   a copy of a sealed term's last decision
+//! <hash>/signpost/<folder>              roughly where a numbered folder now begins
 //! <hash>/probe/...                      for a moment, while a node tests the bucket
 //! ```
 
@@ -30,7 +31,12 @@ use bucket::spread;
 use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term, Timestamp};
 
 pub const NODES: &str = "nodes/";
-const TIME_MARK: &str = "nodes/time-";
+/// Time marks sort before the heartbeats, so that a listing can begin past those that were deleted.
+const TIME_MARK: &str = "nodes/-time-";
+pub const PAST_TIME_MARKS: Option<&str> = Some("nodes/0");
+const TIME_MARK_OF_FORMAT_11: &str = "nodes/time-";
+/// What the signpost of the time marks is named after.
+pub(crate) const TIME: &str = "cluster/time/";
 pub(crate) const RETENTION: &str = "cluster/retention/";
 /// No escaped name has this in it.
 const WITNESS: &str = "!witness";
@@ -51,6 +57,23 @@ fn numbered(folder: String, number: u64) -> String {
 pub(crate) fn number_in(folder: &str, key: &str) -> Option<u64> {
     let number = key.strip_prefix(folder)?.parse().ok()?;
     (numbered(folder.to_owned(), number) == key).then_some(number)
+}
+
+/// The key after which a listing begins, if it is to show a `folder` from this number on.
+pub(crate) fn before(folder: &str, number: u64) -> Option<String> {
+    Some(numbered(folder.to_owned(), number.checked_sub(1)?))
+}
+
+pub fn signpost(folder: &str) -> String {
+    let (hash, name) = folder.trim_end_matches('/').split_once('/').expect("every folder is under a hash");
+    format!("{hash}/signpost/{}", name.replace('/', "-"))
+}
+
+pub(crate) fn is_signpost(key: &str) -> bool {
+    let first = numbered(key.replacen("/signpost/", "/", 1).replace('-', "/") + "/", 0);
+    let is_ours = parse(&first).is_some() || parse_decision(&first).is_some();
+    key == signpost(TIME)
+        || is_ours && first.rsplit_once('/').is_some_and(|(folder, _)| signpost(folder) == key)
 }
 
 /// Splits the key of a log position, a truncation point, a milestone or a segment into its kind, owner and number.
@@ -89,7 +112,8 @@ pub(crate) fn time_mark(moment: Timestamp) -> String {
 }
 
 pub(crate) fn parse_time_mark(key: &str) -> Option<Timestamp> {
-    Some(Timestamp(key.strip_prefix(TIME_MARK)?.parse().ok()?)).filter(|&moment| time_mark(moment) == key)
+    let digits = key.strip_prefix(TIME_MARK).or(key.strip_prefix(TIME_MARK_OF_FORMAT_11))?;
+    Some(Timestamp(digits.parse().ok()?)).filter(|&moment| time_mark(moment)[TIME_MARK.len()..] == *digits)
 }
 
 pub(crate) fn retention(number: u64) -> String {

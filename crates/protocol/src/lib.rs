@@ -30,6 +30,7 @@ mod ownership;
 mod pacer;
 mod recovery;
 mod retention;
+mod signpost;
 mod stored;
 mod tuning;
 mod wal;
@@ -53,5 +54,5 @@ pub use stored::Stored;
 pub use tuning::Tuning;
 pub use wal::{
     Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,
-    Tip, expect_snapshots,
+    Tip, expect_snapshots, key_before_log,
 };

@@ -9,6 +9,7 @@
 //! - A [`Story`] says what happens to them. The storm draws faults at random, and the other
 //!   [`STORIES`] steer towards one race each, with [`Traps`].
 //! - [`Cluster::keep_serving`] checks that clients are answered while a fault lasts.
+//! - A [`Forecast`] times the month-end mix, and prices its requests.
 //! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
 mod aborts;
@@ -19,6 +20,7 @@ mod cluster;
 mod delays;
 mod dice;
 mod executor;
+mod forecast;
 mod impairment;
 mod link;
 mod liveness;
@@ -41,6 +43,7 @@ use std::time::Duration;
 pub use cluster::Cluster;
 pub use dice::Dice;
 pub use executor::{Executor, polling};
+pub use forecast::{Figures, Forecast};
 pub use impairment::{Effect, Impaired, Requests};
 pub use liveness::Harm;
 pub use run::{Failure, Halt, Report, Story};

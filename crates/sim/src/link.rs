@@ -7,18 +7,15 @@
 use std::{sync::Arc, time::Duration};
 
 use host::{Host, Instant};
-use lab::bucket::Capacity;
+use lab::bucket::{Capacity, Habits};
 use parking_lot::Mutex;
+use stores::Method;
 use tokio::sync::Notify;
-
-use crate::{millis, secs};
 
 /// What HTTP adds to a request or an answer.
 const HEADER_BYTES: usize = 500;
 /// This much more still leaves a socket after its sender has given up.
 const SOCKET_BYTES: usize = 128 << 10;
-/// Tokens for requests are saved up for this long.
-const BURST: Duration = millis(100);
 
 #[derive(Clone, Copy)]
 pub enum Way {
@@ -29,6 +26,7 @@ pub enum Way {
 pub struct Link {
     world: Host,
     state: Mutex<State>,
+    habits: Mutex<Habits>,
     resized: Notify,
     /// Each request in flight holds a clone.
     connections: Arc<()>,
@@ -39,7 +37,6 @@ struct State {
     capacity: Capacity,
     /// For each way.
     booked_until: [Instant; 2],
-    tokens_spent_until: Instant,
 }
 
 /// Open until it is dropped.
@@ -49,13 +46,20 @@ pub struct Connection {
 
 impl Link {
     pub fn new(world: Host) -> Self {
-        Self { world, state: Mutex::default(), resized: Notify::new(), connections: Arc::default() }
+        Self {
+            world,
+            state: Mutex::default(),
+            habits: Mutex::default(),
+            resized: Notify::new(),
+            connections: Arc::default(),
+        }
     }
 
     /// What was booked at the old bandwidth is let through, or a squeeze would outlast its end.
     pub fn resize(&self, capacity: Capacity) {
         tracing::info!(?capacity, "the bucket's link");
         *self.state.lock() = State { capacity, ..State::default() };
+        self.habits.lock().resize(capacity);
         self.resized.notify_waiters();
     }
 
@@ -70,17 +74,17 @@ impl Link {
         has_room.then(|| Connection { _share: self.connections.clone() })
     }
 
-    /// Whether one more request is within the rate.
-    pub fn admit(&self) -> bool {
-        let mut state = self.state.lock();
-        let Some(per_second) = limit(state.capacity.request_limit) else { return true };
-        let now = self.world.now();
-        let start = state.tokens_spent_until.max(now);
-        let is_admitted = start - now <= BURST;
-        if is_admitted {
-            state.tokens_spent_until = start + secs(1).div_f64(per_second as f64);
+    /// Whether one more request is within the rates.
+    pub fn admit(&self, method: Method, keys: &[String]) -> bool {
+        self.habits.lock().admit(method, keys, self.world.now().0).is_ok()
+    }
+
+    /// Waits for as long as a listing spends on the markers of deleted keys.
+    pub async fn pass_markers(&self, prefix: &str, after: &str, last: Option<&str>) {
+        let time = self.habits.lock().time_among_markers(prefix, after, last);
+        if !time.is_zero() {
+            self.world.sleep(time).await;
         }
-        is_admitted
     }
 
     /// Returns whether all of the message crossed. A long one does not, once it `is_abandoned`.

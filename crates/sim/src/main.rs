@@ -9,7 +9,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use sim::{Census, Report, STORIES, Story};
+use sim::{Census, Forecast, Report, STORIES, Story};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 /// Simulates clusters of real nodes under faults, and checks what their clients saw.
@@ -27,6 +27,14 @@ struct Args {
     /// What happens to the cluster
     #[arg(long, default_value = "storm", value_parser = story)]
     story: Story,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Times the month-end mix in fair weather, and prices its requests
+    Forecast(Forecast),
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -116,7 +124,12 @@ fn stamp(line: &mut Writer) -> fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, seed, threads, story } = Args::parse();
+    let Args { seeds, seed, threads, story, command } = Args::parse();
+    if let Some(Command::Forecast(forecast)) = command {
+        let shown =
+            forecast.run().map(|figures| println!("{figures}")).map_err(|problem| println!("{problem}"));
+        return if shown.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let mut progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start));

@@ -83,7 +83,9 @@ impl Wires {
     pub fn pair(self: &Arc<Self>, one: usize, other: usize) -> (Socket, Socket) {
         let (there, back) = (Arc::<Mutex<Pipe>>::default(), Arc::<Mutex<Pipe>>::default());
         let pipes = &mut self.state.lock().pipes;
-        pipes.retain(|(.., pipe)| pipe.strong_count() > 0);
+        if pipes.len().is_power_of_two() {
+            pipes.retain(|(.., pipe)| pipe.strong_count() > 0);
+        }
         pipes.extend([(one, other, Arc::downgrade(&there)), (other, one, Arc::downgrade(&back))]);
         let socket = |local, remote, incoming, outgoing| Socket {
             wires: self.clone(),

@@ -104,7 +104,7 @@ fn draw_capacity(dice: &Dice) -> Capacity {
         bandwidth: Some(dice.pick(&[1, 2, 2, 4, 8]) * 1_000_000),
         request_limit: dice.pick(&[None, None, Some(3_500), Some(1_500)]),
         connection_limit: dice.pick(&[None, None, Some(1_000), Some(300)]),
-        slow_sixth: None,
+        ..Capacity::ABSENT
     }
 }
 

@@ -214,7 +214,7 @@ pub async fn tidy(cluster: &Cluster) -> Result<(), String> {
         let mut marks = cluster.bucket.keys("nodes/");
         marks.retain(|mark| !heartbeats.iter().any(|heartbeat| mark.starts_with(heartbeat)));
         // The latest time mark stays for ever. One before it stays if its deleter has died.
-        marks.retain(|mark| !mark.starts_with("nodes/time-"));
+        marks.retain(|mark| !mark.starts_with("nodes/-time-"));
         marks
     };
     let is_tidy = cluster.until(TIDYING_LIMIT, async || left_over().is_empty()).await;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
-use stores::{Latency, MemoryStore};
+use stores::{Latency, MemoryStore, Method};
 use tokio::sync::oneshot;
 
 use crate::{
@@ -74,6 +74,7 @@ struct Conditions {
     busy_until: Instant,
     census: Census,
     bytes_read: usize,
+    bytes_written: usize,
 }
 
 pub struct SimulatedBucket {
@@ -164,12 +165,16 @@ impl SimulatedBucket {
         self.conditions.lock().bytes_read
     }
 
-    fn draw_fate(&self, node: usize, verb: Verb) -> Fate {
+    pub fn bytes_written(&self) -> usize {
+        self.conditions.lock().bytes_written
+    }
+
+    fn draw_fate(&self, node: usize, verb: Verb, keys: &[String]) -> Fate {
         let (dice, conditions) = (&self.executor.dice, self.conditions.lock());
         let weather = conditions.weather;
         if conditions.unreachable_from.contains(&node) || dice.chance(weather.error) {
             Fate::Fails
-        } else if dice.chance(weather.throttle) || !self.link.admit() {
+        } else if dice.chance(weather.throttle) || !self.link.admit(verb.method(), keys) {
             Fate::Throttled
         } else if verb >= Verb::Put && dice.chance(weather.late) {
             Fate::Late
@@ -204,10 +209,12 @@ impl SimulatedBucket {
         let mut listed = self.objects.list(prefix, after, limit).await?;
         if !listed.is_empty() && dice.chance(torn) {
             listed.truncate(1 + dice.within(0..listed.len()));
-            self.world.sleep(dice.up_to(self.latency.most)).await;
+            self.world.sleep(dice.up_to(self.latency.quantile(Method::List, 1.0))).await;
             let rest = self.objects.list(prefix, listed.last().map(|last| &*last.key), limit - listed.len());
             listed.extend(rest.await?);
         }
+        let last = listed.last().filter(|_| listed.len() == limit).map(|last| &*last.key);
+        self.link.pass_markers(prefix, after.unwrap_or_default(), last).await;
         if let Some(last) = self.conditions.lock().stopped_at {
             listed.iter_mut().for_each(|object| object.modified = object.modified.min(Some(last)));
         }
@@ -272,7 +279,7 @@ impl Access {
             keys.iter().for_each(|key| bucket.executor.witness(key.as_bytes()));
 
             let Some(_connection) = bucket.link.connect() else {
-                bucket.world.sleep(bucket.latency.least).await;
+                bucket.world.sleep(bucket.latency.quantile(verb.method(), 0.0)).await;
                 return Err(Fault::Disconnected("the connection was reset".into()));
             };
             let bytes = body_bytes + keys.iter().map(String::len).sum::<usize>();
@@ -280,8 +287,8 @@ impl Access {
                 bucket.world.sleep(LONGEST_QUEUE).await;
                 return Err(Fault::Disconnected("the connection timed out".into()));
             };
-            let (fate, dice) = (bucket.draw_fate(node, verb), &bucket.executor.dice);
-            let (mut there, mut back) = bucket.latency.draw(dice.bits());
+            let (fate, dice) = (bucket.draw_fate(node, verb, &keys), &bucket.executor.dice);
+            let (mut there, mut back) = bucket.latency.draw(verb.method(), dice.bits());
             there += queued;
             match fate {
                 Fate::Answered { slowly: true } if dice.chance(0.5) => there += dice.up_to(secs(2)),
@@ -326,6 +333,7 @@ impl Access {
         traps.stall_if_due(Side::Before, event).await;
         world.sleep(delay).await;
         if !is_read {
+            self.bucket.conditions.lock().bytes_written += body_bytes;
             impairments.apply(event, body_bytes).await?;
         }
         let reply = effect.await;

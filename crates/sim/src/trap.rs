@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
+use stores::Method;
 use tokio::sync::SetOnce;
 
 use crate::executor::Process;
@@ -17,6 +18,18 @@ pub enum Verb {
     /// Bytes for a peer or a client.
     Send,
     Receive,
+}
+
+impl Verb {
+    pub(crate) fn method(self) -> Method {
+        match self {
+            Self::Get => Method::Get,
+            Self::List => Method::List,
+            Self::Put | Self::Create => Method::Put,
+            Self::Delete => Method::Delete,
+            Self::Send | Self::Receive => unreachable!("{self:?} is no request to a bucket"),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

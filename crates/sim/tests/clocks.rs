@@ -23,12 +23,12 @@ fn holds(cluster_of: &str, play: Play) {
 fn known_bug_time_marks_pile_up_while_nothing_can_be_deleted() {
     holds("now_outlives_every_node", |cluster| {
         Box::pin(async move {
-            let _deletes = cluster.traps.stall(Point::before(Verb::Delete, "nodes/time-"));
+            let _deletes = cluster.traps.stall(Point::before(Verb::Delete, "nodes/-time-"));
             let mut client = cluster.log_in(0).await.map_err(|_| Halt::Astray)?;
             for _ in 0..200 {
                 let _ = client.query("SELECT now()").await;
             }
-            let marks = cluster.bucket.keys("nodes/time-").len();
+            let marks = cluster.bucket.keys("nodes/-time-").len();
             (marks < 100).then_some(()).ok_or(Halt::Wrong(format!("{marks} time marks have piled up")))
         })
     });

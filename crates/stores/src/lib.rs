@@ -11,7 +11,7 @@ mod rehearsal;
 mod s3;
 mod striped;
 
-pub use latency::Latency;
+pub use latency::{Curve, Latency, Method};
 pub use memory::MemoryStore;
 pub use rehearsal::Rehearsal;
 pub use s3::S3Store;

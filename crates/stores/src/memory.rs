@@ -12,7 +12,7 @@ use host::{Host, Map};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Latency;
+use crate::{Latency, Method};
 
 type Objects = BTreeMap<String, Bytes>;
 
@@ -70,13 +70,17 @@ impl MemoryStore {
             .collect()
     }
 
-    fn request<T: Send>(&self, effect: impl FnOnce(&mut Content) -> T + Send + 'static) -> Reply<T> {
+    fn request<T: Send>(
+        &self,
+        method: Method,
+        effect: impl FnOnce(&mut Content) -> T + Send + 'static,
+    ) -> Reply<T> {
         let Self { host, latency, content } = self.clone();
         Box::pin(async move {
             if latency == Latency::NONE {
                 return Ok(effect(&mut content.lock()));
             }
-            let (before, after) = latency.draw(host.random());
+            let (before, after) = latency.draw(method, host.random());
             host.sleep(before).await;
             let answer = effect(&mut content.lock());
             host.sleep(after).await;
@@ -88,7 +92,7 @@ impl MemoryStore {
 impl Store for MemoryStore {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
         let (key, range) = (key.to_owned(), range.unwrap_or(0..u64::MAX));
-        self.request(move |content| {
+        self.request(Method::Get, move |content| {
             let body = content.objects.get(&key)?;
             let end = range.end.min(body.len() as u64);
             Some(body.slice(range.start.min(end) as usize..end as usize))
@@ -97,12 +101,12 @@ impl Store for MemoryStore {
 
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
         let (key, host) = (key.to_owned(), self.host.clone());
-        self.request(move |content| content.insert(key, body, host.wall_micros()))
+        self.request(Method::Put, move |content| content.insert(key, body, host.wall_micros()))
     }
 
     fn create(&self, key: &str, body: Bytes) -> Reply<bool> {
         let (key, host) = (key.to_owned(), self.host.clone());
-        self.request(move |content| {
+        self.request(Method::Put, move |content| {
             let free = !content.objects.contains_key(&key);
             if free {
                 content.insert(key, body, host.wall_micros());
@@ -112,7 +116,7 @@ impl Store for MemoryStore {
     }
 
     fn delete(&self, keys: Vec<String>) -> Reply<()> {
-        self.request(move |content| keys.iter().for_each(|key| content.remove(key)))
+        self.request(Method::Delete, move |content| keys.iter().for_each(|key| content.remove(key)))
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
@@ -121,7 +125,7 @@ impl Store for MemoryStore {
             _ => Bound::Included(prefix.to_owned()),
         };
         let prefix = prefix.to_owned();
-        self.request(move |content| {
+        self.request(Method::List, move |content| {
             content
                 .objects
                 .range((start, Bound::Unbounded))

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use bucket::{Bucket, Listed, Reply, Store};
+use bucket::{Bookmark, Bucket, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::future::join_all;
 use host::Host;
@@ -67,7 +67,18 @@ impl Store for Rehearsal {
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
-        let (real, written) = (self.real.list(prefix, after, limit), self.written.list(prefix, after, limit));
+        self.resume_list(prefix, after, limit, &Bookmark::default())
+    }
+
+    fn resume_list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        bookmark: &Bookmark,
+    ) -> Reply<Vec<Listed>> {
+        let (real, written) =
+            (self.real.resume_list(prefix, after, limit, bookmark), self.written.list(prefix, after, limit));
         let (listings, listing) = (self.listings.clone(), (prefix.into(), after.map(String::from), limit));
         Box::pin(async move {
             let (written, real) = (written.await?, real.await?);

@@ -5,7 +5,7 @@
 
 use std::{error::Error, ops::Range, sync::Arc};
 
-use bucket::{Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
+use bucket::{Bookmark, Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
@@ -160,17 +160,33 @@ impl Store for S3Store {
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
+        self.resume_list(prefix, after, limit, &Bookmark::default())
+    }
+
+    fn resume_list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        bookmark: &Bookmark,
+    ) -> Reply<Vec<Listed>> {
         let Self { client, prefix: root } = self.clone();
         let (prefix, limit) = ([&root, prefix].concat(), limit.min(KEYS_PER_REQUEST));
-        let offset = after.map(|after| [&root, after].concat());
+        let (offset, bookmark) = (after.map(|after| [&root, after].concat()), bookmark.clone());
         Box::pin(async move {
-            let mut previous = offset.clone().unwrap_or_default();
-            let mut options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
-            let mut found = Vec::new();
+            let (mut found, page_token) = bookmark.lock().clone();
+            let mut previous =
+                found.last().map(|it| [&root, &*it.key].concat()).or(offset.clone()).unwrap_or_default();
+            let mut options = PaginatedListOptions { offset, page_token, ..PaginatedListOptions::default() };
             // S3 may cut a page short, but our callers take a short page for the end.
             while found.len() < limit {
                 options.max_keys = Some(limit - found.len());
-                let mut page = client.list_paginated(Some(&prefix), options.clone()).await.map_err(fault)?;
+                let page = client.list_paginated(Some(&prefix), options.clone()).await;
+                // A server that has restarted may have forgotten its token.
+                if matches!(page.as_ref().map_err(response), Err(Some((400, _)))) {
+                    *bookmark.lock() = Default::default();
+                }
+                let mut page = page.map_err(fault)?;
                 let Page { objects, token } =
                     page.result.extensions.remove().expect("the connector fails any other answer");
                 for object in objects {
@@ -186,9 +202,14 @@ impl Store for S3Store {
                         previous = object.key;
                     }
                 }
-                options.page_token = token;
+                let used = std::mem::replace(&mut options.page_token, token);
                 if options.page_token.is_none() {
                     break;
+                }
+                // Another attempt may be further on.
+                let mut place = bookmark.lock();
+                if place.1 == used {
+                    *place = (found.clone(), options.page_token.clone());
                 }
             }
             Ok(found)

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use bucket::{KEYS_PER_REQUEST, Listed, Reply, Store};
+use bucket::{Bookmark, KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
@@ -51,8 +51,18 @@ impl<S: Store> Store for Striped<S> {
     }
 
     fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Reply<Vec<Listed>> {
+        self.resume_list(prefix, after, limit, &Bookmark::default())
+    }
+
+    fn resume_list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        bookmark: &Bookmark,
+    ) -> Reply<Vec<Listed>> {
         if prefix.contains('/') {
-            return self.server(prefix).list(prefix, after, limit);
+            return self.server(prefix).resume_list(prefix, after, limit, bookmark);
         }
         let replies = try_join_all(self.0.iter().map(|server| server.list(prefix, after, limit)));
         Box::pin(async move {

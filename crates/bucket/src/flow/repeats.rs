@@ -5,13 +5,16 @@
 //! A request that has been silent for long, while later ones were answered, is *lost*, and is repeated for
 //! nothing. While no request is answered, each class sends one *probe* now and then. The first probe that is
 //! answered shows that all the others were lost.
+//!
+//! A listing can be slow however well the bucket is, when it has delete markers to step over. Each copy would make the
+//! bucket step over them again. So once one copy has done no better, though other listings are answered, we wait.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use host::Instant;
 
 use super::{
-    Class, LONGEST_WAIT, Request,
+    Class, LONGEST_WAIT, Request, Verb,
     admission::Path,
     request::{Kind, SMALL_BYTES},
     timing::{SLOWEST, Timing},
@@ -39,6 +42,20 @@ pub struct Flight {
     pub(super) paid: usize,
     /// When to retry, if an attempt has failed since the last was sent.
     pub retry_at: Option<Instant>,
+    /// Whether its last attempt was sent after a later listing had been answered, and so not into an outage.
+    pub(super) was_repeated_among_answers: bool,
+}
+
+impl Flight {
+    /// Every attempt may have been lost all the same, so there is another each time that the wait has grown fourfold.
+    /// Where someone is waiting, that must not make an outage of one server outlast its cause by much.
+    fn is_slow_listing(&self, pending: usize, now: Instant) -> bool {
+        let longest = if self.request.class == Class::Background { Duration::MAX } else { 2 * LONGEST_WAIT };
+        let gap = (3 * (self.last_sent - self.first_sent)).min(longest);
+        let is_early = now - self.first_sent < LONGEST_WAIT / 2
+            || self.was_repeated_among_answers && now - self.last_sent < gap;
+        self.request.verb == Verb::List && !self.request.class.is_urgent() && pending > 1 && is_early
+    }
 }
 
 const SIZES: usize = 12;
@@ -68,6 +85,8 @@ pub struct Repeats {
     /// When each class sent its last probe.
     probed_at: BTreeMap<(Class, Kind), Instant>,
     debt: usize,
+    /// When the newest of the listings that have been answered was sent.
+    listing_sent: Instant,
 }
 
 impl Repeats {
@@ -83,6 +102,13 @@ impl Repeats {
         }
         self.probes[direction] *= u32::from(!(is_prompt && is_transfer));
         self.debt = self.debt.saturating_sub(1);
+        if request.verb == Verb::List {
+            self.listing_sent = self.listing_sent.max(sent);
+        }
+    }
+
+    pub fn note_repeat(&self, flight: &mut Flight) {
+        flight.was_repeated_among_answers = self.listing_sent > flight.first_sent;
     }
 
     /// The evidence from all requests, and from those of this one's size. A small request overtakes a
@@ -129,7 +155,9 @@ impl Repeats {
         // If a hedge is slow too, its server probably is, and only an urgent request tries once more.
         let most_hedged = if request.class.is_urgent() { 3 } else { 2 };
 
-        if flight.retry_at.is_some() {
+        if flight.is_slow_listing(pending, now) {
+            false
+        } else if flight.retry_at.is_some() {
             // A retry stays in its slot, so while others are answered the windows are enough to pace it.
             is_overtaken || self.buy(flight) || is_silent && self.may_probe(request, gap, now)
         } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(flight) {

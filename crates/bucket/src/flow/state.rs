@@ -72,6 +72,7 @@ impl State {
                 failures: 0,
                 paid: 0,
                 retry_at: None,
+                was_repeated_among_answers: false,
             }
         });
         Some((waiter, flight))
@@ -204,6 +205,7 @@ impl State {
         }
         if may {
             self.stop_timing(flight, now);
+            self.repeats.note_repeat(flight);
         }
         may
     }

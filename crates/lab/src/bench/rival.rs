@@ -23,7 +23,8 @@ int fdatasync(int fd) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     unsigned seed = now.tv_nsec;
-    long micros = LEAST + rand_r(&seed) % (MOST - LEAST + 1);
+    static const long quantiles[] = {QUANTILES};
+    long micros = quantiles[rand_r(&seed) % (sizeof quantiles / sizeof *quantiles)];
     struct timespec left = {micros / 1000000, micros % 1000000 * 1000};
     while (nanosleep(&left, &left) != 0) {}
     return 0;
@@ -59,10 +60,11 @@ pub fn start(latency: Latency, connections: u32) -> Result<Postgres> {
     let directory = tempfile::tempdir()?;
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o755))?;
     fs::write(directory.path().join("shim.c"), SHIM)?;
-    let bounds = [("LEAST", latency.least), ("MOST", latency.most)];
+    let quantile = |step| latency.quantile(stores::Method::Put, (f64::from(step) + 0.5) / 2000.0);
+    let quantiles = Vec::from_iter((0..2000).map(|step| quantile(step).as_micros().to_string()));
     let mut compiler = Command::new("cc");
     compiler.current_dir(&directory).args(["-shared", "-fPIC", "-O2", "-o", "shim.so", "shim.c"]);
-    compiler.args(bounds.map(|(name, bound)| format!("-D{name}={}L", bound.as_micros())));
+    compiler.arg(format!("-DQUANTILES={}", quantiles.join(",")));
     ensure!(compiler.status().context("running cc")?.success(), "the flush delay does not compile");
 
     let mut settings = SETTINGS.map(String::from).to_vec();

@@ -25,9 +25,33 @@ pub struct Capacity {
     /// Bytes a second, each way, for the keys under one in six of the hashed prefixes, as if one of six servers were slow
     #[arg(long, global = true, env = "BUCKETBOUND_SLOW_SIXTH", value_parser = units::bandwidth, value_name = "BYTES")]
     pub slow_sixth: Option<u64>,
+    /// Keep a marker for each deleted key, as a bucket with versioning does. A listing takes so many
+    /// microseconds for each that it steps over [default: 50, as on MinIO]
+    #[arg(long, global = true, env = "BUCKETBOUND_VERSIONING", value_name = "MICROS")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "50")]
+    pub versioning: Option<u64>,
+    /// Hold all prefixes together to 3,500 writes and 5,500 reads a second, as a new S3 bucket does,
+    /// or to this percentage of that
+    #[arg(long, global = true, env = "BUCKETBOUND_ONE_PARTITION", value_name = "PERCENT")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "100")]
+    pub one_partition: Option<u64>,
+    /// Writes a second to any one key. The rest get 429. Google Cloud Storage and R2 allow 1
+    #[arg(long, global = true, env = "BUCKETBOUND_WRITES_PER_KEY", value_name = "PER_SECOND")]
+    pub writes_per_key: Option<u64>,
 }
 
 impl Capacity {
+    /// The default, for constants.
+    pub const ABSENT: Self = Self {
+        bandwidth: None,
+        request_limit: None,
+        connection_limit: None,
+        slow_sixth: None,
+        versioning: None,
+        one_partition: None,
+        writes_per_key: None,
+    };
+
     /// These limits, and `other`'s in place of any that are absent.
     pub fn or(self, other: Self) -> Self {
         Self {
@@ -35,6 +59,9 @@ impl Capacity {
             request_limit: self.request_limit.or(other.request_limit),
             connection_limit: self.connection_limit.or(other.connection_limit),
             slow_sixth: self.slow_sixth.or(other.slow_sixth),
+            versioning: self.versioning.or(other.versioning),
+            one_partition: self.one_partition.or(other.one_partition),
+            writes_per_key: self.writes_per_key.or(other.writes_per_key),
         }
     }
 
@@ -45,6 +72,9 @@ impl Capacity {
             ("request-limit", self.request_limit),
             ("connection-limit", self.connection_limit),
             ("slow-sixth", self.slow_sixth),
+            ("versioning", self.versioning),
+            ("one-partition", self.one_partition),
+            ("writes-per-key", self.writes_per_key),
         ];
         flags.into_iter().filter_map(|(name, limit)| Some(format!("--{name}={}", limit?))).collect()
     }

@@ -68,6 +68,15 @@ pub(super) enum Verb {
 }
 
 impl Verb {
+    pub fn method(self) -> stores::Method {
+        match self {
+            Self::Get => stores::Method::Get,
+            Self::List => stores::Method::List,
+            Self::Put | Self::Create => stores::Method::Put,
+            Self::Delete => stores::Method::Delete,
+        }
+    }
+
     pub fn writes(self) -> bool {
         !matches!(self, Self::Get | Self::List)
     }
@@ -79,6 +88,7 @@ pub(super) enum Reply {
     Conflict,
     Error,
     SlowDown,
+    BusyKey,
     HangUp,
     Silence,
 }
@@ -146,7 +156,8 @@ impl Faults {
             None => (true, Reply::Truth),
         };
         let extra = if happens(self.slow) { self.slow_by } else { Duration::ZERO };
-        let delays = super::Latency::from(self.delay..self.delay + extra).draw(random.random());
+        let delays =
+            super::Latency::from(self.delay..self.delay + extra).draw(verb.method(), random.random());
         Fate { delays, takes_effect, reply }
     }
 }

@@ -1,15 +1,10 @@
-//! Limits on requests: S3's for each prefix, counted afresh every second, and one for the whole bucket.
+//! S3's limits on the requests for each prefix, counted afresh every second.
 
-use std::{
-    collections::HashMap,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, time::Instant};
 
 use parking_lot::Mutex;
 
-const WRITES_PER_SECOND: u32 = 3500;
-const READS_PER_SECOND: u32 = 5500;
+use super::habits::{READS_PER_SECOND, WRITES_PER_SECOND};
 
 pub struct Limits {
     /// The bucket's name, the cluster's prefix, and one more.
@@ -45,38 +40,5 @@ impl Limits {
             *count += 1;
             *count <= limit
         })
-    }
-}
-
-/// A token bucket for all requests together.
-#[derive(Default)]
-pub struct RequestLimit {
-    /// Zero for no limit.
-    per_second: AtomicU64,
-    /// The requests admitted so far have used the tokens that accrue until this moment.
-    spent_until: Mutex<Option<Instant>>,
-}
-
-impl RequestLimit {
-    /// Tokens are saved up for this long, so that requests need not arrive evenly.
-    const BURST: Duration = Duration::from_millis(100);
-
-    pub fn set(&self, per_second: Option<u64>) {
-        self.per_second.store(per_second.unwrap_or(0), Relaxed);
-    }
-
-    /// A request that is refused uses no token.
-    pub fn admit(&self) -> bool {
-        let per_second = self.per_second.load(Relaxed);
-        if per_second == 0 {
-            return true;
-        }
-        let (mut spent_until, now) = (self.spent_until.lock(), Instant::now());
-        let start = spent_until.unwrap_or(now).max(now);
-        let is_admitted = start <= now + Self::BURST;
-        if is_admitted {
-            *spent_until = Some(start + Duration::from_secs_f64(1.0 / per_second as f64));
-        }
-        is_admitted
     }
 }

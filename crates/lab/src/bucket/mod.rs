@@ -11,6 +11,7 @@ mod census;
 mod control;
 mod digests;
 mod faults;
+mod habits;
 mod http;
 mod limits;
 mod link;
@@ -23,7 +24,7 @@ use std::{
     net::SocketAddr,
     path::PathBuf,
     sync::{Arc, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -31,17 +32,12 @@ pub use capacity::{Capacity, WIDE_LINK};
 pub use census::Census;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
+pub use habits::Habits;
 use parking_lot::{Mutex, RwLock};
 pub use stores::Latency;
 use tokio::task::JoinSet;
 
-use self::{
-    bodies::BodyMemory,
-    faults::Switchboard,
-    limits::{Limits, RequestLimit},
-    link::Link,
-    objects::Objects,
-};
+use self::{bodies::BodyMemory, faults::Switchboard, limits::Limits, link::Link, objects::Objects};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
@@ -100,7 +96,8 @@ struct State {
     /// As it was at the start.
     capacity: Capacity,
     link: Arc<Link>,
-    request_limit: RequestLimit,
+    habits: Mutex<Habits>,
+    started: Instant,
     budget: BodyMemory,
     faults: RwLock<Switchboard>,
     prefix_depth: usize,
@@ -127,7 +124,7 @@ impl State {
     fn resize(&self, capacity: Capacity) {
         let capacity = capacity.or(self.capacity);
         self.link.resize(capacity);
-        self.request_limit.set(capacity.request_limit);
+        self.habits.lock().resize(capacity);
     }
 
     /// Visits every object.
@@ -151,7 +148,8 @@ impl Server {
             limits: (!no_limits).then(|| Limits::new(prefix_depth)),
             capacity,
             link: Arc::default(),
-            request_limit: RequestLimit::default(),
+            habits: Mutex::default(),
+            started: Instant::now(),
             budget: BodyMemory::default(),
             faults: RwLock::default(),
             prefix_depth,

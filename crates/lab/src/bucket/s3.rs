@@ -17,6 +17,7 @@ use super::{
     bodies::{self, Upload},
     digests::Digests,
     faults::{Fate, Reply, Verb},
+    habits::TooMany,
     objects::Objects,
     segment::Facts,
 };
@@ -48,7 +49,7 @@ impl Operations {
     ) -> S3Result<S3Response<T>> {
         let fate = self.admit(extensions.get().map_or("", |Client(id)| id), verb, &paths);
         self.0.reach_server(paths.first().map_or("", String::as_str), true, HEADER_BYTES).await;
-        let (before, after) = self.0.latency.draw(rand::random());
+        let (before, after) = self.0.latency.draw(verb.method(), rand::random());
         let effect_at = Instant::now() + before + fate.delays.0;
         let reply_at = effect_at + after + fate.delays.1;
 
@@ -71,6 +72,7 @@ impl Operations {
             Reply::Conflict => ("ConditionalRequestConflict", StatusCode::CONFLICT),
             Reply::Error => ("InternalError", StatusCode::INTERNAL_SERVER_ERROR),
             Reply::SlowDown => ("SlowDown", StatusCode::SERVICE_UNAVAILABLE),
+            Reply::BusyKey => ("TooManyRequests", StatusCode::TOO_MANY_REQUESTS),
             Reply::HangUp => ("HangUp", HANG_UP),
         };
         let mut error = S3Error::new(S3ErrorCode::Custom(code.into()));
@@ -81,14 +83,17 @@ impl Operations {
     fn admit(&self, client: &str, verb: Verb, paths: &[String]) -> Fate {
         let mut fate = self.0.faults.read().draw(client, verb, paths);
         let within_limits = || {
-            self.0.request_limit.admit()
-                && self.0.limits.as_ref().is_none_or(|limits| limits.admit(paths, verb.writes()))
+            self.0.habits.lock().admit(verb.method(), paths, self.0.started.elapsed())?;
+            let has_room = self.0.limits.as_ref().is_none_or(|limits| limits.admit(paths, verb.writes()));
+            has_room.then_some(()).ok_or(TooMany::Requests)
         };
-        if fate.takes_effect && !within_limits() {
-            fate = Fate::refusal(Reply::SlowDown);
+        match fate.takes_effect.then(within_limits) {
+            Some(Err(TooMany::Requests)) => fate = Fate::refusal(Reply::SlowDown),
+            Some(Err(TooMany::WritesToOneKey)) => fate = Fate::refusal(Reply::BusyKey),
+            _ => {}
         }
         self.0.count(paths.first().map_or("", String::as_str), |requests| {
-            requests.throttled += u64::from(fate.reply == Reply::SlowDown);
+            requests.throttled += u64::from(matches!(fate.reply, Reply::SlowDown | Reply::BusyKey));
             match verb {
                 Verb::Get => requests.get += 1,
                 Verb::List => requests.list += 1,
@@ -219,7 +224,11 @@ impl S3 for Operations {
         let input = request.input;
         let paths = vec![path(&input.bucket, input.prefix.as_deref().unwrap_or_default())];
         self.request(&request.extensions, Verb::List, paths, async |state, paths| {
-            Ok(list(&state.objects, &paths[0], input))
+            let (after, page) = (start_of(&input), list(&state.objects, &paths[0], input));
+            let last = page.next_continuation_token.as_deref();
+            let among_markers = state.habits.lock().time_among_markers(&paths[0], &after, last);
+            wait_until(Instant::now() + among_markers).await;
+            Ok(page)
         })
         .await
     }
@@ -238,13 +247,18 @@ async fn delete(state: Arc<State>, paths: Vec<String>) -> S3Result<()> {
         .await
 }
 
+/// The path after which a listing begins.
+fn start_of(input: &ListObjectsV2Input) -> String {
+    let start_after = path(&input.bucket, input.start_after.as_deref().unwrap_or_default());
+    input.continuation_token.clone().unwrap_or(start_after)
+}
+
 /// One page of keys. With a delimiter, all that share a folder below `prefix` count as one.
 fn list(objects: &Objects, prefix: &str, input: ListObjectsV2Input) -> ListObjectsV2Output {
     let limit = input.max_keys.map_or(MOST_KEYS, |keys| (keys.max(0) as usize).min(MOST_KEYS));
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
     let key = |path: &str| Some(path[input.bucket.len() + 1..].to_owned());
-    let start_after = path(&input.bucket, input.start_after.as_deref().unwrap_or_default());
-    let mut after = input.continuation_token.clone().unwrap_or(start_after);
+    let mut after = start_of(&input);
 
     let (mut contents, mut folders) = (Vec::new(), Vec::new());
     let is_truncated = 'page: loop {

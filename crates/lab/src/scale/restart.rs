@@ -26,12 +26,8 @@ use crate::{
 /// What a customer and its two invoices take in a database.
 const CUSTOMER_BYTES: u64 = 550;
 /// The bucket's size, unless flags give another.
-const FINITE: Capacity = Capacity {
-    bandwidth: Some(200_000_000),
-    request_limit: None,
-    connection_limit: Some(4_000),
-    slow_sixth: None,
-};
+const FINITE: Capacity =
+    Capacity { bandwidth: Some(200_000_000), connection_limit: Some(4_000), ..Capacity::ABSENT };
 /// The load has caught up when a second's slowest 1% took less than this.
 const CAUGHT_UP_MS: f64 = 2_000.0;
 

@@ -105,14 +105,14 @@ impl Visitor {
         // Any node knows the shard's home, and the home knows its holder.
         for resolve in [false, true, true] {
             // The owner confirms that it still is the owner, with a write to its log.
-            let log = keys::log(owner.0);
-            let before = self.bucket.list(&log, None).await;
+            let (log, after) = (keys::log(owner.0), protocol::key_before_log(&self.bucket, owner.0).await);
+            let before = self.bucket.list(&log, after.as_deref()).await;
             match self.ask(owner, shard, Task::Snapshot { fresh: true }, resolve).await {
                 Err(Refusal::Elsewhere(holder)) => {
                     owner = running.iter().find(|node| node.0 == holder).ok_or(Cause::Unreachable)?;
                 }
                 Err(refusal) => return Err(refusal),
-                Ok(_) if self.bucket.list(&log, None).await == before => return Ok(None),
+                Ok(_) if self.bucket.list(&log, after.as_deref()).await == before => return Ok(None),
                 Ok(_) => {
                     let loan =
                         Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
@@ -172,8 +172,8 @@ impl Visitor {
 
 /// Ends when some node has written a heartbeat to this bucket.
 pub async fn until_heartbeat(host: &Host, bucket: &Bucket) {
-    let first = bucket.list(keys::NODES, None).await;
-    while bucket.list(keys::NODES, None).await == first {
+    let first = bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await;
+    while bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await == first {
         host.sleep(2 * TICK).await;
     }
 }

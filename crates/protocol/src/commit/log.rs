@@ -27,6 +27,7 @@ use super::set::TxnSet;
 use crate::{
     keys,
     names::{IncarnationId, Position, Term, TxnId},
+    signpost,
     stored::Stored,
 };
 
@@ -132,20 +133,24 @@ struct Survey {
     has_final_copy: bool,
 }
 
-async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
-    let (mut terms, seal_size) = (BTreeMap::<_, Survey>::new(), encode_seal().len() as u64);
-    for Listed { key, size, etag, .. } in bucket.list(prefix, None).await {
-        if let Some(term) = keys::parse_final_decision(&key) {
+fn is_list(object: &Listed) -> bool {
+    object.size != encode_seal().len() as u64
+}
+
+fn survey(listed: Vec<Listed>) -> BTreeMap<Term, Survey> {
+    let mut terms = BTreeMap::<_, Survey>::new();
+    for object in listed {
+        if let Some(term) = keys::parse_final_decision(&object.key) {
             terms.entry(term).or_default().has_final_copy = true;
         }
-        let Some((term, position)) = keys::parse_decision(&key) else { continue };
+        let Some((term, position)) = keys::parse_decision(&object.key) else { continue };
         let survey = terms.entry(term).or_default();
         survey.occupied.push(position);
-        if size != seal_size {
+        if is_list(&object) {
             survey.last_but_one = survey.last_object.replace(position);
             survey.seals.clear();
         } else {
-            survey.seals.push((position, etag));
+            survey.seals.push((position, object.etag));
         }
     }
     terms
@@ -154,13 +159,19 @@ async fn survey(bucket: &Bucket, prefix: &str) -> BTreeMap<Term, Survey> {
 /// Seals a term, unless it is sealed already, and returns all the transactions that it committed.
 ///
 /// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
-/// trimmed, in which case there is a newer object beyond them.
-pub(crate) async fn seal(bucket: &Bucket, term: Term) -> Result<Sealed, Corrupt> {
+/// trimmed, in which case there is a newer object beyond them. We have heard that it is `stored_below` some position.
+pub(crate) async fn seal(bucket: &Bucket, term: Term, stored_below: Position) -> Result<Sealed, Corrupt> {
+    let (folder, mut seen) = (keys::term(term), None);
     let (mut tries, mut read) = (0, None::<(Position, List)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
+        let listed = match seen {
+            Some(seen) => signpost::list_from(bucket, &folder, seen, is_list).await,
+            None => signpost::list_end(bucket, &folder, stored_below.0.saturating_sub(1), is_list).await,
+        };
         let Survey { occupied, last_object, seals: found, has_final_copy, .. } =
-            survey(bucket, &keys::term(term)).await.remove(&term).unwrap_or_default();
+            survey(listed).remove(&term).unwrap_or_default();
+        seen = Some(last_object.unwrap_or_default().0);
         let first = last_object.map_or(0, |last| last.0 + 1);
         if has_final_copy && let Some(body) = bucket.get(&keys::final_decision(term)).await {
             return Sealed::decode(term, &body)?.unless_restored(bucket, last_object).await;
@@ -214,16 +225,18 @@ async fn check_seals(bucket: &Bucket, term: Term, mut seals: Vec<(Position, Stri
     try_join_all(seals.into_iter().map(check)).await.map(drop)
 }
 
-/// Deletes what comes before the last two objects of each term under `prefix`.
-pub(crate) async fn trim(bucket: &Bucket, prefix: &str) {
-    let mut garbage = Vec::new();
-    for (term, Survey { occupied, last_object, last_but_one, .. }) in survey(bucket, prefix).await {
-        let oldest_kept = last_but_one.or(last_object);
+/// Deletes what comes before the last two objects of each term under `prefix`, and `after` some key. Returns where the last of them then begins.
+pub(crate) async fn trim(bucket: &Bucket, prefix: &str, after: Option<&str>) -> Option<Position> {
+    let (mut garbage, mut oldest_kept) = (Vec::new(), None);
+    for (term, Survey { occupied, last_object, last_but_one, .. }) in survey(bucket.list(prefix, after).await)
+    {
+        oldest_kept = last_but_one.or(last_object);
         let is_garbage = |&position: &Position| oldest_kept.is_some_and(|kept| position < kept);
         garbage
             .extend(occupied.into_iter().filter(is_garbage).map(|position| keys::decision(term, position)));
     }
     bucket.delete(garbage).await;
+    oldest_kept
 }
 
 #[cfg(test)]
@@ -242,7 +255,10 @@ mod tests {
         store
             .objects()
             .extend(objects.into_iter().map(|(at, body)| (keys::decision(TERM, Position(at)), body)));
-        seal(&Bucket::new(Host::real(), Arc::new(store)), TERM).await.map(drop).map_err(|corrupt| corrupt.key)
+        seal(&Bucket::new(Host::real(), Arc::new(store)), TERM, Position(0))
+            .await
+            .map(drop)
+            .map_err(|corrupt| corrupt.key)
     }
 
     #[tokio::test]

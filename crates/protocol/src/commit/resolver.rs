@@ -164,7 +164,9 @@ impl Resolver {
             let result = sealing.clone();
             tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
-                let sealed = log::seal(&resolver.bucket, term).await.map(Arc::new);
+                let sealed = log::seal(&resolver.bucket, term, resolver.decisions.stored_below(term))
+                    .await
+                    .map(Arc::new);
                 match sealed.and_then(|it| it.expect(resolver.decisions.stored_below(term)).map(|()| it)) {
                     Ok(sealed) => {
                         let count = resolver.decisions.learn_term(term, sealed.clone()) as u64;

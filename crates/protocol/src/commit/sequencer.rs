@@ -23,6 +23,7 @@ use crate::{
     keys,
     names::{Decision, IncarnationId, Position, Term, TxnId},
     pacer::Pacer,
+    signpost,
     stored::Stored,
     tuning::Tuning,
 };
@@ -32,6 +33,10 @@ const TERMS_KEPT: usize = 2;
 /// A new term starts beyond this many coordinators, or voters. Each takes about 20 bytes of every object, and every
 /// restart of a node adds one.
 const MOST_COORDINATORS: usize = 2048;
+
+/// A repeated PUT can bring a trimmed object back, so each trim looks this many positions below the last. One that comes
+/// later still goes when our log is collected.
+const TRIMMED_AGAIN: u64 = 512;
 
 type Announce = Box<dyn Fn(TxnId, Decision, Position) + Send + Sync>;
 
@@ -347,11 +352,16 @@ impl TermWriter {
     /// Keeps the term short, so that a sealer can list it in one request.
     async fn trim(self: Arc<Self>) {
         let Context { host, bucket, tuning, .. } = &*self.context;
+        let (bucket, folder, mut begins) =
+            (&bucket.for_class(Class::Background), keys::term(self.term), 0_u64);
         loop {
             self.grew.notified().await;
             host.sleep(tuning.trim_every).await;
             let has_ended = self.state.lock().has_ended;
-            log::trim(&bucket.for_class(Class::Background), &keys::term(self.term)).await;
+            let after = keys::before(&folder, begins.saturating_sub(TRIMMED_AGAIN));
+            if let Some(Position(kept)) = log::trim(bucket, &folder, after.as_deref()).await {
+                signpost::advance(bucket, &folder, mem::replace(&mut begins, kept), kept).await;
+            }
             if has_ended {
                 return;
             }

@@ -138,7 +138,7 @@ impl Members {
             time_marks: TimeMarks::new(bucket),
         });
         members.advance(|_| cordoned);
-        members.store_beat().await;
+        tokio::join!(biased; members.store_beat(), members.time_marks.read_signpost());
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
@@ -148,7 +148,7 @@ impl Members {
     /// Lists the nodes that are not marked gone, with their addresses, for a tool that is not itself a
     /// member.
     pub async fn survey(bucket: &Bucket) -> Vec<(IncarnationId, Arc<str>)> {
-        let marks = read_marks(bucket.list(keys::NODES, None).await);
+        let marks = read_marks(bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await);
         marks
             .into_iter()
             .filter(|(_, marks)| !marks.gone)
@@ -340,13 +340,12 @@ impl Members {
             state.listings_begun
         };
         let began = self.host.now();
-        let listed = self.bucket.list(keys::NODES, None).await;
+        let listed = self.time_marks.list_nodes(self.log.clock()).await;
         // A time mark is never rewritten, so a date that was wrong would stay wrong.
         let of_nodes = listed.iter().filter(|mark| keys::parse_mark(&mark.key).is_some());
         if let Some(newest) = of_nodes.filter_map(|mark| mark.modified).max() {
             self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
         }
-        self.time_marks.see(&listed, self.log.clock());
         self.observe(number, read_marks(listed));
         self.state.lock().listed_as_of = Some(began);
         *completed = number;

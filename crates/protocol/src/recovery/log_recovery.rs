@@ -149,7 +149,7 @@ impl LogRecovery {
         };
         let mut point = match named {
             Some(point) => point,
-            None => truncation::newest(&self.bucket, writer).await?,
+            None => truncation::newest(&self.bucket, writer, 0).await?,
         };
         // The key of an object that was missing, and the number of the truncation point that needed it.
         let mut missing: Option<(String, u64)> = None;
@@ -189,7 +189,7 @@ impl LogRecovery {
                 Err(Damage::Missing(key)) => Some((key, point.number)),
                 Err(Damage::Corrupt(corrupt)) => return Err(corrupt),
             };
-            point = truncation::newest(&self.bucket, writer).await?;
+            point = truncation::newest(&self.bucket, writer, point.number).await?;
         }
     }
 
@@ -216,6 +216,7 @@ impl LogRecovery {
         let indexes =
             join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let indexes = indexes.map(Ok);
+        point.terms.iter().for_each(|(&term, &end)| self.resolver.decisions.hear(term, end));
         // Only a live sequencer must wait for the seals, or it could dismiss a voter that goes on.
         let ended = Vec::from_iter(point.terms.keys().copied().filter(|term| !peers.is_live(term.sequencer)));
         let voted = self.close_votes(writer, &ended, peers).map(Ok);
@@ -395,7 +396,7 @@ impl LogRecovery {
         }
         delete_all_but_seals(bucket, writer, position).await;
         self.forget(writer);
-        commit::log::trim(bucket, &keys::terms(writer)).await;
+        commit::log::trim(bucket, &keys::terms(writer), None).await;
         Ok(())
     }
 
@@ -409,7 +410,7 @@ impl LogRecovery {
             writers.extend(objects.filter_map(|object| Some(keys::parse(&object.key)?.1)));
         }
         for writer in writers.into_iter().filter(|&writer| !is_listed(writer)) {
-            if let Ok(point) = truncation::newest(bucket, writer).await
+            if let Ok(point) = truncation::newest(bucket, writer, 0).await
                 && point.unread.is_empty()
                 && point.sealed_index.is_some_and(|chunks| chunks.is_empty())
             {

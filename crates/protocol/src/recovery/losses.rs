@@ -10,7 +10,7 @@ use bucket::{Bucket, envelope};
 
 use crate::{
     keys,
-    names::IncarnationId,
+    names::{IncarnationId, Position},
     stored::Terms,
     wal::{
         entry::{Batch, LogObject, seal_body},
@@ -20,13 +20,25 @@ use crate::{
 
 /// How far `writer`, which may be alive, has said that terms are stored.
 pub(super) async fn heard_by(bucket: &Bucket, writer: IncarnationId) -> Terms {
-    let (batch, point) = tokio::join!(biased; last_batch(bucket, writer), truncation::newest(bucket, writer));
-    furthest(batch.iter().map(|batch| &batch.terms).chain(point.iter().map(|point| &point.terms)))
+    let (mut heard, mut point) =
+        (Terms::new(), truncation::newest(bucket, writer, 0).await.unwrap_or_default());
+    loop {
+        let batch = last_batch(bucket, writer, point.position).await;
+        heard = furthest(batch.iter().map(|batch| &batch.terms).chain([&point.terms, &heard]));
+        if batch.is_some() {
+            return heard;
+        }
+        // Its last batches may have been deleted since we read the point.
+        match truncation::newest(bucket, writer, point.number).await {
+            Ok(newer) if newer.number > point.number => point = newer,
+            _ => return heard,
+        }
+    }
 }
 
-async fn last_batch(bucket: &Bucket, writer: IncarnationId) -> Option<Arc<Batch>> {
+async fn last_batch(bucket: &Bucket, writer: IncarnationId, from: Position) -> Option<Arc<Batch>> {
     let (folder, seal_size) = (keys::log(writer), seal_body().len() as u64);
-    let mut listed = bucket.list(&folder, None).await.into_iter();
+    let mut listed = bucket.list(&folder, keys::before(&folder, from.0).as_deref()).await.into_iter();
     let last = listed.rfind(|it| it.size != seal_size && keys::number_in(&folder, &it.key).is_some())?;
     match envelope::unwrap(&last.key, &bucket.get_sized(&last.key, last.size).await?).ok()? {
         LogObject::Batch(batch) => Some(batch),

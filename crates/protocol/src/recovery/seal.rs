@@ -38,8 +38,7 @@ pub(super) struct Tail {
 /// is valid only if `start` stayed the newest truncation point throughout. Below a newer one, we may have
 /// sealed a position that the writer had deleted, or report it missing.
 pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position) -> Result<Tail, Damage> {
-    let after = start.0.checked_sub(1).map(|before| keys::position(writer, Position(before)));
-    let sizes = sizes_in(bucket, &keys::log(writer), after.as_deref()).await;
+    let sizes = sizes_in(bucket, &keys::log(writer), start.0).await;
     let first_free = (start.0..).find(|position| !sizes.contains_key(position)).expect("a listing is finite");
     let last_batch = last_batch(&sizes);
     if first_free == 0 && was_truncated(bucket, writer).await {
@@ -88,10 +87,10 @@ fn account_for(
 /// Stops the writer of a log that cannot be read, so no object is believed. Its next position is within one step of its
 /// newest milestone, or follows its last batch. We seal all of those, and enough beyond them though that batch is lost.
 pub(super) async fn fence(bucket: &Bucket, writer: IncarnationId) {
-    let milestone = async || sizes_in(bucket, &keys::milestones(writer), None).await.into_keys().max();
+    let milestone = async || sizes_in(bucket, &keys::milestones(writer), 0).await.into_keys().max();
     loop {
         let from = milestone().await;
-        let sizes = sizes_in(bucket, &keys::log(writer), None).await;
+        let sizes = sizes_in(bucket, &keys::log(writer), from.unwrap_or(0)).await;
         let end = last_batch(&sizes).unwrap_or(0).max(from.unwrap_or(0).saturating_add(MILESTONE_EVERY));
         // A seal in position 0 would hide the loss of a truncation point, and a writer that has stored anything is past it.
         let free = (from.unwrap_or(1)..end.saturating_add(4 * WINDOW)).filter(|it| !sizes.contains_key(it));
@@ -104,9 +103,9 @@ pub(super) async fn fence(bucket: &Bucket, writer: IncarnationId) {
     }
 }
 
-/// The size of each numbered object in a folder.
-async fn sizes_in(bucket: &Bucket, folder: &str, after: Option<&str>) -> Map<u64, u64> {
-    let listed = bucket.list(folder, after).await;
+/// The size of each numbered object in a folder, `from` one number on.
+async fn sizes_in(bucket: &Bucket, folder: &str, from: u64) -> Map<u64, u64> {
+    let listed = bucket.list(folder, keys::before(folder, from).as_deref()).await;
     listed.iter().filter_map(|it| Some((keys::number_in(folder, &it.key)?, it.size))).collect()
 }
 

@@ -24,6 +24,7 @@ use super::{
 use crate::{
     keys,
     names::{Position, ShardId, TxnId, Version},
+    signpost,
     tuning::Tuning,
 };
 
@@ -104,13 +105,14 @@ impl Compactor {
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
         let (writer, mut avoided) = (self.log.writer(), Avoided::default());
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
-        let mut sweep_at = self.host.now() + SWEEP_EVERY;
+        // With where the log began at each of the last two sweeps.
+        let (mut sweep_at, mut swept) = (self.host.now() + SWEEP_EVERY, [Position(0); 2]);
         loop {
             tokio::select! {
                 biased;
                 () = self.host.sleep_until(sweep_at) => {
-                    self.sweep(&point).await;
-                    sweep_at = self.host.now() + SWEEP_EVERY;
+                    self.sweep(&point, swept[0]).await;
+                    (sweep_at, swept) = (self.host.now() + SWEEP_EVERY, [swept[1], point.position]);
                     continue;
                 }
                 () = self.log.grown() => {}
@@ -173,15 +175,22 @@ impl Compactor {
                 garbage.push(keys::milestone(writer, old));
             }
             self.bucket.delete(garbage).await;
+            signpost::advance(&self.bucket, &keys::truncation_points(writer), point.number, next.number)
+                .await;
             point = next;
         }
     }
 
     /// Deletes the batches and segments that our newest `point` does not need. A repeated PUT can bring one back.
-    async fn sweep(&self, point: &TruncationPoint) {
+    /// Batches before `from` were deleted hours ago. Should one of those come back, it goes when the log is collected.
+    async fn sweep(&self, point: &TruncationPoint, from: Position) {
         let writer = self.log.writer();
-        let folders = Vec::from_iter(keys::segment_folders(writer).chain([keys::log(writer)]));
-        let listed = join_all(folders.iter().map(|folder| self.bucket.list(folder, None))).await;
+        let folders =
+            keys::segment_folders(writer).map(|folder| (folder, 0)).chain([(keys::log(writer), from.0)]);
+        let list = async |(folder, from): (String, u64)| {
+            self.bucket.list(&folder, keys::before(&folder, from).as_deref()).await
+        };
+        let listed = join_all(folders.map(list)).await;
         let is_garbage = |key: &String| match keys::parse(key) {
             Some(("log", _, position)) => position < point.position.0,
             Some((_, _, id)) => point.segments.iter().all(|name| name.id != id),

@@ -40,4 +40,4 @@ pub use gate::{Durability, Gate};
 pub use history::{Cut, Frontier, History, Rewound, Settlement, Ticket, Tip};
 pub use log::Log;
 pub(crate) use log::WINDOW;
-pub use truncation::{Holding, expect_snapshots};
+pub use truncation::{Holding, expect_snapshots, key_before_log};

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use bucket::{
-    Bucket,
+    Bucket, Listed,
     envelope::{self, Corrupt},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ use super::{
 use crate::{
     keys,
     names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
+    signpost,
     stored::{Stored, Terms},
 };
 
@@ -114,14 +115,19 @@ impl TruncationPoint {
     }
 }
 
-/// Reads the truncation point that currently counts for `writer`'s log.
-pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<TruncationPoint, Corrupt> {
+/// Reads the truncation point that currently counts for `writer`'s log. `known` is the number of one that we have lately read, or zero.
+pub(crate) async fn newest(
+    bucket: &Bucket,
+    writer: IncarnationId,
+    known: u64,
+) -> Result<TruncationPoint, Corrupt> {
     let folder = keys::truncation_points(writer);
-    let last_after = async |after: Option<&str>| {
-        bucket.list(&folder, after).await.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some())
-    };
+    let last_of =
+        |listed: Vec<Listed>| listed.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some());
+    let last_after = async |after: Option<&str>| last_of(bucket.list(&folder, after).await);
+    let from = if known > 0 { known } else { signpost::read(bucket, &folder).await };
     loop {
-        let Some(last) = last_after(None).await else {
+        let Some(last) = last_of(signpost::list_from(bucket, &folder, from, |_| true).await) else {
             return Ok(TruncationPoint::default());
         };
         let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
@@ -133,6 +139,11 @@ pub(crate) async fn newest(bucket: &Bucket, writer: IncarnationId) -> Result<Tru
             return Ok(point);
         }
     }
+}
+
+/// The key after which to list what is left of `writer`'s log.
+pub async fn key_before_log(bucket: &Bucket, writer: IncarnationId) -> Option<String> {
+    keys::before(&keys::log(writer), newest(bucket, writer, 0).await.ok()?.position.0)
 }
 
 /// For a `writer` that has published a snapshot in each of these epochs, and has no log. Its successors will now miss one

@@ -26,6 +26,7 @@ mod lineages;
 mod listings;
 mod locks;
 mod losses;
+mod markers;
 mod moments;
 mod panics;
 mod payments;
@@ -128,6 +129,9 @@ pub const STORIES: &[Story] = &stories![
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
     losses::the_bucket_loses_one_object in losses::prepare,
+    markers::every_node_restarts_among_delete_markers in markers::prepare,
+    markers::the_time_is_told_among_delete_markers in watched_trio,
+    markers::signposts_point_past_the_end in trio,
     strays::strangers_leave_keys_in_every_folder in trio,
     crowding::a_busy_nodes_link_is_cut_to_a_trickle in gray::alone_with_room_for_megabytes,
     crowding::a_node_joins_while_snapshots_are_late in crowding::loner_with_eager_snapshots,
@@ -373,7 +377,7 @@ fn trio(setup: &mut Setup) {
 }
 
 /// Default settings, and every database asked often enough to time its outages.
-fn watched_trio(setup: &mut Setup) {
+pub(crate) fn watched_trio(setup: &mut Setup) {
     trio(setup);
     (setup.shape.pause, setup.shape.probe_interval) = (millis(200), millis(150));
     (setup.pages, setup.cache_bytes) = (pages::Tuning::default(), 1 << 20);

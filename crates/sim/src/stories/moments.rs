@@ -351,7 +351,7 @@ pub async fn now_outlives_every_node(cluster: &Cluster) -> Step {
     cluster.commit_sql(0, &add(0, 1)).await?;
     cluster.reread(0, &moment, 0, 0).await?;
     cluster.now_at(0).await?;
-    let marks = || cluster.bucket.keys("nodes/time-");
+    let marks = || cluster.bucket.keys("nodes/-time-");
     check(cluster.until(secs(1), async || marks().len() == 1).await, || format!("{:?} are left", marks()))
 }
 
@@ -361,7 +361,7 @@ pub async fn a_node_joins_as_the_time_is_marked(cluster: &Cluster) -> Step {
     cluster.sleep(cluster.dice.up_to(secs(2))).await;
     cluster.set_isolated(0, true);
     cluster.set_ahead(0, LEAD);
-    let mark = cluster.traps.stall(Point::before(Verb::Put, "nodes/time-"));
+    let mark = cluster.traps.stall(Point::before(Verb::Put, "nodes/-time-"));
     let join = async {
         cluster.reach(&mark).await?;
         cluster.start(1);

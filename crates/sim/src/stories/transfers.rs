@@ -69,12 +69,8 @@ pub async fn two_snapshots_are_stuck(cluster: &Cluster) -> Step {
 }
 
 /// A megabyte a second, and fewer connections than a long log has pieces.
-const NARROW: Capacity = Capacity {
-    bandwidth: Some(1_000_000),
-    request_limit: None,
-    connection_limit: Some(100),
-    slow_sixth: None,
-};
+const NARROW: Capacity =
+    Capacity { bandwidth: Some(1_000_000), connection_limit: Some(100), ..Capacity::ABSENT };
 
 /// Plays `story` while eight clients rewrite rows of database 0, in writes that are small enough for the log.
 async fn amid_a_load(cluster: &Cluster, node: usize, story: impl Future<Output = Step>) -> Step {

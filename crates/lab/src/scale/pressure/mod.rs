@@ -78,6 +78,8 @@ async fn lift_limits(cluster: &Cluster) -> Result<()> {
         request_limit: Some(0),
         connection_limit: Some(0),
         slow_sixth: Some(0),
+        one_partition: Some(0),
+        ..Capacity::ABSENT
     };
     cluster.control()?.set_capacity(none).await
 }

@@ -1,0 +1,230 @@
+//! The month-end mix on the simulated clock: what each kind of transaction waits, and what its requests cost.
+//!
+//! Work takes no time here, so these are the waits of the protocol alone. A busy machine cannot disturb them, and a
+//! real cluster can only add to them.
+
+use std::{
+    cell::{Cell, RefCell},
+    fmt,
+    time::Duration,
+};
+
+use bucket::{DOLLARS_PER_GET, DOLLARS_PER_PUT_OR_LIST};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use host::Stream;
+use lab::{
+    bucket::Capacity,
+    client::{Answer, Connection},
+};
+use stores::Latency;
+
+use crate::{Census, Cluster, Executor, Setup, Verb, millis, secs, stories::watched_trio};
+
+const KINDS: [&str; 3] = ["read", "write", "payment"];
+const ZIPF: f64 = 0.8;
+const WARM_UP: Duration = secs(3);
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Forecast {
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Transactions a second: half reads, 40% writes and 10% payments
+    #[arg(long, default_value_t = 200)]
+    rate: u32,
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(2..))]
+    merchants: u32,
+    /// Simulated seconds to measure
+    #[arg(long, default_value_t = 20)]
+    seconds: u64,
+    /// Of the bucket: milliseconds, or s3-fast, s3, s3-slow or long-tail
+    #[arg(long, default_value = "20-80ms")]
+    latency: Latency,
+    /// The mean time that a message takes from one machine to another
+    #[arg(long, default_value_t = 100)]
+    hop_micros: u64,
+    #[command(flatten)]
+    capacity: Capacity,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+pub struct Figures {
+    /// Of reads, writes and payments, each in order.
+    waits: [Vec<Duration>; 3],
+    refused: usize,
+    requests: Census,
+    uploaded_bytes: usize,
+    time: Duration,
+}
+
+impl Figures {
+    /// The wait within which this `share` of reads, of writes and of payments was answered.
+    pub fn waits(&self, share: f64) -> [Duration; 3] {
+        self.waits
+            .each_ref()
+            .map(|it| it.get((it.len() as f64 * share) as usize).copied().unwrap_or_default())
+    }
+
+    pub fn dollars_an_hour(&self) -> f64 {
+        let price = |verb| match verb {
+            Verb::Get => DOLLARS_PER_GET,
+            Verb::Delete => 0.0,
+            _ => DOLLARS_PER_PUT_OR_LIST,
+        };
+        let dollars: f64 = self.requests.iter().map(|(&(verb, _), &count)| price(verb) * count as f64).sum();
+        dollars * 3600.0 / self.time.as_secs_f64()
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (seconds, dollars) = (self.time.as_secs_f64(), self.dollars_an_hour());
+        for (index, kind) in KINDS.into_iter().enumerate() {
+            let [median, p99, p999] = [0.5, 0.99, 0.999].map(|share| self.waits(share)[index].as_millis());
+            write!(f, "{kind} {median}/{p99}/{p999}, ")?;
+        }
+        writeln!(f, "in ms at p50/p99/p99.9. {} tries were refused", self.refused)?;
+        for ((verb, kind), count) in self.requests.iter().filter(|(_, count)| **count as f64 >= seconds) {
+            write!(f, "{verb:?} {} {:.0}, ", kind.trim_matches('/'), *count as f64 / seconds)?;
+        }
+        writeln!(f, "and {:.2} MB uploaded, in each second", self.uploaded_bytes as f64 / 1e6 / seconds)?;
+        write!(f, "${dollars:.2} an hour, or ${:.0} a month", dollars * 730.0)
+    }
+}
+
+impl Forecast {
+    /// Fails if a transaction does, or if the books do not balance at the end.
+    pub fn run(&self) -> Result<Figures, String> {
+        let executor = Executor::new(self.seed);
+        let mut setup = Setup::draw(&executor.dice);
+        watched_trio(&mut setup);
+        (setup.running, setup.shape.nodes) = (self.nodes, self.nodes);
+        (setup.bucket_latency, setup.network_latency) =
+            (self.latency, Duration::from_micros(2 * self.hop_micros));
+        (setup.cache_bytes, setup.memory_bytes) = (256 << 20, 4 << 30);
+        executor.make_work_free();
+        let cluster = Cluster::new(&executor, setup);
+        let figures = executor.block_on(self.measure(&cluster));
+        let panic = executor.first_panic();
+        executor.clear();
+        panic.map_or(figures.unwrap_or(Err("the run never ends".into())), Err)
+    }
+
+    async fn measure(&self, cluster: &Cluster) -> Result<Figures, String> {
+        join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        let clients = &Clients::new(cluster, self.merchants);
+        let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
+        merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;
+        cluster.bucket.link.resize(self.capacity);
+
+        let (world, time, waits) = (&cluster.world, secs(self.seconds), &RefCell::<[Vec<_>; 3]>::default());
+        let from = world.now() + WARM_UP;
+        let arrivals = stream::unfold(world.now(), async |last| {
+            let due = last + secs(1).mul_f64(-(1.0 - clients.fraction()).ln()) / self.rate;
+            world.sleep_until(due).await;
+            (due < from + time).then_some((Ok(due), due))
+        });
+        let load = arrivals.try_for_each_concurrent(None, async |due| {
+            let kind = clients.transact().await?;
+            waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
+            Ok::<_, String>(())
+        });
+        let totals_at = async |moment| {
+            world.sleep_until(moment).await;
+            (cluster.bucket.census(), cluster.bucket.bytes_written(), clients.refused.get())
+        };
+        let (load, before, after) = futures::join!(load, totals_at(from), totals_at(from + time));
+        load?;
+        merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.audit(merchant)).await?;
+
+        let (mut waits, mut requests) = (waits.take(), after.0);
+        waits.iter_mut().for_each(|waits| waits.sort_unstable());
+        requests.iter_mut().for_each(|(kind, count)| *count -= before.0.get(kind).unwrap_or(&0));
+        Ok(Figures { waits, refused: after.2 - before.2, requests, uploaded_bytes: after.1 - before.1, time })
+    }
+}
+
+struct Clients<'a> {
+    cluster: &'a Cluster,
+    idle: RefCell<Vec<Vec<Client>>>,
+    /// The sum of the merchants' weights, up to each.
+    weights: Vec<f64>,
+    /// What each merchant should have.
+    cents: RefCell<Vec<i64>>,
+    refused: Cell<usize>,
+}
+
+type Client = Connection<Box<dyn Stream>>;
+
+impl<'a> Clients<'a> {
+    fn new(cluster: &'a Cluster, merchants: u32) -> Self {
+        let weights = Vec::from_iter((1..=merchants).scan(0.0, |sum, rank| {
+            *sum += f64::from(rank).powf(-ZIPF);
+            Some(*sum)
+        }));
+        let (idle, cents) = (Vec::from_iter(cluster.machines().map(|_| Vec::new())), vec![0; weights.len()]);
+        Self { cluster, idle: idle.into(), weights, cents: cents.into(), refused: Cell::new(0) }
+    }
+
+    fn fraction(&self) -> f64 {
+        (self.cluster.dice.bits() >> 11) as f64 / (1_u64 << 53) as f64
+    }
+
+    fn merchant(&self) -> usize {
+        let draw = self.fraction() * self.weights[self.weights.len() - 1];
+        self.weights.partition_point(|&sum| sum < draw)
+    }
+
+    /// Through any node, until it is not refused.
+    async fn send(&self, sql: &str) -> Result<Vec<Answer>, String> {
+        loop {
+            let node = self.cluster.dice.within(self.cluster.machines());
+            let idle = self.idle.borrow_mut()[node].pop();
+            let mut client = match idle {
+                Some(client) => client,
+                None => self.cluster.log_in(node).await.map_err(|failure| failure.to_string())?,
+            };
+            let answers = client.query(sql).await;
+            self.idle.borrow_mut()[node].push(client);
+            match answers {
+                Err(failure) if failure.code() == Some("40001") => self.refused.update(|count| count + 1),
+                answers => return answers.map_err(|failure| format!("{sql}: {failure}")),
+            }
+            self.cluster.sleep(self.cluster.dice.up_to(millis(20))).await;
+        }
+    }
+
+    async fn create(&self, merchant: usize) -> Result<(), String> {
+        let table = format!("CREATE TABLE m{merchant}.books AS SELECT 0::bigint AS cents, ''::text AS note");
+        self.send(&format!("CREATE DATABASE m{merchant}; {table}")).await.map(drop)
+    }
+
+    async fn balance(&self, merchant: usize) -> Result<Option<i64>, String> {
+        let answers = self.send(&format!("SELECT cents FROM m{merchant}.books")).await?;
+        Ok(answers[0].rows.first().and_then(|row| row.integer(0)))
+    }
+
+    /// Returns the index of its kind.
+    async fn transact(&self) -> Result<usize, String> {
+        let merchant = self.merchant();
+        let mut others = std::iter::repeat_with(|| self.merchant()).filter(|&other| other != merchant);
+        let legs = match self.cluster.dice.within(0..10) {
+            0..5 => return self.balance(merchant).await.map(|_| 0),
+            5..9 => vec![(merchant, 7)],
+            _ => vec![(merchant, -5), (others.next().expect("there are two at least"), 5)],
+        };
+        // The note gives each entry about the size of an invoice's.
+        let update = |(merchant, cents): &(usize, i64)| {
+            let note = String::from_iter((0..12).map(|_| format!("{:016x}", self.cluster.dice.bits())));
+            format!("UPDATE m{merchant}.books SET cents = cents + {cents}, note = '{note}';")
+        };
+        self.send(&String::from_iter(legs.iter().map(update))).await?;
+        legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant] += cents);
+        Ok(legs.len())
+    }
+
+    async fn audit(&self, merchant: usize) -> Result<(), String> {
+        let (found, expected) = (self.balance(merchant).await?, Some(self.cents.borrow()[merchant]));
+        (found == expected).then_some(()).ok_or_else(|| format!("m{merchant} has {found:?} of {expected:?}"))
+    }
+}
