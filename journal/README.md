@@ -295,17 +295,20 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
+| sessions | [An error followed ParseComplete and BindComplete](bug-error-followed-bind-complete.md) | fixed |
 | sessions | [An advisory lock stayed with a session that could never release it](bug-lock-is-held-for-ever.md) | fixed |
 | sessions | [An advisory lock was taken from a session on a node that had just joined](bug-lock-is-taken-from-a-new-node.md) | fixed |
 | sessions | [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md) | fixed |
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
+| sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
+| security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
@@ -323,6 +326,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
+| operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |

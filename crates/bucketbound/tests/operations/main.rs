@@ -6,6 +6,7 @@ mod building;
 #[path = "../common/mod.rs"]
 mod common;
 mod copies;
+mod deploying;
 mod door;
 mod export;
 mod history;
@@ -13,6 +14,7 @@ mod limits;
 mod loading;
 mod membership;
 mod memory;
+mod minio;
 mod observing;
 mod reused_names;
 mod strangers;
