@@ -8,7 +8,7 @@ const MAGIC: [u8; 3] = *b"BKB";
 /// Raised whenever a stored format changes. A node refuses any that it does not [know](is_known).
 pub const FORMAT: u8 = 12;
 /// Earlier formats lack only the last fields of some values. We read those as zero, or empty.
-const OLDEST_FORMAT: u8 = 9;
+pub const OLDEST_FORMAT: u8 = 9;
 /// Enough for those fields.
 const PADDING: [u8; 8] = [0; 8];
 /// The magic, the format, and the checksum of all that follows.

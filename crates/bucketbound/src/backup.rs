@@ -8,6 +8,7 @@ use serde_json::json;
 use values::Zone;
 
 use crate::{
+    aws::Elsewhere,
     location::{Location, visitor},
     progress,
 };
@@ -26,17 +27,19 @@ pub struct Args {
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { location, to, concurrency, json } = args;
+    let Args { location, to, concurrency, json, elsewhere } = args;
     let host = Host::real();
     let from = location.open_cluster(&host).await?.for_class(Class::Bulk);
     let visitor = visitor(&host, &from).await?;
     // For a copy of a bucket, the original's nodes would say what the original holds.
     visitor.serving().await.ok_or(BackupError::NoNodes)?;
     let source = Source::new(&host, &from, visitor);
-    let target = open_target(&host, &location.beside(&to), &ClusterKey::read(&from).await?).await;
+    let target = open_target(&host, &location.beside(&to, elsewhere), &ClusterKey::read(&from).await?).await;
     let target = target.with_context(|| format!("refusing {to}"))?;
 
     let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());

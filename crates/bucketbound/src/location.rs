@@ -8,12 +8,14 @@ use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 use stores::{S3Store, Striped};
 
+use crate::aws::{Elsewhere, Variables};
+
 /// A bucket is asked until it answers, but a person is waiting.
 const PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Location {
-    /// The cluster's place in the bucket. Endpoint and credentials come from the AWS_* variables
+    /// The cluster's place in the bucket. Endpoint and credentials come from the AWS_* variables or the AWS profile
     #[arg(long, env = "BUCKETBOUND_BUCKET", value_name = "s3://NAME/PREFIX")]
     bucket: String,
     /// Several local buckets that share the keys, for clusters that outgrow one. The same list for all, for ever
@@ -22,18 +24,24 @@ pub struct Location {
     /// The most requests to have in flight, each on a connection. Fewer are used while the bucket is slow
     #[arg(long, env = "BUCKETBOUND_BUCKET_CONNECTIONS", default_value_t = 4096, value_name = "N")]
     bucket_connections: usize,
+    #[arg(skip)]
+    elsewhere: Elsewhere,
 }
 
 impl Location {
-    /// Another place that the same variables reach.
-    pub fn beside(&self, bucket: &str) -> Self {
-        Self { bucket: bucket.into(), bucket_servers: self.bucket_servers.clone(), ..*self }
+    /// Another place, which is reached in the same way except as `elsewhere` says.
+    pub fn beside(&self, bucket: &str, elsewhere: Elsewhere) -> Self {
+        let bucket_servers =
+            if elsewhere.to_endpoint.is_some() { vec![] } else { self.bucket_servers.clone() };
+        Self { bucket: bucket.into(), bucket_servers, elsewhere, ..*self }
     }
 
     fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {
+        let variables = Variables::from_environment()?.elsewhere(self.elsewhere.clone())?;
+        let open = |variables: Variables| S3Store::with_variables(&self.bucket, variables.0);
         let servers = match &self.bucket_servers[..] {
-            [] => S3Store::open(&self.bucket).map(|store| vec![store]),
-            endpoints => endpoints.iter().map(|endpoint| S3Store::open_at(&self.bucket, endpoint)).collect(),
+            [] => open(variables).map(|store| vec![store]),
+            endpoints => endpoints.iter().map(|endpoint| open(variables.clone().at(endpoint))).collect(),
         };
         Ok(Arc::new(Striped::new(servers.map_err(anyhow::Error::msg)?)))
     }

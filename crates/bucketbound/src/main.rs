@@ -6,9 +6,11 @@
 
 mod allocator;
 mod audit;
+mod aws;
 mod backup;
 #[cfg(feature = "lab")]
 mod bench;
+mod certificate;
 mod client;
 #[cfg(feature = "lab")]
 mod demo;
@@ -26,13 +28,22 @@ mod query;
 mod status;
 mod verify;
 
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::LazyLock};
 
+use bucket::envelope::{FORMAT, OLDEST_FORMAT};
 use clap::{Parser, Subcommand};
+
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (version, commit, peers) =
+        (env!("CARGO_PKG_VERSION"), env!("BUCKETBOUND_COMMIT"), ::node::PEER_FORMAT);
+    format!(
+        "{version}\ncommit: {commit}\nstored format: {FORMAT} (opens {OLDEST_FORMAT} to {FORMAT})\npeer format: {peers}"
+    )
+});
 
 /// A distributed SQL database whose only durable store is one S3 bucket.
 #[derive(Parser)]
-#[command(name = "bucketbound", version)]
+#[command(name = "bucketbound", version = VERSION.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -14,7 +14,7 @@ use node::{ClusterKey, Config, Node, NodeId, SecureNetwork, Target, Tuning, unti
 use protocol::keys;
 use tokio::net::TcpListener;
 
-use crate::{allocator, audit::Keeper, http, location::Location, process::stop_signal};
+use crate::{allocator, audit::Keeper, certificate, http, location::Location, process::stop_signal};
 
 /// A killed process keeps its ports until the kernel has freed its memory, which can take seconds.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
@@ -54,12 +54,8 @@ pub struct Args {
     /// The administrator's password
     #[arg(long, env = "BUCKETBOUND_PASSWORD", hide_env_values = true)]
     password: Option<String>,
-    /// A PEM certificate chain to show clients, who must then use TLS
-    #[arg(long, env = "BUCKETBOUND_TLS_CERT", value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// The certificate's private key, as PEM
-    #[arg(long, env = "BUCKETBOUND_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    certificate: certificate::Files,
     /// Clients beyond this many are refused [default: 8192 for each GiB of --memory, from 1024 to 20000, if the
     /// limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_MAX_CONNECTIONS", value_name = "N")]
@@ -100,7 +96,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     monitored.get_or_init(|| node.clone());
     tokio::select! {
-        () = accept(&node, &clients) => {}
+        () = server::accept(&node, &clients) => {}
         () = stop => {}
     }
     tracing::info!("shutting down");
@@ -112,7 +108,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     let (host, tuning) = (args.host(), args.tuning());
     let password = args.password.filter(|password| !password.is_empty());
-    let tls = args.tls_cert.zip(args.tls_key).map(|(chain, key)| read_tls(&chain, &key)).transpose()?;
+    let tls = args.certificate.follow()?;
     let address = tokio::net::lookup_host(&args.listen).await.ok().and_then(|mut found| found.next());
     let address = address.with_context(|| format!("--listen {} is not an address", args.listen))?;
     ensure!(
@@ -148,7 +144,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
         tuning,
     };
     let network = Arc::new(SecureNetwork::new(&host, peers, &key));
-    let node = Node::start(host, bucket, network, config).await;
+    let node = server::start(host, bucket, network, config).await;
     let clients = socket.listen(4096).with_context(|| format!("cannot listen on {address}"))?;
     tracing::info!(address = %clients.local_addr()?, "accepting clients");
     Ok((node, clients))
@@ -259,25 +255,4 @@ async fn refuse_a_lost_key(host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
         );
     }
     Ok(())
-}
-
-fn read_tls(chain: &Path, key: &Path) -> anyhow::Result<front::Tls> {
-    let read = |path: &Path| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-    let tls = front::Tls::from_pem(&read(chain)?, &read(key)?).map_err(anyhow::Error::from_boxed);
-    tls.context("--tls-cert and --tls-key are not a certificate and its key")
-}
-
-async fn accept(node: &Arc<Node>, clients: &TcpListener) {
-    loop {
-        match clients.accept().await {
-            Ok((stream, address)) => {
-                let _ = host::set_options(&stream);
-                node.welcome(stream, address).await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept clients");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
 }

@@ -14,6 +14,7 @@ use crate::{
     roles::{ADMINISTRATOR, Access},
     scram::Verifier,
     settings::{READS, Settings},
+    tls::Certificate,
     wire::{Fields, Replies},
 };
 
@@ -41,9 +42,9 @@ pub async fn admit<'a, 'l>(
     link: Link<'l>,
     backend: &mut impl Backend,
 ) -> Option<(Link<'l>, Client<'a>)> {
-    let (mut link, encrypted, message) = arrival.while_welcome(negotiate(front, link)).await??;
+    let (mut link, shown, message) = arrival.while_welcome(negotiate(front, link)).await??;
     let client = match message {
-        Ok(message) => log_in(front, arrival, &mut link, encrypted, Fields(&message), backend).await,
+        Ok(message) => log_in(front, arrival, &mut link, shown.as_deref(), Fields(&message), backend).await,
         Err(closed) => Err(closed),
     };
     match client {
@@ -55,23 +56,23 @@ pub async fn admit<'a, 'l>(
     }
 }
 
-/// Answers requests for encryption, up to the first message of another kind.
+/// Answers requests for encryption, up to the first message of another kind. Also says which certificate was shown.
 async fn negotiate<'l>(
     front: &Front,
     mut link: Link<'l>,
-) -> Option<(Link<'l>, bool, Result<Vec<u8>, Closed>)> {
-    let mut encrypted = false;
+) -> Option<(Link<'l>, Option<Arc<Certificate>>, Result<Vec<u8>, Closed>)> {
+    let mut shown = None;
     loop {
         let message = link.startup_message(None).await;
         let code = message.as_ref().ok().and_then(|message| Fields(message).integer().ok());
         match (code, &front.tls) {
-            (Some(TLS_REQUEST), Some(tls)) if !encrypted => {
+            (Some(TLS_REQUEST), Some(tls)) if shown.is_none() => {
+                let certificate = shown.insert(tls.current());
                 link.send(&mut Replies::raw(b"S")).await.ok()?;
-                link = Link::new(Box::new(tls.acceptor.accept(link.into_stream()).await.ok()?));
-                encrypted = true;
+                link = Link::new(Box::new(certificate.acceptor.accept(link.into_stream()).await.ok()?));
             }
             (Some(TLS_REQUEST | GSS_REQUEST), _) => link.send(&mut Replies::raw(b"N")).await.ok()?,
-            _ => return Some((link, encrypted, message)),
+            _ => return Some((link, shown, message)),
         }
     }
 }
@@ -80,7 +81,7 @@ async fn log_in<'a>(
     front: &'a Front,
     arrival: Arrival,
     link: &mut Link<'_>,
-    encrypted: bool,
+    shown: Option<&Certificate>,
     mut message: Fields<'_>,
     backend: &mut impl Backend,
 ) -> Result<Client<'a>, Closed> {
@@ -94,11 +95,11 @@ async fn log_in<'a>(
     }
     let (startup, address) = (Startup::read(message)?, arrival.address);
     let client = async {
-        if front.tls.is_some() && !encrypted {
+        if front.tls.is_some() && shown.is_none() {
             return refuse(SqlState::INVALID_AUTHORIZATION, "this node accepts only connections with TLS");
         }
         front.registry.check_open()?;
-        let (access, replies) = authenticate(front, &arrival, link, version, &startup).await?;
+        let (access, replies) = authenticate(front, &arrival, link, shown, version, &startup).await?;
         let client = seat(front, arrival, access, &startup, backend).await?;
         Ok(Client { replies, ..client })
     };
@@ -116,6 +117,7 @@ async fn authenticate<'a>(
     front: &'a Front,
     arrival: &Arrival,
     link: &mut Link<'_>,
+    shown: Option<&Certificate>,
     version: u32,
     startup: &Startup<'_>,
 ) -> Result<(Access<'a>, Replies), Closed> {
@@ -136,7 +138,7 @@ async fn authenticate<'a>(
         let verifier =
             if user == ADMINISTRATOR { front.administrator.clone() } else { role.verifier.clone().or(decoy) };
         let Some(verifier) = verifier else { return Ok((role, None)) };
-        let scram = front.tls.as_ref().map_or_else(ScramServerAuth::new, |tls| tls.scram.clone());
+        let scram = shown.map_or_else(ScramServerAuth::new, |certificate| certificate.scram.clone());
         match verifier.challenge(&scram, link, user).await {
             // Clients such as psql hang up here to ask their user for the password.
             Err(Closed::Quietly) => Err(Closed::Quietly),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pgwire::{
     api::auth::sasl::scram::ScramServerAuth,
     tokio::{
@@ -14,11 +15,14 @@ use pgwire::{
     },
 };
 
+/// Its clones share one certificate, which can be replaced.
 #[derive(Clone)]
-pub struct Tls {
-    pub(crate) acceptor: TlsAcceptor,
+pub struct Tls(Arc<Mutex<Arc<Certificate>>>);
+
+pub(crate) struct Certificate {
+    pub acceptor: TlsAcceptor,
     /// Offers to bind the login to this certificate, where its signature algorithm allows that.
-    pub(crate) scram: ScramServerAuth,
+    pub scram: ScramServerAuth,
 }
 
 impl Tls {
@@ -33,6 +37,15 @@ impl Tls {
         if let Err(error) = scram.configure_certificate(chain) {
             tracing::warn!(%error, "logins cannot be bound to this certificate");
         }
-        Ok(Self { acceptor: Arc::new(config).into(), scram })
+        Ok(Self(Arc::new(Mutex::new(Arc::new(Certificate { acceptor: Arc::new(config).into(), scram })))))
+    }
+
+    /// Connections that have begun keep the old one.
+    pub fn replace_with(&self, renewed: &Self) {
+        *self.0.lock() = renewed.current();
+    }
+
+    pub(crate) fn current(&self) -> Arc<Certificate> {
+        self.0.lock().clone()
     }
 }

@@ -48,6 +48,7 @@ pub use config::{Config, Tuning};
 pub use gateway::client::Client;
 pub use protocol::NodeId;
 pub use rpc::{
+    channel::PEER_FORMAT,
     secure::{ClusterKey, SecureNetwork},
     status::{Doubt, NodeStatus, ShardStatus},
 };

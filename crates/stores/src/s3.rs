@@ -33,18 +33,7 @@ pub struct S3Store {
 }
 
 impl S3Store {
-    /// Opens `s3://NAME/PREFIX`, with endpoint and credentials from the `AWS_*` variables.
-    pub fn open(url: &str) -> Result<Self, String> {
-        Self::with_variables(url, environment())
-    }
-
-    /// As [`open`](Self::open), at another endpoint than the variables'.
-    pub fn open_at(url: &str, endpoint: &str) -> Result<Self, String> {
-        let others = environment().filter(|(name, _)| !name.starts_with("AWS_ENDPOINT"));
-        Self::with_variables(url, others.chain([("AWS_ENDPOINT_URL".into(), endpoint.into())]))
-    }
-
-    /// As [`open`](Self::open), with these variables in place of the environment's.
+    /// Opens `s3://NAME/PREFIX`, with endpoint and credentials from these `AWS_*` variables.
     pub fn with_variables(
         url: &str,
         variables: impl IntoIterator<Item = (String, String)>,
@@ -78,11 +67,6 @@ impl S3Store {
     fn path(&self, key: &str) -> Result<Path, Fault> {
         Path::parse([&self.prefix, key].concat()).map_err(|error| Fault::Refused(error.to_string()))
     }
-}
-
-fn environment() -> impl Iterator<Item = (String, String)> {
-    let text = |word: std::ffi::OsString| word.to_string_lossy().into_owned();
-    std::env::vars_os().map(move |(name, value)| (text(name), text(value)))
 }
 
 /// Has the bucket verify every upload. TLS does not cover a proxy, a sidecar or their memory, and a bit that flips

@@ -3,6 +3,7 @@
 //! The drivers' tests are ignored unless asked for, because `./test` installs the drivers first.
 
 mod applications;
+mod certificates;
 mod drivers;
 mod dumps;
 mod security;
@@ -37,6 +38,12 @@ async fn attempt(command: &mut Command) -> Result<String, String> {
     if output.status.success() { Ok(printed) } else { Err(printed) }
 }
 
+async fn issue_certificate(dir: &Path) {
+    let request = "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -days 2 \
+                       -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1";
+    run(Command::new("openssl").args(request.split(' ')).current_dir(dir)).await;
+}
+
 /// Two nodes, and two merchants of which the payer has 10,000 cents.
 struct Platform {
     cluster: Cluster,
@@ -46,9 +53,7 @@ struct Platform {
 impl Platform {
     async fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let request = "req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem -days 2 \
-                       -subj /CN=localhost -addext subjectAltName=IP:127.0.0.1";
-        run(Command::new("openssl").args(request.split(' ')).current_dir(&dir)).await;
+        issue_certificate(dir.path()).await;
         let mut options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 2);
         for node in &mut options.nodes {
             node.env.insert("BUCKETBOUND_PASSWORD".into(), PASSWORD.into());

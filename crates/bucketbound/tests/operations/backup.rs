@@ -230,3 +230,24 @@ async fn any_number_of_databases_that_have_lost_objects_are_left_out() -> Result
     assert!(printed(&target, &["verify"]).await?.contains("Sound databases: 1."));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_goes_to_another_server_with_keys_of_its_own() -> Result<()> {
+    let (dir, far_dir) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let source = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let far = Cluster::start(without_latency(far_dir.path(), 0)).await?;
+    insist(&mut connect(&source, 0).await?, "CREATE TABLE t AS SELECT 1999 AS cents").await?;
+    // Neither server takes the other's keys.
+    let refused = Faults { error: 1.0, ..Faults::default() };
+    far.control()?.set_faults(Some("operator"), refused).await?;
+    source.control()?.set_faults(Some("far"), refused).await?;
+
+    let (to, endpoint) = (far.location(), far.control()?.url());
+    let backup =
+        format!("backup --to {to} --to-endpoint {endpoint} --to-access-key-id far --to-secret-access-key s");
+    printed(&source, &Vec::from_iter(backup.split(' '))).await?;
+    source.stop().await;
+    far.add_node(NodeOptions::default()).await?;
+    assert_eq!(ask(&mut connect(&far, 0).await?, "SELECT cents FROM t").await, "1999");
+    Ok(())
+}

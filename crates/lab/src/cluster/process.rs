@@ -149,6 +149,10 @@ impl Process {
         }
     }
 
+    pub fn hang_up(&self) {
+        self.signal(Signal::HUP);
+    }
+
     pub fn resume(&self) {
         self.signal(Signal::CONT);
     }

@@ -32,6 +32,7 @@ use super::{
 const PREAMBLE: [u8; 8] = *b"BKBPEER\x14";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
+pub const PEER_FORMAT: u8 = PREAMBLE[7];
 /// A buffer that has grown past this is not kept.
 const BUFFER: usize = 256 << 10;
 /// Less than any packet in the middle of a large frame.
