@@ -116,6 +116,10 @@ pub fn start() -> io::Result<()> {
 /// A broken invariant stops the node: that costs seconds, where guessing could cost a payment. Only a statement's
 /// own work is excepted, since all that it has made can be thrown away.
 fn on_panic(panic: &PanicHookInfo) {
+    // `println!` panics once its reader has gone, as after `| head`. A shell expects the status of SIGPIPE.
+    if panic.payload_as_str().is_some_and(|it| it.starts_with("failed printing to stdout: Broken pipe")) {
+        std::process::exit(141);
+    }
     let backtrace = Backtrace::capture();
     let is_captured = backtrace.status() == BacktraceStatus::Captured;
     let words = if is_captured { format!("{panic}\n{backtrace}") } else { panic.to_string() };

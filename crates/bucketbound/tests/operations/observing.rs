@@ -179,3 +179,15 @@ async fn idle_and_slow_connections_do_not_keep_a_monitor_waiting() -> Result<()>
     assert_eq!(timeout(5 * SECOND, get(port.address(), "/health")).await??.0, 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_report_whose_reader_has_gone_ends_quietly() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let mut status = std::process::Command::new(BINARY);
+    status.args(["status", "--bucket", &cluster.location()]).envs(cluster.variables("operator"));
+    let (_, unread) = std::io::pipe()?;
+    let ended = status.stdout(unread).output()?;
+    assert_eq!((ended.status.code(), &*String::from_utf8(ended.stderr)?), (Some(141), ""));
+    Ok(())
+}
