@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Allowance, Bookmark, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
     deletion::Owed,
+    envelope,
     flow::{self, Request, Scheduler, Verb},
     stall::Outstanding,
 };
@@ -107,7 +108,10 @@ impl Bucket {
     /// is only large, so say what a listing showed.
     pub async fn get_sized(&self, key: &str, expected_bytes: u64) -> Option<Bytes> {
         let request = self.request(Verb::Get, key, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
-        self.with_retries(key, request, || self.store.get(key, None)).await
+        let fetch = || self.with_retries(key, request, || self.store.get(key, None));
+        let found = fetch().await?;
+        // The damage may have been done on the way, and callers take it for the object's own.
+        if envelope::is_damaged(&found) { fetch().await } else { Some(found) }
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {

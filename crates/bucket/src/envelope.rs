@@ -67,6 +67,14 @@ pub fn is_intact(bytes: &[u8]) -> bool {
     bytes.len() >= HEADER && checksum(bytes[3], &bytes[HEADER..]) == bytes[4..HEADER]
 }
 
+/// Whether this begins as an envelope does, but for one byte at most, and yet is not a sound one.
+pub(crate) fn is_damaged(bytes: &[u8]) -> bool {
+    match bytes.iter().zip(&MAGIC).filter(|(found, expected)| found == expected).count() {
+        matched if matched == MAGIC.len() => !is_intact(bytes),
+        matched => matched == MAGIC.len() - 1,
+    }
+}
+
 /// `key` only names the object in an error.
 pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt> {
     let mut plain = inflate(key, bytes)?;

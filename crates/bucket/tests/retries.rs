@@ -35,6 +35,8 @@ enum Cue {
     Conflict,
     /// A create acts as a plain put.
     Overwrite,
+    /// A read arrives with a wrong bit in this byte.
+    Garble(usize),
 }
 
 struct Scripted {
@@ -57,7 +59,7 @@ impl Scripted {
                 Cue::Hang => pending().await,
                 Cue::Fail(fault) => return Err(fault),
                 Cue::LoseReply => return request.await.and(Err(Fault::Unknown("reset".into()))),
-                Cue::Answer | Cue::Conflict | Cue::Overwrite => {}
+                Cue::Answer | Cue::Conflict | Cue::Overwrite | Cue::Garble(_) => {}
             }
             request.await
         })
@@ -66,7 +68,10 @@ impl Scripted {
 
 impl Store for Scripted {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Reply<Option<Bytes>> {
-        self.act(self.cue(), self.store.get(key, range))
+        let (cue, read) = (self.cue(), self.store.get(key, range));
+        let Cue::Garble(wrong) = cue else { return self.act(cue, read) };
+        let garble = move |body: Bytes| (0..).zip(body).map(|(at, it)| it ^ u8::from(at == wrong)).collect();
+        Box::pin(async move { Ok(read.await?.map(garble)) })
     }
     fn put(&self, key: &str, body: Bytes) -> Reply<()> {
         self.act(self.cue(), self.store.put(key, body))
@@ -124,6 +129,17 @@ async fn a_create_recognises_its_own_lost_attempt_and_nobody_elses() {
     assert_eq!(bucket.create("key", BODY).await, Created::Ours);
     assert_eq!(bucket.counts().failed, 1);
     assert_eq!(bucket.create("key", "theirs".into()).await, Created::Taken(BODY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_is_damaged_on_its_way_to_us_is_read_again() {
+    let body = bucket::envelope::wrap("a payment");
+    for at in 0..body.len() {
+        let (_, bucket, store) =
+            scripted(move |number, _| if number == 0 { Cue::Garble(at) } else { Cue::Answer });
+        store.objects().insert("key".into(), body.clone());
+        assert_eq!(bucket.get("key").await, Some(body.clone()), "byte {at}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
