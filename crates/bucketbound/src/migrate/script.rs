@@ -6,6 +6,9 @@
 use anyhow::{Result, bail, ensure};
 use sql::scan::Scanner;
 
+/// Words that may stand beside Up or Down in a heading.
+const FILLERS: [&str; 6] = ["goose", "migrate", "migration", "name", "script", "section"];
+
 /// A line that speaks to a tool, and not to the database.
 enum Directive {
     Up,
@@ -14,6 +17,8 @@ enum Directive {
     PlainUp,
     /// A plain comment such as `-- Down`. Unless it answers a plain Up, it may only be prose.
     PlainDown,
+    /// A comment such as `-- Down: drop it again`, which may be prose wherever it stands.
+    DownWithProse,
     /// pg_dump's guard against psql's other commands, of which we run none.
     Restriction,
     Unsupported(&'static str),
@@ -40,7 +45,10 @@ pub fn forward_part(text: &str) -> Result<String> {
             Directive::PlainUp => (has_up, is_undoing) = (true, is_undoing && !has_up),
             Directive::Down => is_undoing = true,
             Directive::PlainDown if has_up => is_undoing = true,
-            Directive::PlainDown => doubt = doubt.or(Some((number, forward.len()))),
+            Directive::DownWithProse if statements_in(&forward) == Some(0) => {}
+            Directive::PlainDown | Directive::DownWithProse => {
+                doubt = doubt.or(Some((number, forward.len())))
+            }
             Directive::Restriction => {}
             Directive::Unsupported(advice) => bail!("line {number}: {:.60}: {advice}", line.trim()),
         }
@@ -76,12 +84,18 @@ fn directive(line: &str) -> Option<Directive> {
             _ => Directive::Unsupported("this is a command of psql's, and not SQL. Take it out"),
         });
     }
-    let comment = line.trim_start_matches(['#', ' ']).strip_prefix("--")?.to_ascii_lowercase();
+    let in_block = || line.strip_prefix("/*")?.strip_suffix("*/").filter(|it| !it.contains('/'));
+    let comment =
+        line.trim_start_matches(['#', ' ']).strip_prefix("--").or_else(in_block)?.to_ascii_lowercase();
     let words = Vec::from_iter(comment.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
     // goose and sql-migrate, dbmate, Play, and MyBatis.
     let is_marked = ["+", "migrate:", "!", "//"]
         .iter()
         .any(|it| comment.trim_start_matches(['-', ' ', '\t']).starts_with(it));
+    let says_only = |synonyms: &[&str]| {
+        let mut telling = words.iter().filter(|word| !FILLERS.contains(word)).peekable();
+        telling.peek().is_some() && telling.all(|word| synonyms.contains(word))
+    };
     Some(match words[..] {
         ["goose" | "migrate", "up", ..] | ["ups"] if is_marked => Directive::Up,
         ["goose" | "migrate", "down", ..] | ["downs" | "undo"] if is_marked => Directive::Down,
@@ -90,10 +104,15 @@ fn directive(line: &str) -> Option<Directive> {
         }
         // tern.
         ["create", "above", "drop", "below"] => Directive::Down,
-        ["up" | "upgrade"] | ["up", "migration"] | ["migrate" | "migration", "up"] => Directive::PlainUp,
-        ["down" | "downgrade" | "rollback" | "undo" | "revert"]
-        | ["down", "migration"]
-        | ["goose" | "migrate" | "migration", "down"] => Directive::PlainDown,
+        [_, "up"] if is_marked => Directive::PlainUp,
+        [_, "down"] if is_marked => Directive::PlainDown,
+        _ if says_only(&["up", "upgrade", "forward"]) => Directive::PlainUp,
+        _ if says_only(&["down", "downgrade", "rollback", "undo", "revert", "backward"]) => {
+            Directive::PlainDown
+        }
+        ["down", ..] if ["down:", "down (", "down - "].iter().any(|it| comment.contains(it)) => {
+            Directive::DownWithProse
+        }
         _ => return None,
     })
 }
@@ -110,6 +129,11 @@ mod tests {
             ("-- migrate:up transaction:false", "-- migrate:down transaction:false"),
             ("-- +migrate Up notransaction", "-- +migrate Down"),
             ("-- Up Migration", "-- Down Migration"),
+            ("-- +micrate Up", "-- +micrate Down"),
+            ("-- name: up", "-- name: down"),
+            ("/* up */", "/* down */"),
+            ("-- Up", "-- Down (rollback)"),
+            ("-- Forward migration", "-- Rollback migration"),
             ("---- UP ----", "---- DOWN ----"),
             ("# --- !Ups", "# --- !Downs"),
             ("", "-- //@UNDO"),
@@ -131,6 +155,8 @@ mod tests {
             "SELECT '\n-- +goose Down\n\\connect x\n'; SELECT 2",
             "SELECT $body$\n-- migrate:down\n$body$; SELECT 2",
             "/*\n-- +goose Down\n*/ SELECT 2",
+            "SELECT 1;\n-- Down payments (in cents):\nSELECT 2",
+            "SELECT 1;\n/* down: */ SELECT 2; /* to cents */",
             "-- migrate down payments to cents\nSELECT 1;\n-- Round down\nSELECT 2",
         ] {
             assert_eq!(forward_part(text)?, text);
@@ -143,6 +169,7 @@ mod tests {
     fn what_is_in_doubt_is_refused_by_its_line() {
         for (text, expected) in [
             ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "follows line 2 seems to undo"),
+            ("-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;", "follows line 3 seems to undo"),
             ("SELECT 1;\n-- Rollback:\nDROP TABLE t;", "follows line 2 seems to undo"),
             ("-- +goose Up\nSELECT 1;\n-- down\nSELECT 2;\n-- +goose Down", "follows line 3 seems to undo"),
             ("SELECT 1;\n\\connect m2\nSELECT 2", "line 2: \\connect m2: this is a command of psql's"),
