@@ -60,8 +60,10 @@ impl Variables {
     }
 
     /// As in AWS's own tools, a variable comes before the profile, and that before the machine's role.
-    fn with_profile(self) -> Result<Self> {
-        let name = self.0.get(PROFILE).filter(|name| !name.is_empty());
+    fn with_profile(mut self) -> Result<Self> {
+        // Compose files and CI pass on an unset variable as an empty one.
+        self.0.retain(|_, value| !value.is_empty());
+        let name = self.0.get(PROFILE);
         // Whoever gives keys and names no profile has said all that there is to say.
         if name.is_none() && self.has(IDENTITY) {
             return Ok(self);
@@ -107,8 +109,10 @@ impl Variables {
     /// A profile that is named must exist. The default one need not.
     fn profile(&self, named: Option<&str>, needs_identity: bool) -> Result<Self> {
         let name = named.unwrap_or("default");
-        let heading = if name == "default" { name.into() } else { format!("profile {name}") };
-        let config = self.section("AWS_CONFIG_FILE", "config", &heading)?;
+        let mut config = self.section("AWS_CONFIG_FILE", "config", &format!("profile {name}"))?;
+        if name == "default" && config.is_none() {
+            config = self.section("AWS_CONFIG_FILE", "config", name)?;
+        }
         let credentials = self.section("AWS_SHARED_CREDENTIALS_FILE", "credentials", name)?;
         ensure!(
             named.is_none() || config.is_some() || credentials.is_some(),
@@ -178,6 +182,10 @@ mod tests {
             ("", "ACCESS_KEY_ID=k0 REGION=r0 SECRET_ACCESS_KEY=s0 SESSION_TOKEN=t0"),
             ("ACCESS_KEY_ID=k SECRET_ACCESS_KEY=s", "ACCESS_KEY_ID=k SECRET_ACCESS_KEY=s"),
             ("PROFILE=default ACCESS_KEY_ID=k", "ACCESS_KEY_ID=k REGION=r0"),
+            (
+                "PROFILE=far SESSION_TOKEN=",
+                "ACCESS_KEY_ID=k1 ENDPOINT_URL=e1 REGION=r1 SECRET_ACCESS_KEY=s#1;=",
+            ),
             ("PROFILE=staff ACCESS_KEY_ID=k", "ACCESS_KEY_ID=k"),
             (
                 "PROFILE=far DEFAULT_REGION=r",
