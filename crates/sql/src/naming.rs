@@ -73,8 +73,8 @@ pub struct SessionNames {
     pub database: Arc<str>,
     /// On a connection to `postgres`: the search path, without the entries that name no database.
     pub path: Vec<String>,
-    /// Whether the role may write the database that the statement runs on.
-    pub may_write: bool,
+    /// What the role may do in the database that the statement runs on.
+    pub privileges: crate::Privileges,
     /// Every setting's name and value, if the statement reads any.
     pub settings: Vec<(String, String)>,
     /// If the statement calls `currval` or `lastval`.

@@ -10,7 +10,7 @@ pub use catalog::temporary::{OnCommit, PG_TEMP};
 use values::{Result, quote_identifier as quote};
 
 use crate::{
-    Arguments, Naming, Settings, Statement,
+    Arguments, Naming, Privileges, Settings, Statement,
     advisory::{self, Change},
     catalog::Catalog,
     sqlite::Connection,
@@ -39,6 +39,8 @@ pub fn clearings(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<
                 arguments: Arguments::default(),
                 settings: Some(Arc::new(Settings { temporary: Some(hold), ..Settings::default() })),
                 naming: Naming { sees_schemas: true, ..Naming::default() },
+                // The session that clears them away need not be one that could have made them.
+                privileges: Privileges::all(),
                 ..beside.clone()
             });
         };
@@ -69,7 +71,7 @@ mod tests {
 
     /// An earlier release let a session give its schema any name.
     #[test]
-    fn a_renamed_schema_is_dropped_by_its_exact_name() {
+    fn a_renamed_schema_is_dropped_by_its_exact_name_and_by_any_role() {
         let hold =
             Hold { lock: Lock { key: Key::Temporary, is_shared: true }, node: 1, process: 1, token: 1 };
         let mut catalog = Catalog::default();
@@ -80,9 +82,9 @@ mod tests {
             holder: Some(hold),
         });
         let change = Change { remove: vec![hold], ..Change::default() };
-        assert_eq!(
-            &*clearings(&catalog, &change, &change.statement())[0].template,
-            "DROP SCHEMA \"Public\" CASCADE"
-        );
+        let beside = Statement { privileges: Privileges::SELECT | Privileges::INSERT, ..change.statement() };
+        let clearing = &clearings(&catalog, &change, &beside)[0];
+        assert_eq!(&*clearing.template, "DROP SCHEMA \"Public\" CASCADE");
+        assert!(clearing.privileges.contains(Privileges::CREATE));
     }
 }

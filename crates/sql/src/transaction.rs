@@ -379,6 +379,9 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
         let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
         return Err(SqlError::new(SqlState::READ_ONLY_TRANSACTION, message).in_phase(Phase::Bind));
     }
+    if plan.writes && statement.ignores_foreign_keys() {
+        statement.privileges.require(crate::Privileges::CREATE, format_args!("writing as a replica"))?;
+    }
     if plan.writes && statement.read_only {
         return Err(read_only(plan.command));
     }

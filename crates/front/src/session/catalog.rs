@@ -138,7 +138,11 @@ impl<B: Backend> Session<'_, B> {
         }
         let reached = if database == self.own { Reached::ByConnection } else { Reached::ByQualifier };
         (statement.naming.reached, statement.naming.leads) = (reached, Leads::Elsewhere);
-        statement.naming.session.iter_mut().for_each(|session| session.may_write = self.may_write(&database));
+        statement
+            .naming
+            .session
+            .iter_mut()
+            .for_each(|session| session.privileges = self.access.privileges(&database));
         Ok(database)
     }
 

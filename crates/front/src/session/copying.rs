@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use host::Instant;
 use sql::{
-    Arguments, Column, DatabaseId, Formats, Piece,
+    Arguments, Column, DatabaseId, Formats, Piece, Privileges,
     scan::{Copy, Direction, Query},
 };
 use values::{Result, SqlError, fail};
@@ -77,6 +77,7 @@ impl<B: Backend> Session<'_, B> {
         if self.is_read_only() {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
+        self.access.privileges(&database).require(Privileges::INSERT, format_args!("COPY"))?;
         if *freezes && !self.block.fresh_starts.iter().any(|definition| copy.is_named_by(definition)) {
             return Err(SqlError::unsupported(
                 "COPY FREEZE into a table that was not just created or truncated in this transaction",
@@ -195,7 +196,7 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
-        statement.piece = piece;
+        (statement.piece, statement.privileges) = (piece, self.access.privileges(&copy.database));
         self.show_temporary(&copy.database, &mut statement);
         let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
         let routed = Routed { database, statement, terms };

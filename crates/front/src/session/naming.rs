@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use sql::{
-    Leads, Naming, PUBLIC, Reached, SessionNames, Statement,
-    scan::{Query, Right},
-};
+use sql::{Leads, Naming, PUBLIC, Reached, SessionNames, Statement, scan::Query};
 use values::{Result, SqlError, fail};
 
 use super::Session;
@@ -70,10 +67,6 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    pub(super) fn may_write(&self, database: &str) -> bool {
-        self.access.right(database) == Some(Right::Write)
-    }
-
     pub(super) fn naming(&self, query: &Query) -> Naming {
         let (settings, names) = (&self.settings.current, &query.names);
         let reached = match &names.qualifier {
@@ -96,7 +89,7 @@ impl<B: Backend> Session<'_, B> {
         let session = || SessionNames {
             database: self.own.clone(),
             path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
-            may_write: self.may_write(named.unwrap_or(first)),
+            privileges: self.access.privileges(named.unwrap_or(first)),
             settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
             drew: None,
             oids: Vec::new(),

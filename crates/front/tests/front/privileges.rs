@@ -1,5 +1,8 @@
 //! A role gets each privilege that was named, and no other.
 
+use std::pin::pin;
+
+use futures::SinkExt;
 use tokio_postgres::Client;
 
 use crate::{
@@ -29,6 +32,7 @@ const STATEMENTS: &[(&str, &[&str])] = &[
     ("CREATE TABLE u AS SELECT 1", &["CREATE"]),
     ("COMMENT ON TABLE t IS 'mine'", &["CREATE"]),
     ("ALTER SEQUENCE ids RESTART", &["CREATE"]),
+    ("SET session_replication_role = replica; DELETE FROM t", &["DELETE", "CREATE"]),
 ];
 
 async fn shop() -> (Server, Client) {
@@ -53,6 +57,21 @@ async fn check(server: &Server, administrator: &Client, role: &str, grants: &str
         );
         client.batch_execute("ROLLBACK").await.unwrap();
     }
+    for name in OPTIONAL {
+        let (kind, object) = if name == "CREATE" { ("schema", "public") } else { ("table", "t") };
+        let said = ask(&client, &format!("SELECT has_{kind}_privilege('{object}', '{name}')")).await;
+        assert_eq!(said, if held.contains(&name) { "t" } else { "f" }, "{grants}: {name}");
+    }
+    // This driver cannot go on after a COPY that is refused before its first row.
+    let loader = log_in(server, role, "x", "mine").await.unwrap();
+    let copied = async {
+        let mut sink = pin!(loader.copy_in("COPY t FROM STDIN").await?);
+        sink.send(&b"1\n"[..]).await?;
+        sink.finish().await
+    };
+    let copied = copied.await.map_err(|it| it.code().unwrap().code().to_owned());
+    assert_eq!(copied, if held.contains(&"INSERT") { Ok(1) } else { Err("42501".into()) }, "{grants}: COPY");
+    administrator.batch_execute("DELETE FROM mine.t").await.unwrap();
     client
 }
 

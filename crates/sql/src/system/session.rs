@@ -15,7 +15,7 @@ use super::{
     functions::{Builtin, define, id},
     row, table,
 };
-use crate::{Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Context, syntax};
+use crate::{Privileges, Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Context, syntax};
 
 /// The role that owns `public`.
 pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
@@ -262,7 +262,7 @@ fn is_dropped(column: &str) -> bool {
     column.starts_with("........pg.dropped.")
 }
 
-/// A role may read all of a database, or do anything in it.
+/// A role has the same privileges on all of a database.
 fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     const RIGHTS: [(&str, &str, &str); 7] = [
         ("table", "SELECT", "INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER"),
@@ -271,7 +271,7 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         ("database", "CONNECT", "CREATE TEMPORARY TEMP"),
         ("function", "EXECUTE", ""),
         ("type", "USAGE", ""),
-        // Whoever may write a database may do all that the owner of its objects could.
+        // Whoever may change a database's definitions may do all that the owner of its objects could.
         ("role", "", "MEMBER USAGE"),
     ];
     let (kind, role, object) = (arguments[0].text(), arguments[1].text(), id(&arguments[2..]));
@@ -285,13 +285,12 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     };
     let (_, reading, writing) =
         RIGHTS.iter().find(|(own, ..)| *own == kind).expect("the binder names one of these");
-    let may_write = match kind {
-        _ if role == ADMINISTRATOR => true,
-        "role" if object != ADMINISTRATOR => object == role,
-        _ => {
-            !is_system_table
-                && of_session(context)?.naming.session.as_ref().is_some_and(|session| session.may_write)
-        }
+    let held = match kind {
+        _ if role == ADMINISTRATOR => Privileges::all(),
+        "role" if object == role => Privileges::all(),
+        "role" if object != ADMINISTRATOR => Privileges::SELECT,
+        _ if is_system_table => Privileges::SELECT,
+        _ => of_session(context)?.naming.session.as_ref().map_or(Privileges::SELECT, |it| it.privileges),
     };
     let mut holds = false;
     for written in arguments[3].text().split(',') {
@@ -304,7 +303,11 @@ fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
         } else if !is_in(reading) && !is_in(writing) {
             fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{written}\"");
         }
-        holds |= (is_in(reading) || may_write) && (right == written || role == ADMINISTRATOR);
+        let enough = match (kind, right) {
+            ("sequence", "USAGE") => Privileges::INSERT | Privileges::UPDATE,
+            _ => Privileges::from_name(right).unwrap_or(Privileges::CREATE),
+        };
+        holds |= (is_in(reading) || held.intersects(enough)) && (right == written || role == ADMINISTRATOR);
     }
     Ok(exists.then_some(holds).datum())
 }

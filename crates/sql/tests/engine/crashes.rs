@@ -224,8 +224,14 @@ fn a_statement_counts_the_sequence_values_that_it_carries() {
     drew.learn(&attempt_on_a_path(&database, draws).answers[0]);
     let mut statement = crate::statements("SELECT lastval()", 0).unwrap().remove(0);
     let (database, path, settings) = Default::default();
-    let names =
-        sql::SessionNames { database, path, may_write: true, settings, drew: Some(drew), oids: Vec::new() };
+    let names = sql::SessionNames {
+        database,
+        path,
+        privileges: sql::Privileges::all(),
+        settings,
+        drew: Some(drew),
+        oids: Vec::new(),
+    };
     statement.naming.session = Some(names.into());
     assert!(statement.size_in_bytes() > 100 * 12);
 }
