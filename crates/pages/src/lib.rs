@@ -71,7 +71,7 @@ pub use staging::{Staging, is_staged};
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;
-pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, ReadFailure, Spill, heap};
+pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, Prepared, ReadFailure, Spill, Text, heap};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use pages::Text;
 use values::{Function, Type, Value};
 
 use crate::{
@@ -149,7 +150,7 @@ pub enum Step {
 /// A SQLite statement. Its k-th parameter is bound to the k-th slot.
 #[derive(Clone, Debug)]
 pub struct Sql {
-    pub text: String,
+    pub text: Text,
     pub slots: Vec<Slot>,
     /// Whether it calls a sequence function.
     pub draws: bool,
@@ -303,7 +304,7 @@ pub struct Upsert {
 pub struct Assignment {
     pub columns: Vec<usize>,
     /// Its parameters are the new values of `stored`, then the old row's locator.
-    pub sql: String,
+    pub sql: Text,
     /// `columns`, and `stale`.
     pub stored: Vec<usize>,
     /// The generated columns that read one of `columns`. The others stay as they are, even if they are set to DEFAULT.
@@ -333,10 +334,10 @@ pub struct Writer {
     /// The foreign keys that refer to it.
     pub children: Vec<Referrer>,
     /// Its parameters are the columns.
-    pub insert: String,
+    pub insert: Text,
     pub width: usize,
     /// Its parameters are the locator.
-    pub delete: String,
+    pub delete: Text,
     pub weight: crate::schema::Weight,
 }
 

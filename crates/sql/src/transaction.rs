@@ -112,7 +112,7 @@ impl<'a> Transaction<'a> {
             && self.schema.catalog.new_labels.is_empty();
         self.only_reads = !statements.iter().any(|it| it.may_write());
         if !one_read {
-            self.connection.execute("BEGIN", ())?;
+            self.connection.begin()?;
         }
         for (index, statement) in statements.iter().enumerate() {
             progress.inspect(|progress| progress.begin(statement.timeout));
@@ -147,7 +147,7 @@ impl<'a> Transaction<'a> {
             schema::store(self.connection, &self.schema.catalog, &self.caches.fingerprint_key)?;
         }
         if !one_read {
-            self.connection.execute("COMMIT", ())?;
+            self.connection.commit()?;
         }
         Ok(self.has_changed_locks || !self.schema.catalog.is_blank())
     }

@@ -9,12 +9,14 @@ mod compare;
 mod file;
 mod glue;
 pub mod heap;
+mod prepared;
 mod recent;
 mod scratch;
 mod spill;
 mod temporary;
 
 pub use file::MAX_WRITTEN_BYTES;
+pub use prepared::{Prepared, Text};
 use rusqlite::OpenFlags;
 pub use spill::Spill;
 
@@ -54,12 +56,14 @@ pub enum ReadFailure {
 /// root pages must change the fingerprint in the same transaction, or leave both fields zero, in
 /// which case the schema is loaded afresh for each image.
 pub struct Connection {
-    sqlite: rusqlite::Connection,
+    /// They point to `sqlite`, so they are dropped first, and it is boxed.
+    statements: prepared::Idle,
+    sqlite: Box<rusqlite::Connection>,
     /// Owned by `sqlite`.
     file: *mut File,
 }
 
-// SAFETY: the file is `Send`, is reached only through this connection, and moves with it.
+// SAFETY: the file is `Send`. It and the statements are reached only through this connection, and move with it.
 unsafe impl Send for Connection where File: Send {}
 
 impl Connection {
@@ -73,15 +77,25 @@ impl Connection {
         sqlite.execute_batch(SETTINGS)?;
         // ATTACH could name another VFS, and through it a real file.
         sqlite.set_limit(rusqlite::limits::Limit::SQLITE_LIMIT_ATTACHED, 0)?;
-        Ok(Self { file: glue::main_file(&sqlite), sqlite })
+        Ok(Self { file: glue::main_file(&sqlite), sqlite: sqlite.into(), statements: Default::default() })
     }
 
     pub fn sqlite(&self) -> &rusqlite::Connection {
         &self.sqlite
     }
 
+    pub fn prepare(&self, text: &Text) -> rusqlite::Result<Prepared<'_>> {
+        // SAFETY: see the fields. `configure` could replace the connection, and forgets the statements first.
+        unsafe { self.statements.take(&self.sqlite, text) }
+    }
+
+    pub fn forget_statements(&self) {
+        self.statements.clear();
+    }
+
     /// For installing hooks.
     pub fn configure<T>(&mut self, change: impl FnOnce(&mut rusqlite::Connection) -> T) -> T {
+        self.forget_statements();
         let changed = change(&mut self.sqlite);
         assert_eq!(
             glue::main_file(&self.sqlite),

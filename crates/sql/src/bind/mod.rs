@@ -204,7 +204,7 @@ pub fn finish(draft: &str) -> Sql {
         });
         write!(text, "?{number}{rest}").expect("a string takes any text");
     }
-    Sql { draws: text.contains(names::BUILTIN_VOLATILE), text, slots }
+    Sql { draws: text.contains(names::BUILTIN_VOLATILE), text: pages::Text::new(&text), slots }
 }
 
 pub struct Binder<'a> {

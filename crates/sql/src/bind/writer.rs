@@ -1,6 +1,7 @@
 //! What the catalog keeps as text, bound: defaults, checks and index keys. And from those, each
 //! table's [`Writer`].
 
+use pages::Text;
 use sqlparser::ast::Expr;
 use values::{Result, Type, Value};
 
@@ -128,10 +129,13 @@ impl Binder<'_> {
                 .into_iter()
                 .map(|(child, key)| self.referrer(table, child, key))
                 .collect::<Result<_>>()?,
-            insert: format!("INSERT INTO {name} VALUES ({})", join(table.columns.iter().map(|_| "?"), ", ")),
+            insert: Text::new(&format!(
+                "INSERT INTO {name} VALUES ({})",
+                join(table.columns.iter().map(|_| "?"), ", ")
+            )),
             width: table.columns.len(),
             weight: Default::default(),
-            delete: format!("DELETE FROM {name} WHERE {}", located(table)),
+            delete: Text::new(&format!("DELETE FROM {name} WHERE {}", located(table))),
         })
     }
 
@@ -262,7 +266,7 @@ pub fn assignment(table: &Table, columns: Vec<usize>) -> Assignment {
         columns.iter().chain(stale.iter().filter(|at| !columns.contains(at))).copied().collect();
     let set = join(stored.iter().map(|&position| format!("{} = ?", layout::column(table, position))), ", ");
     Assignment {
-        sql: format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table)),
+        sql: Text::new(&format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table))),
         columns,
         stored,
         stale,

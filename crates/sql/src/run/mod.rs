@@ -78,7 +78,7 @@ impl<'a> Runner<'a> {
         if sql.draws {
             Counters::load(self.connection, None)?;
         }
-        let mut statement = self.connection.prepare(&sql.text)?;
+        let mut statement = self.connection.prepared(&sql.text)?;
         for (at, &slot) in sql.slots.iter().enumerate() {
             may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)))
                 .map_err(failure)?;

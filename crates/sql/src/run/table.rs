@@ -153,8 +153,8 @@ impl<'a> Changer<'a> {
         }
     }
 
-    fn execute<'v>(&self, sql: &str, values: impl Iterator<Item = Bound<&'v Value>>) -> Result<()> {
-        let mut statement = self.runner.connection.prepare(sql)?;
+    fn execute<'v>(&self, sql: &pages::Text, values: impl Iterator<Item = Bound<&'v Value>>) -> Result<()> {
+        let mut statement = self.runner.connection.prepared(sql)?;
         for (at, value) in values.enumerate() {
             may_refuse(true, || statement.raw_bind_parameter(at + 1, value)).map_err(failure)?;
         }

@@ -9,10 +9,10 @@ pub mod savepoint;
 
 use std::sync::Arc;
 
-use pages::heap::may_refuse;
+use pages::{Prepared, Text, heap::may_refuse};
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{
-    CachedStatement, ErrorCode, ToSql,
+    ErrorCode, ToSql,
     config::DbConfig,
     limits::Limit,
     types::{Assign, ValueRef},
@@ -24,13 +24,13 @@ use context::Context;
 
 use crate::{limits, syntax};
 
-/// Prepared statements kept by one connection, at a few KiB each.
-const PREPARED_STATEMENTS: usize = 256;
 const MAX_VALUE_BYTES: i32 = 256 << 20;
 
 pub struct Connection {
     pub file: pages::Connection,
     context: Arc<Mutex<Context>>,
+    begin: Text,
+    commit: Text,
 }
 
 impl Connection {
@@ -38,7 +38,7 @@ impl Connection {
         let mut file = pages::Connection::open().map_err(failure)?;
         let context = Arc::default();
         file.configure(|sqlite| configure(sqlite, &context)).map_err(failure)?;
-        Ok(Self { file, context })
+        Ok(Self { file, context, begin: Text::new("BEGIN"), commit: Text::new("COMMIT") })
     }
 
     pub fn sqlite(&self) -> &rusqlite::Connection {
@@ -50,14 +50,31 @@ impl Connection {
         self.context.lock()
     }
 
-    pub fn prepare(&self, sql: &str) -> Result<CachedStatement<'_>> {
-        may_refuse(true, || self.sqlite().prepare_cached(sql)).map_err(failure)
+    /// For SQL that is not on every transaction's path.
+    pub fn prepare(&self, sql: &str) -> Result<Prepared<'_>> {
+        self.prepared(&Text::new(sql))
+    }
+
+    pub fn prepared(&self, text: &Text) -> Result<Prepared<'_>> {
+        may_refuse(true, || self.file.prepare(text)).map_err(failure)
     }
 
     /// Runs a statement that is worth keeping prepared.
     pub fn execute(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<()> {
-        let mut statement = self.prepare(sql)?;
+        self.run(&Text::new(sql), parameters)
+    }
+
+    pub fn run(&self, text: &Text, parameters: impl rusqlite::Params) -> Result<()> {
+        let mut statement = self.prepared(text)?;
         may_refuse(true, || statement.execute(parameters)).map(drop).map_err(failure)
+    }
+
+    pub fn begin(&self) -> Result<()> {
+        self.run(&self.begin, ())
+    }
+
+    pub fn commit(&self) -> Result<()> {
+        self.run(&self.commit, ())
     }
 
     pub fn execute_once(&self, sql: &str) -> Result<()> {
@@ -98,13 +115,12 @@ impl Connection {
 
     /// Makes it as good as new, for a file of any schema.
     pub fn forget_schema(&self) -> Result<()> {
-        self.sqlite().flush_prepared_statement_cache();
+        self.file.forget_statements();
         self.execute_once("PRAGMA writable_schema = RESET")
     }
 }
 
 pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
-    sqlite.set_prepared_statement_cache_capacity(PREPARED_STATEMENTS);
     sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     for option in [
         DbConfig::SQLITE_DBCONFIG_DQS_DML,

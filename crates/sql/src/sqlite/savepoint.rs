@@ -15,9 +15,9 @@ pub struct Mark(Image);
 impl Connection {
     pub fn mark(&self) -> Result<Mark> {
         self.stop_if_doomed()?;
-        self.execute("COMMIT", ())?;
+        self.commit()?;
         let image = self.file.image();
-        self.execute("BEGIN", ()).map(|()| Mark(image))
+        self.begin().map(|()| Mark(image))
     }
 
     /// Undoes the rows and SQLite's definitions, and forgets the error that led here. The caller restores the catalog, and
@@ -30,7 +30,7 @@ impl Connection {
             self.forget_schema()?;
         }
         self.context().error = None;
-        self.execute("BEGIN", ())
+        self.begin()
     }
 }
 
