@@ -251,6 +251,18 @@ pub struct Write {
     pub streams: bool,
     /// A DELETE that SQLite can do by itself, because nothing has to see its rows.
     pub at_once: Option<Sql>,
+    pub in_place: Option<InPlace>,
+}
+
+/// An UPDATE as one SQLite statement, which asks us for each row's new values as it comes to the row.
+pub struct InPlace {
+    pub sql: Sql,
+    /// The positions of the columns that it hands us. Nothing needs the others, which are taken for NULL.
+    pub inputs: Vec<usize>,
+    /// Over the old row, for the columns of the assignment.
+    pub values: Vec<Scalar>,
+    /// Finds all of the row at hand, for an error to show.
+    pub whole: Sql,
 }
 
 pub enum WriteKind {
@@ -328,6 +340,8 @@ pub struct Writer {
     pub early_checks: Vec<(String, Scalar)>,
     /// Whether a check or a generated column reads this table.
     pub reads_itself: bool,
+    /// Whether something must see each changed row whole. All of them then pass through `Changer::apply`.
+    pub is_watched: bool,
     pub uniques: Vec<Unique>,
     /// Its own foreign keys.
     pub parents: Vec<Link>,

@@ -15,6 +15,7 @@ mod constants;
 mod expression;
 mod from;
 mod function;
+mod in_place;
 mod inline;
 mod insert;
 mod joins;

@@ -10,7 +10,9 @@ use super::{
     Binder, Field, Place, STORED, Typed,
     clauses::{self, Call, Change, Clauses, Insert, Named},
     expression::{boolean, connect},
-    finish, join, refuse_statement,
+    finish,
+    in_place::Alone,
+    join, refuse_statement,
     scope::{Clause, Namespace, Scope},
     target::Target,
     volatile::unrepeatable,
@@ -158,7 +160,7 @@ impl<'a> Binder<'a> {
 
     fn write(&mut self, schema: &Schema, statement: &Statement) -> Result<Bound> {
         self.writes = true;
-        let mut at_once = None;
+        let (mut at_once, mut alone) = (None, None);
         let (command, target, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
                 let insert = Insert::of(insert)?;
@@ -171,7 +173,9 @@ impl<'a> Binder<'a> {
                 (Command::Merge, target, kind, None)
             }
             Statement::Update(update) => {
-                let rows = self.matching(Change::of_update(update)?)?;
+                let change = Change::of_update(update)?;
+                let (list, rows) = (change.assignments, self.matching(change)?);
+                alone = rows.alone.map(|alone| (alone, list));
                 let kind =
                     WriteKind::Update(rows.sql, rows.types, assignment(rows.target.table, rows.assigned));
                 (Command::Update, rows.target, kind, rows.returning)
@@ -180,7 +184,10 @@ impl<'a> Binder<'a> {
                 let rows = self.matching(Change::of_delete(delete)?)?;
                 let is_unseen = rows.returning.is_none()
                     && schema.writer(rows.target.table.id, self.path)?.children.is_empty();
-                at_once = rows.alone.filter(|_| is_unseen).map(|rows| finish(&format!("DELETE FROM {rows}")));
+                let name = layout::table(rows.target.table);
+                let delete =
+                    |Alone { source, filter, .. }| finish(&format!("DELETE FROM {name} AS {source}{filter}"));
+                at_once = rows.alone.filter(|_| is_unseen).map(delete);
                 (Command::Delete, rows.target, WriteKind::Delete(rows.sql, rows.types), rows.returning)
             }
             _ if let Some((table_name, columns, false)) = as_copy(statement) => {
@@ -218,11 +225,13 @@ impl<'a> Binder<'a> {
         let streams = matches!(kind, WriteKind::Insert(_, _))
             && !self.reads.contains(&table.id)
             && !writer.reads_itself;
-        Ok((
-            command,
-            Step::Write(Box::new(Write { table: writer, kind, returning, shown_by, streams, at_once })),
-            fields,
-        ))
+        let (at_once, alone) = if writer.is_watched { (None, None) } else { (at_once, alone) };
+        let mut write =
+            Box::new(Write { table: writer, kind, returning, shown_by, streams, at_once, in_place: None });
+        if let Some((alone, list)) = alone {
+            write.in_place = self.in_place(&write, &target, alone, list)?;
+        }
+        Ok((command, Step::Write(write), fields))
     }
 
     pub(super) fn returning(
@@ -453,7 +462,7 @@ impl<'a> Binder<'a> {
         let is_plain = others.is_empty() && !filter.contains("SELECT ") && !self.volatility.is_volatile();
         let types = inputs.iter().map(|input| input.ty).collect();
         Ok(Matching {
-            alone: is_plain.then(|| format!("{} AS {source}{filter}", layout::table(table))),
+            alone: is_plain.then_some(Alone { name, source, filter }),
             target: changed,
             sql: finish(&sql),
             types,
@@ -467,8 +476,7 @@ struct Matching<'a> {
     target: Target<'a>,
     sql: Sql,
     types: Vec<Type>,
-    /// The table and the WHERE, if that reads nothing but the row at hand.
-    alone: Option<String>,
+    alone: Option<Alone>,
     assigned: Vec<usize>,
     returning: Option<Vec<Field>>,
 }

@@ -123,6 +123,7 @@ impl Binder<'_> {
             checks,
             early_checks,
             reads_itself: self.reads.contains(&table.id),
+            is_watched: false,
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
             parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,
             children: children
@@ -169,7 +170,7 @@ impl Binder<'_> {
         Ok(connect(&conditions, "AND"))
     }
 
-    fn equal(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> Result<Typed> {
+    pub(super) fn equal(&mut self, left: Vec<Typed>, right: Vec<Typed>) -> Result<Typed> {
         // A key may refer to a column of another collation.
         let plain = |value| Typed { collation: None, ..value };
         let pairs = left.into_iter().zip(right).map(|(left, right)| self.operator(plain(left), "=", right));
@@ -243,12 +244,12 @@ pub fn is_one_family(one: Type, other: Type) -> bool {
     one == other || families.iter().any(|family| family.contains(&one) && family.contains(&other))
 }
 
-fn values(table: &Table, place: Place, positions: &[usize]) -> Vec<Typed> {
+pub(super) fn values(table: &Table, place: Place, positions: &[usize]) -> Vec<Typed> {
     positions.iter().map(|&position| place.value(table, position)).collect()
 }
 
 /// Whole rows.
-fn rows(table: &Table, condition: &Typed) -> Sql {
+pub(super) fn rows(table: &Table, condition: &Typed) -> Sql {
     let row =
         join((0..layout::row_types(table).len()).map(|position| STORED.value(table, position).sql), ", ");
     finish(&format!("SELECT {row} FROM {} t WHERE {}", layout::table(table), condition.sql))

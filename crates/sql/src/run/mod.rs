@@ -6,6 +6,7 @@
 mod construct;
 mod explain;
 mod foreign;
+mod in_place;
 mod scan;
 mod table;
 mod write;

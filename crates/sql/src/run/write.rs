@@ -62,6 +62,13 @@ impl Changer<'_> {
                     connection.file.note_deletion();
                 }
             }
+            Step::Write(write)
+                if let (Some(plan), WriteKind::Update(_, _, assignment), None) =
+                    (&write.in_place, &write.kind, &later)
+                    && self.statement.is_some_and(|statement| !statement.follows_unchecked_write) =>
+            {
+                count = self.update_in_place(write, plan, assignment, output)?;
+            }
             Step::Write(write) => {
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();

@@ -51,6 +51,8 @@ pub mod names {
     /// `(key, value)` shelves a row of that one value, and gives its handle. `(key)` gives it again, or NULL.
     pub const KEEP: &str = "pg_keep";
     pub const KEPT: &str = "pg_kept";
+    /// `(position, old values...)`, for an [UPDATE in place](crate::plan::InPlace).
+    pub const NEW_VALUE: &str = "pg_new_value";
 }
 
 /// Few, because a single one can be a comparison of megabytes.
@@ -71,6 +73,16 @@ impl Shared {
             rusqlite::Error::UserFunctionError("see the context".into())
         })
     }
+}
+
+scoped_tls_hkt::scoped_thread_local!(static mut NEW_VALUE: for<'a> &'a mut (dyn FnMut(&Call) -> Result<Bound<Value>> + 'a));
+
+/// Has `new_value` answer SQLite's calls of [`names::NEW_VALUE`] during `work`.
+pub fn giving_new_values<T>(
+    new_value: &mut dyn FnMut(&Call) -> Result<Bound<Value>>,
+    work: impl FnOnce() -> T,
+) -> T {
+    NEW_VALUE.set(new_value, work)
 }
 
 /// Routines by their symbols.
@@ -139,6 +151,12 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         call,
         context
     ));
+
+    let for_updates = shared();
+    sqlite.create_scalar_function(names::NEW_VALUE, -1, volatile, move |call| {
+        let value = heap::may_refuse(false, || NEW_VALUE.with(|new_value| new_value(call)));
+        value.or_else(|error| for_updates.with(|_| Err(error)))
+    })?;
 
     let generators = Resolved::new(SetFunction::from_symbol);
     scalar!(names::GENERATE, volatile, |call, context| generate(&generators, call, context));

@@ -19,7 +19,7 @@ use rusqlite::{
 };
 use values::{Cell, Collation, Result, SqlError, SqlState, Type, Value, fail};
 
-pub use callbacks::names;
+pub use callbacks::{giving_new_values, names};
 use context::Context;
 
 use crate::{limits, syntax};

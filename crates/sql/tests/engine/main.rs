@@ -2,6 +2,7 @@
 
 mod caches;
 mod crashes;
+mod in_place;
 mod indexes;
 mod limits;
 mod sequences;
