@@ -31,6 +31,12 @@ impl Type {
         }
     }
 
+    /// Whether its cell is its text in every session, and yet would have to be parsed to be a value.
+    pub fn is_stored_as_shown(self) -> bool {
+        let element = self.element().unwrap_or(self);
+        self == Self::Numeric || (self.is_array() && !element.holds_moments() && element != Self::Interval)
+    }
+
     /// What SQLite must be told wherever it compares, sorts, groups or indexes this type.
     pub fn collation(self) -> Option<Collation> {
         let needed = matches!(

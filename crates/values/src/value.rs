@@ -58,6 +58,7 @@ impl Value {
     }
 
     /// Roughly the bytes that it takes in memory.
+    #[inline]
     pub fn size(&self) -> usize {
         size_of::<Self>()
             + match self {

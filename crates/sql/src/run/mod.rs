@@ -202,6 +202,16 @@ impl<'a> Output<'a> {
         types
     }
 
+    /// Has the cells that would only be parsed and spelt again read as text.
+    fn spare_parsing(&self, read_as: &mut std::borrow::Cow<[Type]>) {
+        let Self::Client(types, formats, _) = self else { return };
+        for at in
+            (0..types.len()).filter(|&at| types[at].is_stored_as_shown() && formats.of(at) == Format::Text)
+        {
+            read_as.to_mut()[at] = Type::Text;
+        }
+    }
+
     fn push(&mut self, connection: &Connection, row: &[Value]) -> Result<()> {
         let context = &mut *connection.context();
         let (types, formats, buffer) = match self {

@@ -46,6 +46,7 @@ impl Changer<'_> {
         match step {
             Step::Query(sql) => {
                 let (mut types, locked) = (Cow::from(output.types()), self.locked);
+                output.spare_parsing(&mut types);
                 locked.iter().for_each(|(_, key)| types.to_mut().extend(key));
                 self.runner.each(sql, Inputs::default(), &types, |row| {
                     count += 1;

@@ -135,7 +135,12 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         let functions = Resolved::new(Function::from_symbol);
         scalar!(name, flags, |call, context| {
             let function = functions.get(call.get_raw(0))?;
-            let value = function.call(&arguments(call, 1, &function.args)?, &context.env)?;
+            let (argument, env) = (|at: usize| read(function.args[at], call.get_raw(at + 1)), &context.env);
+            let value = match function.args.len() {
+                1 => function.call(&[argument(0)?], env)?,
+                2 => function.call(&[argument(0)?, argument(1)?], env)?,
+                _ => function.call(&arguments(call, 1, &function.args)?, env)?,
+            };
             Ok(Bound(function.result, value))
         });
     }
@@ -242,6 +247,9 @@ impl functions::Aggregate<Folding, Bound<Value>> for Fold {
     fn step(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
         let Group { aggregate, accumulator, previous } = &mut group.0;
         self.shared.with(|context| {
+            if let (&[ty], false) = (&aggregate.args[..], self.distinct) {
+                return aggregate.step(accumulator, &[read(ty, call.get_raw(1))?], &context.env);
+            }
             let row = arguments(call, 1, &aggregate.args)?;
             let repeats = |previous: &Vec<Value>| {
                 (0..row.len()).all(|at| aggregate.args[at].compare(&row[at], &previous[at]).is_eq())

@@ -177,6 +177,9 @@ pub struct Bound<V>(pub Type, pub V);
 
 impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
     fn to_sql(&self, target: Assign) -> rusqlite::Result<()> {
+        if let Value::Int(number) = self.1.borrow() {
+            return target.assign_int(*number);
+        }
         // For a callback's result, rusqlite calls this straight from C and catches nothing.
         match account::contain(|| self.0.to_cell(self.1.borrow())).unwrap_or(Cell::Null) {
             Cell::Null => target.assign_null(),
@@ -189,6 +192,7 @@ impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
 }
 
 /// A value on its way out of SQLite.
+#[inline]
 pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
     if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = cell {
         account::afford(bytes.len())?;

@@ -31,6 +31,14 @@ pub fn spell(ty: Type, value: f64) -> String {
     if !value.is_finite() {
         return Numeric::from_likeness(value).to_string();
     }
+    // Two numbers of so few digits are never the same float, so the shortest digits are also the nearest.
+    if ty == Type::Float8
+        && (1e-4..1e15).contains(&value.abs())
+        && let short = value.to_string()
+        && short.len() <= f64::DIGITS as usize
+    {
+        return short;
+    }
     let (shortest, plain_digits) = if ty == Type::Float4 {
         (format!("{:e}", value as f32), f32::DIGITS)
     } else {

@@ -1,7 +1,5 @@
 //! The text format.
 
-use std::io::Write;
-
 use bytes::BufMut;
 
 use super::{array, chunks, float, invalid_text, money, to_hex, trim, utf8};
@@ -67,8 +65,9 @@ impl Type {
         match value {
             Value::Text(text) => out.put_slice(text.as_bytes()),
             Value::Int(value) if self.is_integer() => {
-                write!(out.writer(), "{value}").expect("the buffer grows")
+                out.put_slice(itoa::Buffer::new().format(*value).as_bytes())
             }
+            Value::Bool(truth) => out.put_u8(if *truth { b't' } else { b'f' }),
             _ => out.put_slice(self.to_text(value, env).as_bytes()),
         }
     }
@@ -86,7 +85,10 @@ impl Type {
             Value::Interval(value) => value.to_string(),
             Value::Text(text) => text.clone(),
             Value::Bytes(bytes) if self == Self::Uuid => {
-                [0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex::encode(&bytes[group])).join("-")
+                let mut digits = [0; 32];
+                hex::encode_to_slice(bytes, &mut digits).expect("a uuid has 16 bytes");
+                let digits = str::from_utf8(&digits).expect("digits are ASCII");
+                [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
             }
             Value::Bytes(bytes) => to_hex("\\x", bytes),
             Value::Range(range) => range.spell(self, env),

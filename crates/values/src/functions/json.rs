@@ -9,7 +9,7 @@ use crate::{
     Result, Type, Value,
     error::check_size,
     fail,
-    json::{self, Json, Key, Level},
+    json::{self, Json, Key, Level, canonical},
     routine::Call,
 };
 
@@ -17,7 +17,11 @@ pub fn add(table: &mut Scalars) {
     for ty in ["json", "jsonb"] {
         for (arrow, hash, suffix, result) in [("->", "#>", "", ty), ("->>", "#>>", "_text", "text")] {
             table.add(&format!("{arrow}({ty}, text) -> {result}"), |call| {
-                output(call.result, member(Level::of(call[0].text())?, call[1].text()))
+                let (document, key) = (call[0].text(), call[1].text());
+                match call.types[0] {
+                    Type::Jsonb => output(call.result, canonical::member(document, key)),
+                    _ => output(call.result, member(Level::of(document)?, key)),
+                }
             });
             table.add(&format!("{arrow}({ty}, int4) -> {result}"), |call| {
                 let level = match Level::of(call[0].text())? {
@@ -67,7 +71,10 @@ pub fn add(table: &mut Scalars) {
 
     table.add("@> jsonb_contains(jsonb, jsonb) -> bool", |call| contains(&call[0], &call[1]));
     table.add("<@ jsonb_contained(jsonb, jsonb) -> bool", |call| contains(&call[1], &call[0]));
-    table.add("? jsonb_exists(jsonb, text) -> bool", |call| Ok(has(&parse(call, 0)?, call[1].text()).into()));
+    table.add("? jsonb_exists(jsonb, text) -> bool", |call| match call[0].text() {
+        object if object.starts_with('{') => Ok(canonical::member(object, call[1].text()).is_some().into()),
+        _ => Ok(has(&parse(call, 0)?, call[1].text()).into()),
+    });
     table.add("?| jsonb_exists_any(jsonb, text[]) -> bool", |call| {
         parse(call, 0).map(|json| keys(call).any(|key| has(&json, key)).into())
     });
@@ -221,6 +228,10 @@ fn follow(call: &Call, path: &[Value]) -> Result<Value> {
     let mut part = Some(call[0].text());
     for step in path {
         let (Some(text), Value::Text(step)) = (part, step) else { return Ok(Value::Null) };
+        if call.types[0] == Type::Jsonb && text.starts_with('{') {
+            part = canonical::member(text, step);
+            continue;
+        }
         part = match Level::of(text)? {
             level @ Level::Array(_) => index(step).and_then(|index| item(level, index)),
             level => member(level, step),
@@ -245,7 +256,7 @@ fn keys<'a>(call: &'a Call) -> impl Iterator<Item = &'a str> {
 }
 
 fn contains(whole: &Value, part: &Value) -> Result<Value> {
-    Ok(Json::parse(whole.text())?.contains(&Json::parse(part.text())?).into())
+    canonical::contains(whole.text(), part.text()).map(Value::from)
 }
 
 fn has(json: &Json, key: &str) -> bool {

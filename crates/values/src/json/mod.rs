@@ -1,6 +1,7 @@
 //! JSON documents. A `json` is held as it was written, and a `jsonb` as PostgreSQL prints it, so both
 //! are text and one [`Level`] at a time can be read from either without parsing the rest.
 
+pub mod canonical;
 mod long;
 pub mod path;
 

@@ -24,8 +24,29 @@ fn parse_digits(digits: &str) -> BigInt {
     if may_work_on(bits, bits) { digits.parse().unwrap_or_default() } else { BigInt::ZERO }
 }
 
+/// Nearly every amount is a few digits and perhaps a point, and is read again for each use.
+fn parse_short(text: &str) -> Option<Decimal> {
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    if digits.len() > 18 || !digits.first()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut unscaled, mut scale) = (0, None);
+    for (at, &byte) in digits.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => unscaled = unscaled * 10 + i64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some(digits.len() - at - 1),
+            _ => return None,
+        }
+    }
+    let unscaled = if digits.len() < text.len() { -unscaled } else { unscaled };
+    Some(Decimal { unscaled: unscaled.into(), scale: scale.unwrap_or(0) as i32 })
+}
+
 impl Numeric {
     pub fn parse(input: &str) -> Result<Self> {
+        if let Some(decimal) = parse_short(input) {
+            return Ok(Self::Finite(decimal));
+        }
         let invalid = || invalid_text(Type::Numeric, input);
         let text = trim(input);
         let negative = text.starts_with('-');

@@ -97,7 +97,8 @@ impl Decimal {
         if self.scale == other.scale {
             self.unscaled.cmp(&other.unscaled)
         } else {
-            (self - other).unscaled.cmp(&BigInt::ZERO)
+            let scale = self.scale.max(other.scale);
+            self.widened(scale).cmp(&other.widened(scale))
         }
     }
 
@@ -203,6 +204,9 @@ impl ops::Add for &Decimal {
     type Output = Decimal;
 
     fn add(self, other: Self) -> Decimal {
+        if self.scale == other.scale {
+            return Decimal { unscaled: &self.unscaled + &other.unscaled, scale: self.scale };
+        }
         let scale = self.scale.max(other.scale);
         Decimal::new(self.widened(scale) + other.widened(scale), scale)
     }
@@ -236,10 +240,26 @@ impl ops::Neg for &Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (digits, scale) = (self.digits(), self.scale as usize);
-        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
-        write!(f, "{}{whole:0>1}", if self.is_negative() { "-" } else { "" })?;
-        // Not by a width, which the formatter limits to 65,535.
-        if scale > 0 { write!(f, ".{}{fraction}", "0".repeat(scale - fraction.len())) } else { Ok(()) }
+        let (mut short, long);
+        let digits = match self.unscaled.magnitude().to_u64() {
+            Some(small) => {
+                short = itoa::Buffer::new();
+                short.format(small)
+            }
+            None => {
+                long = self.digits();
+                &long
+            }
+        };
+        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(self.scale as usize));
+        if self.is_negative() {
+            f.write_str("-")?;
+        }
+        f.write_str(if whole.is_empty() { "0" } else { whole })?;
+        if self.scale > 0 {
+            f.write_str(".")?;
+            (fraction.len()..self.scale as usize).try_for_each(|_| f.write_str("0"))?;
+        }
+        f.write_str(fraction)
     }
 }
