@@ -428,6 +428,10 @@ impl Settings {
                 Ok(())
             }
             Some((_, _, Kind::Only(_))) => Ok(()),
+            None if name.starts_with("enable_") && is_tuning(name) => {
+                let default = on_or_off(!name.starts_with("enable_partitionwise"));
+                self.set(name, &[initial.get(name).unwrap_or(default.into())])
+            }
             _ => self.set(name, &[initial.get(name).unwrap_or_default()]),
         }
     }

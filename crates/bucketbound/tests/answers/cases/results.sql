@@ -111,6 +111,9 @@ SET enable_seqscan = perhaps
 SELECT set_config('jit_nothing', '1', false)
 RESET enable_sqescan
 SET enable_seqscan = on
+RESET enable_seqscan
+SET enable_partitionwise_join TO DEFAULT
+SHOW enable_partitionwise_join
 SELECT sum(1) FILTER (WHERE max(id) > 0) OVER () FROM bills
 SELECT sum(max(id)) FILTER (WHERE (SELECT max(id) FROM bills) > 0) OVER () FROM bills
 WITH RECURSIVE tree AS (SELECT 'root' AS code UNION ALL SELECT b.code FROM bills b, tree WHERE b.parent = tree.code) SELECT * FROM tree
