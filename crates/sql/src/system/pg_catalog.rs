@@ -50,7 +50,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let system = table::ALL.iter().map(|table| {
                 row![oid: table.oid, relname: table.name, relnamespace: table.schema, relkind: if table.is_view { "v" } else { "r" },
-                     relam: if table.is_view { 0 } else { HEAP }, relnatts: table.columns.len() - 1, relhasindex: !table.is_view, relhasrules: table.is_view]
+                     relam: if table.is_view { 0 } else { HEAP }, relhasindex: !table.is_view, relhasrules: table.is_view]
             });
             let composites = context.catalog.composites().map(|(object, own)| {
 row![oid: own.relation, relname: &object.name, relnamespace: object.schema, reltype: object.id, relkind: "c", relnatts: own.fields.len()]
