@@ -5,6 +5,7 @@
 //! not vary between runs, and only `biased` selects.
 
 mod fair;
+mod lanes;
 mod network;
 mod paused;
 mod real;
@@ -17,6 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
 use futures::future::BoxFuture;
+pub use lanes::Lanes;
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
 pub use real::{RealMachine, start_runtime};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};

@@ -38,6 +38,10 @@ pub struct Tuning {
     pub clean_up_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
     pub inline_steps: u64,
+    /// How many [lanes](host::Lanes) may run at once. `None` for one on each thread.
+    pub lanes: Option<usize>,
+    /// For a simulation, in which transactions would otherwise reach a lane one by one.
+    pub lane_delay: Duration,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
     pub threads_may_block: bool,
     /// For a simulation, whose one thread is never held up between two awaits as a real one can be.
@@ -55,6 +59,8 @@ impl Default for Tuning {
             expire_every: Duration::from_secs(10),
             clean_up_after: Duration::from_secs(30),
             inline_steps: 100_000,
+            lanes: None,
+            lane_delay: Duration::ZERO,
             threads_may_block: true,
             stall_after_reserving: None,
             planted_bug: None,

@@ -1,5 +1,7 @@
 //! Hands each request and notice to the part of the incarnation that serves it.
 
+use std::{pin::pin, sync::Arc};
+
 use front::Cancel;
 use futures::future::BoxFuture;
 use host::Stage;
@@ -8,13 +10,27 @@ use protocol::{ShardId, Timestamp};
 use crate::{
     incarnation::Incarnation,
     rpc::{
-        message::{Handler, Load, Notice, Reply, Request, Response, Task},
+        call::{Caller, Handler},
+        message::{Load, Notice, Reply, Request, Response, Task},
         refusal::{Cause, Refusal},
     },
+    shard::state::Shard,
     txn::past::Question,
 };
 
 impl Handler for Incarnation {
+    fn serve(self: Arc<Self>, request: Request, caller: Caller) {
+        if !request.is_for_lane() {
+            let this = self.clone();
+            self.host.spawn(async move {
+                let response = this.handle(request, Some(caller.cancel.clone())).await;
+                caller.respond(response);
+            });
+        } else if self.lanes.push((request, caller)) {
+            self.host.spawn(self.clone().run_lane());
+        }
+    }
+
     fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response> {
         let plain = |result| Response { result, heat: None };
         match request {
@@ -121,6 +137,68 @@ impl Incarnation {
         }
     }
 
+    async fn run_lane(self: Arc<Self>) {
+        let delay = self.shared.config.tuning.lane_delay;
+        if !delay.is_zero() {
+            self.host.sleep(delay).await;
+        }
+        let begin = |(request, caller), queued| -> BoxFuture<()> {
+            self.admission.note_lane(queued);
+            Box::pin(self.clone().run_and_park(request, caller))
+        };
+        self.lanes.run(&self.host, begin).await;
+    }
+
+    async fn run_and_park(self: Arc<Self>, mut request: Request, caller: Caller) {
+        let Request::Owner { shard, task, creates, resolve } = &mut request else { return };
+        let shard = match self.enter(shard, task, *creates, *resolve, &caller.cancel).await {
+            Ok(shard) => shard.expect("only a plan goes on without its shard"),
+            Err(refusal) => return caller.respond(Response { result: Err(refusal), heat: None }),
+        };
+        let Task::Run(part, goal, waited) = task else { return };
+        match self.local.run_alone(&shard, part.clone(), *goal, *waited, &caller.cancel).await {
+            Ok((results, awaited)) => self.parking.park(shard, results, awaited, caller),
+            Err(refusal) => caller.respond(Response { result: Err(refusal), heat: Some(shard.heat()) }),
+        }
+    }
+
+    /// Opens the task's shard, and waits until the task is admitted.
+    async fn enter(
+        &self,
+        shard: &ShardId,
+        task: &mut Task,
+        creates: bool,
+        resolve: bool,
+        cancel: &Cancel,
+    ) -> Result<Option<Arc<Shard>>, Refusal> {
+        let (arrived, mut is_open) = (self.host.now(), false);
+        let entered = {
+            let admitted = pin!(async {
+                let opened = self.shards.open(shard, creates, resolve, task.awaits_opening()).await;
+                let shard = match (opened, &*task) {
+                    // The shard is ours to open, and the plan will open it along with the others.
+                    (Err(Refusal::Unready), Task::Coordinate(..)) => None,
+                    (Err(Refusal::Failed(_)), Task::OpenToDrop) => {
+                        Some(Box::pin(self.shards.open_to_drop(shard)).await?)
+                    }
+                    (opened, _) => Some(opened?),
+                };
+                is_open = true;
+                self.admit(Stage::Shards, task).await?;
+                Ok(shard)
+            });
+            self.health.unless_canceled(cancel, admitted).await
+        };
+        if let Task::Run(.., waited) | Task::Coordinate(_, waited) = task {
+            *waited = waited.saturating_add(self.host.now() - arrived);
+        }
+        match entered {
+            // A takeover used up its time. "Timed out" would tell its client not to try again.
+            Err(Refusal::Canceled) if !is_open => Err(Cause::Moving.into()),
+            entered => entered,
+        }
+    }
+
     async fn as_owner(
         &self,
         shard: ShardId,
@@ -133,31 +211,11 @@ impl Incarnation {
         if matches!(task, Task::Revision) && !resolve && self.shards.is_home_of_closed(&shard) {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
-        let (cancel, arrived) = (&cancel, self.host.now());
-        let mut is_open = false;
-        let admitted = async {
-            let opened = self.shards.open(&shard, creates, resolve, task.awaits_opening()).await;
-            let shard = match (opened, &task) {
-                // The shard is ours to open, and the plan will open it along with the others.
-                (Err(Refusal::Unready), Task::Coordinate(..)) => None,
-                (Err(Refusal::Failed(_)), Task::OpenToDrop) => Some(self.shards.open_to_drop(&shard).await?),
-                (opened, _) => Some(opened?),
-            };
-            is_open = true;
-            self.admit(Stage::Shards, &task).await?;
-            Ok(shard)
-        };
-        let shard = match self.health.unless_canceled(cancel, admitted).await {
+        let cancel = &cancel;
+        let shard = match self.enter(&shard, &mut task, creates, resolve, cancel).await {
             Ok(shard) => shard,
-            // A takeover used up its time. "Timed out" would tell its client not to try again.
-            Err(Refusal::Canceled) if !is_open => {
-                return Response { result: Err(Cause::Moving.into()), heat: None };
-            }
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
-        if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
-            *waited = waited.saturating_add(self.host.now() - arrived);
-        }
         if let Task::Coordinate(plan, waited) = &task {
             let result = match plan.only_reads() {
                 true => Box::pin(self.joint_snapshots.run(plan, cancel)).await,
@@ -167,9 +225,8 @@ impl Incarnation {
         }
         let shard = shard.expect("only a plan goes on without its shard");
         let may_commit = !task.is_repeatable() && !matches!(task, Task::Step { .. });
-        // All but the commonest task are boxed, to keep its future small.
+        // They are boxed to keep this future small.
         let result = match task {
-            Task::Run(part, goal, waited) => self.local.run_alone(&shard, part, goal, waited, cancel).await,
             // Requests that a cut held up arrive long after their caller left, and nobody would release these locks.
             Task::Lock(..) if cancel.initialized() => Err(Refusal::Canceled),
             Task::Lock(bid, place) => {
@@ -184,7 +241,8 @@ impl Incarnation {
             }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),
-            Task::Open | Task::OpenToDrop | Task::Coordinate(..) => Ok(Reply::Done),
+            Task::Open | Task::OpenToDrop => Ok(Reply::Done),
+            Task::Run(..) | Task::Coordinate(..) => unreachable!("it is served elsewhere"),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }
@@ -226,11 +284,8 @@ impl Incarnation {
             Task::Exists => Box::pin(self.local.exists(&shard)).await,
             Task::Snapshot { fresh } => Box::pin(self.snapshotter.snapshot_on_request(&shard, fresh)).await,
         };
-        let result = match may_commit && result.is_ok() && !shard.witnessed.initialized() {
-            true => Box::pin(self.health.within_deadline(shard.witnessed.wait()))
-                .await
-                .map_err(Refusal::Unknown)
-                .and(result),
+        let result = match may_commit && result.is_ok() {
+            true => self.parking.await_witness(&shard).await.and(result),
             false => result,
         };
         Response { result, heat: Some(shard.heat()) }

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 
 use bucket::Bucket;
-use host::{Admission, Host, POLL_EVERY, TICK};
+use host::{Admission, Host, Lanes, POLL_EVERY, TICK};
 use parking_lot::RwLock;
 use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
 
@@ -25,6 +25,8 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
+        call::Caller,
+        message::Request,
         message::{Notice, Stall},
         peers::Peers,
         server::Server,
@@ -42,6 +44,7 @@ use crate::{
         lending::Lending,
         local::LocalTransactions,
         overlay::Overlays,
+        parking::Parking,
         participant::Participant,
         past::Past,
         sequences::Sequences,
@@ -77,6 +80,8 @@ pub struct Incarnation {
     pub shards: Arc<Shards>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
+    pub lanes: Lanes<(Request, Caller)>,
+    pub parking: Arc<Parking>,
     pub local: Arc<LocalTransactions>,
     pub sequences: Arc<Sequences>,
     pub overlays: Arc<Overlays>,
@@ -185,6 +190,8 @@ impl Incarnation {
             resolver,
             admission: Arc::default(),
             pacing: Pacing::new(host),
+            lanes: Lanes::new(shared.config.tuning.lanes.unwrap_or(host.threads())),
+            parking: Parking::new(cx, &health, &prover, &writer),
             health,
             prover,
             peers,

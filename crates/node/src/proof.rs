@@ -20,7 +20,7 @@ use sql::Answer;
 use crate::{
     health::Health,
     rpc::{
-        plan::Results,
+        plan::{Packed, Results},
         refusal::{Cause, Refusal},
     },
     shared::Context,
@@ -35,6 +35,11 @@ impl Proof {
     /// owner, and all that those depend on has committed, which settles what they ran on.
     pub fn of_commit(outcome: &Outcome) -> Option<Self> {
         (outcome.get() == Some(Decision::Commit)).then_some(Self(()))
+    }
+
+    /// What [`Prover::settle`] would give, if it would not have to wait.
+    pub fn of_ticket(Ticket { gate, depends_on }: &Ticket) -> Option<Self> {
+        depends_on.as_ref().map_or(Some(Self(())), Self::of_commit).filter(|_| gate.is_durable())
     }
 
     /// For an answer that came from the version that this is the proof of.
@@ -76,6 +81,12 @@ impl Proven<Results> {
 
     pub fn tie(&mut self, reservation: sql::Reservation) {
         front::tie_answers(&mut self.0.answers, reservation);
+    }
+}
+
+impl Proven<Packed> {
+    pub fn unpack(self) -> postcard::Result<Proven<Results>> {
+        self.0.unpack().map(Proven)
     }
 }
 

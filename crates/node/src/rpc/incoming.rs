@@ -10,9 +10,6 @@ use host::{Instant, Map, TICK};
 use parking_lot::Mutex;
 use protocol::IncarnationId;
 
-use super::link::HANG_UP_AFTER;
-
-#[derive(Default)]
 pub struct Incoming(Mutex<State>);
 
 #[derive(Default)]
@@ -24,9 +21,15 @@ struct State {
     calls: Map<u64, Cancel>,
     /// Counted in checks and not by the clock, so that a pause of our own is not held against the peer.
     silent_for: Duration,
+    /// A peer that has been silent for so long wants none of its calls.
+    patience: Duration,
 }
 
 impl Incoming {
+    pub fn new(patience: Duration) -> Self {
+        Self(Mutex::new(State { patience, ..State::default() }))
+    }
+
     pub fn open(&self, id: u64) -> Cancel {
         let cancel = Cancel::default();
         self.0.lock().calls.insert(id, cancel.clone());
@@ -73,7 +76,7 @@ impl Incoming {
     /// Whether our answers reach the peer, which sends each ping only after the answer to the last.
     pub fn is_pinging(&self) -> bool {
         let state = self.0.lock();
-        state.pings > 2 && state.silent_for < HANG_UP_AFTER / 2
+        state.pings > 2 && state.silent_for < state.patience / 2
     }
 
     /// Cancels the calls that nobody wants any more. A peer pings us for as long as it waits for any.
@@ -81,10 +84,10 @@ impl Incoming {
     /// A deadline is acted on one check late, so that a caller that is alive is the first to notice it, and
     /// can tell its client why the statement stopped.
     pub fn check(&self, now: Instant) {
-        let State { calls, silent_for, .. } = &mut *self.0.lock();
+        let State { calls, silent_for, patience, .. } = &mut *self.0.lock();
         *silent_for += TICK;
         let has_expired = |cancel: &Cancel| cancel.deadline().is_some_and(|deadline| now - deadline > TICK);
-        let unwanted = calls.values().filter(|cancel| *silent_for > HANG_UP_AFTER || has_expired(cancel));
+        let unwanted = calls.values().filter(|cancel| *silent_for > *patience || has_expired(cancel));
         unwanted.for_each(|cancel| cancel.abandon());
     }
 }

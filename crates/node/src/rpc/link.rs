@@ -17,10 +17,11 @@ use protocol::IncarnationId;
 use tokio::sync::{Notify, oneshot};
 
 use super::{
+    call::{Asked, CallError, Returned},
     channel::{Frame, Inbox, Outbox},
-    large::{Assembly, Large},
+    large::Assembly,
     message::{Load, Request, Response},
-    peers::{CallError, Peers},
+    peers::Peers,
     witness::Finding,
 };
 
@@ -30,11 +31,6 @@ pub const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
 /// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
 pub const SILENT_AFTER_PATIENCES: f64 = 2.5;
-
-enum Returned {
-    Whole(Response),
-    InPieces(Box<Large>),
-}
 
 struct Connection {
     outbox: Arc<Outbox>,
@@ -214,36 +210,13 @@ impl Link {
             peers.host.timeout(patience, connected).await;
         };
         let time_left = cancel.and_then(|cancel| cancel.time_left(&peers.host));
-        let mut unwanted = Unwanted(cancel.map(|_| (&*outbox, id)));
-        if let Some(sent) = outbox.send_call(&peers.host, id, request, time_left) {
+        let sent = outbox.send_call(&peers.host, id, request, time_left);
+        let asked = Asked::of_peer(returned, cancel.map(|_| (outbox, id)));
+        if let Some(sent) = sent {
             // So that a cancellation cannot overtake it.
             let _ = sent.await;
         }
-        let canceled = async {
-            if let Some(cancel) = cancel {
-                cancel.wait().await;
-                unwanted.cancel();
-            }
-            std::future::pending().await
-        };
-        let returned = tokio::select! {
-            biased;
-            returned = returned => returned,
-            never = canceled => never,
-        };
-        unwanted.0.take_if(|_| returned.is_ok());
-        match returned.map_err(|_| CallError::Lost)? {
-            Returned::Whole(response) => Ok(response),
-            Returned::InPieces(large) => match Box::pin(large.decode(&peers.host)).await {
-                Some((Frame::Return(_, mut response), reservation)) => {
-                    if let Ok(reply) = &mut response.result {
-                        reply.tie(reservation);
-                    }
-                    Ok(response)
-                }
-                _ => Err(CallError::NoRoom),
-            },
-        }
+        asked.response(&peers.host, cancel).await
     }
 
     /// Pings the peer if we are waiting for it and it has gone quiet, and hangs up if it stays silent.
@@ -445,21 +418,6 @@ impl Link {
             self.state.lock().connection.as_mut().and_then(|connection| connection.calls.remove(&id));
         let _ = caller.ok_or(io::ErrorKind::InvalidData)?.send(returned);
         Ok(())
-    }
-}
-
-/// Cancels a call when it is dropped, so that a caller need only stop waiting.
-struct Unwanted<'a>(Option<(&'a Outbox, u64)>);
-
-impl Unwanted<'_> {
-    fn cancel(&mut self) {
-        self.0.take().inspect(|(outbox, id)| outbox.send(&Frame::Cancel(*id)));
-    }
-}
-
-impl Drop for Unwanted<'_> {
-    fn drop(&mut self) {
-        self.cancel();
     }
 }
 

@@ -2,8 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use front::{Cancel, Reads, Terms, tie_answers};
-use futures::future::BoxFuture;
+use front::{Reads, Terms, tie_answers};
 use pages::{Fork, Pinned};
 use protocol::{
     Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Position, Proposal,
@@ -15,7 +14,7 @@ use values::SqlError;
 
 use super::{
     place::{Place, Wait},
-    plan::{Claim, Goal, Heat, Part, Plan, Results, Token},
+    plan::{Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
 };
@@ -233,6 +232,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it is a whole transaction on one shard.
+    pub fn is_for_lane(&self) -> bool {
+        matches!(self, Self::Owner { task: Task::Run(..), .. })
+    }
+
     /// Whose work it is, unless it is the cluster's own.
     pub fn tenant(&self) -> Option<&Arc<str>> {
         let Self::Owner { shard, task, .. } = self else { return None };
@@ -336,6 +340,8 @@ impl std::fmt::Debug for Forked {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
     Results(Proven<Results>),
+    /// The same, until it reaches its caller.
+    Packed(Proven<Packed>),
     /// With the pin of each part.
     Pinned(Proven<Results>, Vec<Token>),
     Described(Proven<Result<Description, SqlError>>),
@@ -392,6 +398,13 @@ pub enum Reply {
 }
 
 impl Reply {
+    pub fn unpack(self) -> Result<Self, Refusal> {
+        match self {
+            Self::Packed(packed) => packed.unpack().map(Self::Results).map_err(Refusal::unexpected),
+            other => Ok(other),
+        }
+    }
+
     /// Keeps `reservation` for as long as its answers are in memory.
     pub fn tie(&mut self, reservation: Reservation) {
         match self {
@@ -406,16 +419,6 @@ impl Reply {
 pub struct Response {
     pub result: Result<Reply, Refusal>,
     pub heat: Option<Heat>,
-}
-
-/// Serves the requests and notices that reach a node, whether they come from a peer or from the node itself.
-pub trait Handler: Send + Sync {
-    /// The future is boxed because a coordinator calls its own node.
-    fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response>;
-
-    fn notice(&self, notice: Notice);
-
-    fn load(&self) -> Load;
 }
 
 /// How busy a node is.

@@ -14,11 +14,13 @@ use host::{Host, Instant, POLL_EVERY};
 use parking_lot::{Mutex, RwLock};
 use protocol::{Decisions, IncarnationId, Log, Members};
 
+pub use super::call::CallError;
 use super::{
+    call::{Asked, Handler},
     channel::{Card, Frame},
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
-    message::{Handler, Notice, Reply, Request, Response},
+    message::{Notice, Reply, Request, Response},
     pauses::Pauses,
     witness::CALLS_WITHIN,
 };
@@ -26,15 +28,6 @@ use crate::shared::{Context, Shared};
 
 /// Every so many ticks, we ping the peers that we are waiting for however much they say, and one other in turn.
 const TICKS_PER_PING: usize = 4;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CallError {
-    NotSent,
-    /// The peer may have acted on it.
-    Lost,
-    /// The peer has acted on it, and its tenant had no room here for the reply.
-    NoRoom,
-}
 
 /// Our links to the other nodes. A call to ourselves goes straight to the handler.
 pub struct Peers {
@@ -75,8 +68,7 @@ impl Peers {
         self.call_cancellably(node, request, None).await
     }
 
-    /// The callee is told the deadline, and told to stop once `cancel` is set. It replies all the same,
-    /// because only it knows whether a commit is already in flight.
+    /// The callee is told the deadline, and told to stop once `cancel` is set.
     pub async fn call_cancellably(
         self: &Arc<Self>,
         node: IncarnationId,
@@ -85,6 +77,12 @@ impl Peers {
     ) -> Result<Response, CallError> {
         if node == self.me {
             let handler = self.handler.upgrade().ok_or(CallError::NotSent)?;
+            if request.is_for_lane() {
+                let time_left = cancel.and_then(|cancel| cancel.time_left(&self.host));
+                return Asked::here(handler, &self.host, request, time_left)
+                    .response(&self.host, cancel)
+                    .await;
+            }
             return Ok(handler.handle(request, cancel.cloned()).await);
         }
         self.link(node).ok_or(CallError::NotSent)?.call(self, request, cancel).await
@@ -209,7 +207,7 @@ impl Peers {
 
     /// The calls of a new connection, which are checked for as long as the result is kept.
     pub(super) fn add_caller(&self) -> Arc<Incoming> {
-        let incoming = Arc::default();
+        let incoming = Arc::new(Incoming::new(HANG_UP_AFTER));
         self.callers.lock().push(Arc::downgrade(&incoming));
         incoming
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use front::Terms;
 use host::Host;
 use protocol::{IncarnationId, ShardId};
@@ -170,6 +171,22 @@ impl Plan {
     /// since the values that it draws from sequences are kept.
     pub fn only_reads(&self) -> bool {
         self.goal == Goal::Pin || !self.parts.iter().any(|part| part.may_write())
+    }
+}
+
+/// Small [`Results`] in one piece. They wait for the bucket, by when each of their dozen pieces would have left the
+/// processor's cache.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Packed(Bytes);
+
+impl Packed {
+    /// `None` if they are not small.
+    pub fn of(results: &Results) -> Option<Self> {
+        postcard::to_slice(results, &mut [0; 2048]).ok().map(|bytes| Self(Bytes::copy_from_slice(bytes)))
+    }
+
+    pub fn unpack(&self) -> postcard::Result<Results> {
+        postcard::from_bytes(&self.0)
     }
 }
 

@@ -1,17 +1,18 @@
-//! Accepts peers' connections, and runs each call on them in a task of its own. Every call gets a reply.
+//! Accepts peers' connections, and gives each call on them to the handler. Every call gets a reply.
 
 use std::{io, sync::Arc, time::Duration};
 
-use front::{Cancel, no_room};
+use front::no_room;
 use host::{Host, Stream, TICK};
 use protocol::{IncarnationId, Members};
 use tokio::io::AsyncReadExt;
 
 use super::{
-    channel::{Frame, Haste, Inbox, Outbox},
+    call::{Accepted, Caller, Handler},
+    channel::{Frame, Inbox, Outbox},
     incoming::Incoming,
     large::{Assembly, Large},
-    message::{Handler, Request, Response},
+    message::{Request, Response},
     peers::Peers,
     refusal::{Cause, Refusal},
     relay::OPENING,
@@ -70,6 +71,11 @@ impl Server {
         here(false);
         let incoming = self.peers.add_caller();
         let _closing = Closing(&incoming);
+        let connection = Arc::new(Accepted {
+            host: self.host.clone(),
+            outbox: outbox.clone(),
+            incoming: incoming.clone(),
+        });
         let listen = async {
             let opening = reader.read_u64().await?.to_be_bytes();
             if opening == OPENING {
@@ -84,22 +90,15 @@ impl Server {
                 }
                 match frame {
                     Frame::Call(id, request, time_left) => {
-                        let (this, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
-                        let cancel = incoming.open(id);
-                        self.host.spawn(async move {
-                            this.serve_call(&outbox, id, request, time_left, cancel).await;
-                            incoming.close(id);
-                        });
+                        let caller = Caller::peer(&connection, id, request.tenant().cloned());
+                        self.serve_call(request, time_left, caller);
                     }
                     Frame::Heading(heading) => assembly.begin(heading, &self.shared.front.transit)?,
                     Frame::Piece(piece) => {
                         let Some(large) = assembly.add(&piece)? else { continue };
-                        let (this, outbox, incoming) = (self.clone(), outbox.clone(), incoming.clone());
-                        let (id, cancel) = (large.heading.call, incoming.open(large.heading.call));
-                        self.host.spawn(async move {
-                            this.serve_large_call(&outbox, large, cancel).await;
-                            incoming.close(id);
-                        });
+                        let caller =
+                            Caller::peer(&connection, large.heading.call, Some(large.heading.tenant.clone()));
+                        self.host.spawn(self.clone().serve_large_call(large, caller));
                     }
                     Frame::Cancel(id) => incoming.cancel(id),
                     Frame::Notice(notice) => self.handler.notice(notice),
@@ -127,35 +126,22 @@ impl Server {
         self.peers.relay(reader.unsplit(writer)).await
     }
 
-    pub(super) async fn serve_call(
-        self: &Arc<Self>,
-        outbox: &Arc<Outbox>,
-        id: u64,
-        request: Request,
-        time_left: Option<Duration>,
-        cancel: Cancel,
-    ) {
-        cancel.allow(&self.host, time_left);
-        let tenant = request.tenant().cloned();
-        let response = self.handler.handle(request, Some(cancel)).await;
-        outbox.send_for(&self.host, id, tenant, Haste::Urgent, Frame::Return(id, response));
+    fn serve_call(&self, request: Request, time_left: Option<Duration>, caller: Caller) {
+        caller.cancel.allow(&self.host, time_left);
+        self.handler.clone().serve(request, caller);
     }
 
-    pub(super) async fn serve_large_call(
-        self: &Arc<Self>,
-        outbox: &Arc<Outbox>,
-        large: Large,
-        cancel: Cancel,
-    ) {
-        let (id, bytes, transit) = (large.heading.call, large.heading.bytes, &self.shared.front.transit);
+    async fn serve_large_call(self: Arc<Self>, large: Large, mut caller: Caller) {
+        let (bytes, transit) = (large.heading.bytes, &self.shared.front.transit);
         let refusal = match large.decode(&self.host).await {
-            Some((Frame::Call(_, request, time_left), _reservation)) => {
-                return self.serve_call(outbox, id, request, time_left, cancel).await;
+            Some((Frame::Call(_, request, time_left), reservation)) => {
+                caller.room = Some(Box::new(reservation));
+                return self.serve_call(request, time_left, caller);
             }
             _ if transit.could_hold(bytes) => Cause::Overloaded.into(),
             _ => Refusal::Failed(Box::new(no_room(transit))),
         };
-        outbox.send(&Frame::Return(id, Response { result: Err(refusal), heat: None }));
+        caller.respond(Response { result: Err(refusal), heat: None });
     }
 }
 

@@ -14,7 +14,7 @@ use protocol::{Log, Ticket};
 use sql::Answer;
 
 use self::building::Way;
-use super::joint_snapshot::JointSnapshots;
+use super::{joint_snapshot::JointSnapshots, parking::Awaited};
 use crate::{
     health::Health,
     proof::Prover,
@@ -78,7 +78,7 @@ impl LocalTransactions {
         })
     }
 
-    /// A transaction on one shard: lock, run, append, release, and only then wait for the bucket.
+    /// A transaction on one shard: lock, run, append, release. Its results have yet to wait for the bucket.
     pub async fn run_alone(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
@@ -86,7 +86,7 @@ impl LocalTransactions {
         goal: Goal,
         waited: Duration,
         cancel: &Cancel,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<(Results, Awaited), Refusal> {
         let may_write = part.may_write();
         let (ticket, appended_bytes, results) = if may_write {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
@@ -113,19 +113,7 @@ impl LocalTransactions {
             }
         };
         drop(self.turns.finish_turn(&part, goal));
-        // If the part is freed now, its memory is reused while it is still in the processor's cache.
-        drop(part);
-        let appended = appended_bytes.is_some();
-        // A read has nothing on its way. Nor need a write that appended nothing wait minutes for another's upload.
-        let may_cancel = !may_write || !appended && ticket.gate.is_deferred();
-        let settled = pin!(self.prover.settle(ticket, appended));
-        let proof =
-            if may_cancel { self.health.unless_canceled(cancel, settled).await? } else { settled.await? };
-        if let Some(bytes) = appended_bytes {
-            shard.advance();
-            self.writer.await_room(bytes).await;
-        }
-        Ok(Reply::Results(proof.covers(results)))
+        Ok((results, Awaited { ticket, may_write, appended_bytes }))
     }
 
     /// Also says how many bytes it appended, if they were a commit or a `setval`. It appends only after its last await, so it is safe to cancel.

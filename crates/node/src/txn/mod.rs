@@ -1,6 +1,6 @@
 //! Transactions, as the owners of their shards see them.
 //!
-//! - [`local`] runs one that touches a single shard.
+//! - [`local`] runs one that touches a single shard, and its answer waits in [`parking`].
 //! - [`coordinator`] takes one across shards, with the locks that [`locking`] gets, a [`participant`] at each
 //!   owner and a sequencer that [`sequencing`] has chosen.
 //! - [`joint_snapshot`] runs one that only reads several shards.
@@ -17,6 +17,7 @@ pub mod lending;
 pub mod local;
 pub mod locking;
 pub mod overlay;
+pub mod parking;
 pub mod participant;
 pub mod past;
 pub mod sequences;

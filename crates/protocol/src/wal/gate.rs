@@ -116,6 +116,11 @@ impl Gate {
         }
     }
 
+    /// Whether both are one gate of the log's, and so open together.
+    pub fn is(&self, other: &Gate) -> bool {
+        matches!((&self.0, &other.0), (Way::Logged(own), Way::Logged(other)) if Arc::ptr_eq(&own.0, &other.0))
+    }
+
     pub fn is_deferred(&self) -> bool {
         self.fate().is_none()
     }

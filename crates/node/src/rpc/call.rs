@@ -1,0 +1,167 @@
+//! The two ends of a call, which look the same whether the other is at a peer or in this node.
+
+use std::{sync::Arc, time::Duration};
+
+use front::Cancel;
+use futures::future::BoxFuture;
+use host::Host;
+use sql::Reservation;
+use tokio::sync::oneshot;
+
+use super::{
+    channel::{Frame, Haste, Outbox},
+    incoming::Incoming,
+    large::Large,
+    message::{Load, Notice, Reply, Request, Response},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallError {
+    NotSent,
+    /// The peer may have acted on it.
+    Lost,
+    /// The peer has acted on it, and its tenant had no room here for the reply.
+    NoRoom,
+}
+
+/// Serves the requests and notices that reach a node, whether they come from a peer or from the node itself.
+pub trait Handler: Send + Sync {
+    /// Responds to the caller in due course.
+    fn serve(self: Arc<Self>, request: Request, caller: Caller);
+
+    /// The same in the caller's own task, unless the request [is for a lane](Request::is_for_lane).
+    /// The future is boxed because a coordinator calls its own node.
+    fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response>;
+
+    fn notice(&self, notice: Notice);
+
+    fn load(&self) -> Load;
+}
+
+pub enum Returned {
+    Whole(Response),
+    InPieces(Box<Large>),
+}
+
+/// A connection that a peer has made to us.
+pub struct Accepted {
+    pub host: Host,
+    pub outbox: Arc<Outbox>,
+    pub incoming: Arc<Incoming>,
+}
+
+/// The callee's end.
+pub struct Caller {
+    pub cancel: Cancel,
+    /// For a large request, until it has its response.
+    pub room: Option<Box<Reservation>>,
+    way: Way,
+}
+
+enum Way {
+    Here(oneshot::Sender<Returned>),
+    Peer { connection: Arc<Accepted>, call: u64, tenant: Option<Arc<str>> },
+}
+
+impl Caller {
+    /// The `tenant` pays for a large response.
+    pub fn peer(connection: &Arc<Accepted>, call: u64, tenant: Option<Arc<str>>) -> Self {
+        Self {
+            cancel: connection.incoming.open(call),
+            room: None,
+            way: Way::Peer { connection: connection.clone(), call, tenant },
+        }
+    }
+
+    /// Frees what only a large response would need.
+    pub fn expect_small_response(&mut self) {
+        if let Way::Peer { tenant, .. } = &mut self.way {
+            *tenant = None;
+        }
+    }
+
+    pub fn respond(self, response: Response) {
+        match self.way {
+            Way::Here(caller) => drop(caller.send(Returned::Whole(response))),
+            Way::Peer { connection, call, tenant } => {
+                let Accepted { host, outbox, incoming } = &*connection;
+                outbox.send_for(host, call, tenant, Haste::Urgent, Frame::Return(call, response));
+                incoming.close(call);
+            }
+        }
+    }
+}
+
+/// The caller's end. Dropping it cancels the call, so that a caller need only stop waiting.
+pub struct Asked {
+    returned: oneshot::Receiver<Returned>,
+    /// `None` once there is nothing to cancel.
+    callee: Option<Callee>,
+}
+
+enum Callee {
+    Here(Cancel),
+    Peer(Arc<Outbox>, u64),
+}
+
+impl Asked {
+    pub fn here(
+        handler: Arc<dyn Handler>,
+        host: &Host,
+        request: Request,
+        time_left: Option<Duration>,
+    ) -> Self {
+        let ((respond, returned), cancel) = (oneshot::channel(), Cancel::default());
+        cancel.allow(host, time_left);
+        handler.serve(request, Caller { cancel: cancel.clone(), room: None, way: Way::Here(respond) });
+        Self { returned, callee: Some(Callee::Here(cancel)) }
+    }
+
+    /// Without its connection and number, the call cannot be canceled.
+    pub fn of_peer(returned: oneshot::Receiver<Returned>, call: Option<(Arc<Outbox>, u64)>) -> Self {
+        Self { returned, callee: call.map(|(outbox, call)| Callee::Peer(outbox, call)) }
+    }
+
+    /// The callee is told to stop once `cancel` is set. It responds all the same, because only it knows whether
+    /// a commit is already in flight.
+    pub async fn response(mut self, host: &Host, cancel: Option<&Cancel>) -> Result<Response, CallError> {
+        let canceled = async { Some(cancel?.wait().await) };
+        let returned = tokio::select! {
+            biased;
+            returned = &mut self.returned => returned,
+            Some(_) = canceled => {
+                self.cancel();
+                (&mut self.returned).await
+            }
+        };
+        self.callee = None;
+        match returned.map_err(|_| CallError::Lost)? {
+            Returned::Whole(Response { result, heat }) => {
+                Ok(Response { result: result.and_then(Reply::unpack), heat })
+            }
+            Returned::InPieces(large) => match Box::pin(large.decode(host)).await {
+                Some((Frame::Return(_, mut response), reservation)) => {
+                    if let Ok(reply) = &mut response.result {
+                        reply.tie(reservation);
+                    }
+                    Ok(response)
+                }
+                _ => Err(CallError::NoRoom),
+            },
+        }
+    }
+
+    fn cancel(&mut self) {
+        match self.callee.take() {
+            Some(Callee::Here(cancel)) => cancel.abandon(),
+            Some(Callee::Peer(outbox, call)) => outbox.send(&Frame::Cancel(call)),
+            None => {}
+        }
+    }
+}
+
+impl Drop for Asked {
+    fn drop(&mut self) {
+        self.cancel();
+    }
+}
