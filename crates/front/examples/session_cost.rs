@@ -79,17 +79,31 @@ struct Agreeable;
 
 impl Backend for Agreeable {
     type Transaction = Self;
+    /// Whether it has waited, as a real one does.
+    type Flight = bool;
 
-    async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, _: &Cancel) -> Outcome {
+    async fn launch(&mut self, statements: Vec<Routed>, _: Option<std::time::Duration>) -> Option<bool> {
+        assert_eq!(statements.len(), 4);
+        Some(false)
+    }
+    fn poll_flight(
+        &mut self,
+        has_waited: &mut bool,
+        context: &mut std::task::Context,
+    ) -> Poll<Option<Vec<Answer>>> {
+        if std::mem::replace(has_waited, true) {
+            return Poll::Ready(Some(vec![Answer::counted(Command::Update, 1); 4]));
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+    async fn resume(&mut self, mut flight: bool, _: Vec<Routed>, _: &Cancel) -> Outcome {
+        let answers = std::future::poll_fn(|context| self.poll_flight(&mut flight, context)).await;
+        Outcome { answers: answers.unwrap_or_default(), error: None }
+    }
+    async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         assert_eq!((statements.len(), ending), (4, Ending::Commit));
-        // As a real one does, so that the session sets its timer.
-        let mut waited = false;
-        std::future::poll_fn(|context| {
-            context.waker().wake_by_ref();
-            if std::mem::replace(&mut waited, true) { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
-        Outcome { answers: vec![Answer::counted(Command::Update, 1); 4], error: None }
+        self.resume(false, statements, cancel).await
     }
     fn begin(&mut self) -> Self {
         unreachable!()

@@ -1,6 +1,13 @@
 //! What a session needs from the cluster behind it.
 
-use std::{collections::BTreeMap, num::NonZeroU64, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroU64,
+    str::FromStr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement, scan::Right};
@@ -90,11 +97,32 @@ pub enum Ending {
 /// One client connection's view of the cluster. Its futures must be awaited to their end.
 pub trait Backend: Send + 'static {
     type Transaction: Transaction;
+    /// The first try of a whole transaction, on its way. Dropping it abandons the transaction, which may yet commit.
+    type Flight: Send;
 
     /// Notes that whatever is asked from now on has reached this node no earlier than now.
     fn begin_request(&mut self) {}
 
-    /// Runs a transaction that arrived whole. This is the fast path.
+    /// Sends a transaction off to be committed within `time`, and keeps next to nothing of it. With `None`, nothing has
+    /// been done and nothing waited for, and the transaction is for [`Backend::whole`].
+    fn launch(
+        &mut self,
+        statements: Vec<Routed>,
+        time: Option<Duration>,
+    ) -> impl Future<Output = Option<Self::Flight>> + Send;
+
+    /// The answers, once it has committed. After `None` the flight is for [`Backend::resume`].
+    fn poll_flight(&mut self, flight: &mut Self::Flight, context: &mut Context) -> Poll<Option<Vec<Answer>>>;
+
+    /// As [`Backend::whole`], for the statements of a flight, which counts as their first try.
+    fn resume(
+        &mut self,
+        flight: Self::Flight,
+        statements: Vec<Routed>,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Outcome> + Send;
+
+    /// Runs a transaction that arrived whole.
     fn whole(
         &mut self,
         statements: Vec<Routed>,

@@ -4,6 +4,7 @@
 //! for an answer, and the [`session`] turns what has arrived into as few [`Backend`] calls as it can:
 //! one, for a transaction that arrived whole. Nothing here knows shards, logs or the bucket.
 
+mod alarm;
 mod audit;
 mod backend;
 mod cancel;
@@ -167,10 +168,13 @@ impl Front {
     ) {
         backend.begin_request();
         // Boxed, so that a connection does not carry the state of its handshake for life.
-        let admitted =
-            Box::pin(startup::admit(self, arrival, Link::new(Box::new(stream)), &mut backend)).await;
-        if let Some((link, client)) = admitted {
-            session::serve(self, link, client, backend).await;
+        let opened = Box::pin(async move {
+            let (link, client) =
+                startup::admit(self, arrival, Link::new(Box::new(stream)), &mut backend).await?;
+            Some(session::Connection::open(self, link, client, backend))
+        });
+        if let Some(mut connection) = opened.await {
+            connection.serve().await;
         }
     }
 

@@ -139,6 +139,19 @@ impl<'a> Link<'a> {
         }
     }
 
+    /// Reads once, unless there is something to handle already, and no more than a usual request. Then gives what is due.
+    /// It calls `has_begun` as [`Link::receive`] does.
+    pub async fn receive_once(&mut self, has_begun: impl FnOnce()) -> Result<&[u8], Closed> {
+        if self.input.is_empty() {
+            self.input.reserve(USUAL_BYTES);
+            self.read_some().await?.then(has_begun);
+        }
+        if self.input.len() < self.input.capacity() {
+            self.frame()?;
+        }
+        Ok(&self.input[..self.due])
+    }
+
     /// Reads until something is due. Loses nothing if it is dropped.
     ///
     /// Returns whether the request counts as running since before `cancel` was set, if that was. A large
@@ -151,6 +164,11 @@ impl<'a> Link<'a> {
         must_wait: impl Fn() -> bool,
         mut has_begun: impl FnMut(),
     ) -> Result<Option<bool>, Closed> {
+        if self.due == 0 && !self.input.is_empty() && self.input.len() == self.input.capacity() && must_wait()
+        {
+            self.is_under_way |= !cancel.initialized();
+            return Ok(None);
+        }
         self.read_on()?;
         self.frame()?;
         while self.due == 0 {
@@ -236,11 +254,23 @@ impl<'a> Link<'a> {
         if !replies.bytes.is_empty() || !replies.later.is_empty() {
             let sent = if replies.later.is_empty() { 0 } else { Box::pin(self.send_rows(replies)).await? };
             self.stream.write_all(&replies.bytes[sent..]).await?;
-            self.stream.flush().await?;
             // A buffer that was kept would have left the processor's cache by the next request.
             *replies = Replies::default();
         }
-        Ok(())
+        Ok(self.stream.flush().await?)
+    }
+
+    /// Returns whether it could all be sent at once. If not, the rest is left for [`Link::send`].
+    pub fn try_send(&mut self, replies: &mut Replies) -> Result<bool, Closed> {
+        if replies.later.is_empty() {
+            let sent = self.stream.write(&replies.bytes).now_or_never().transpose()?;
+            replies.bytes.drain(..sent.unwrap_or(0));
+        }
+        if !replies.bytes.is_empty() {
+            return Ok(false);
+        }
+        *replies = Replies::default();
+        Ok(self.stream.flush().now_or_never().transpose()?.is_some())
     }
 
     /// Sends all up to the last rows that were left for later, in short turns. Returns where those belong.

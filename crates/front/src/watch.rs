@@ -24,6 +24,14 @@ impl Watch {
         Self { host, timer: None }
     }
 
+    pub fn wakes_by(&self, deadline: Instant) -> bool {
+        self.timer.as_ref().is_some_and(|(set_for, _)| *set_for <= deadline)
+    }
+
+    pub fn unset(&mut self) {
+        self.timer = None;
+    }
+
     /// `None` never comes.
     pub async fn until(&mut self, deadline: Option<Instant>) {
         let Some(deadline) = deadline else { return std::future::pending().await };

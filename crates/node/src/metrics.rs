@@ -20,6 +20,24 @@ pub type Labelled<M> = Family<[(&'static str, &'static str); 1], M>;
 /// A cause, and the node that it lies with.
 type Reason = (&'static str, Option<IncarnationId>);
 
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Read,
+    Write,
+    CrossDatabase,
+}
+
+impl Kind {
+    pub fn of(plan: &Plan) -> Option<Self> {
+        match &plan.parts[..] {
+            [] => None,
+            [only] if only.may_write() => Some(Self::Write),
+            [_] => Some(Self::Read),
+            _ => Some(Self::CrossDatabase),
+        }
+    }
+}
+
 pub struct Metrics {
     pub outcomes: Labelled<Counter>,
     pub latencies: Labelled<Histogram>,
@@ -62,23 +80,16 @@ impl Default for Metrics {
 }
 
 impl Metrics {
-    pub fn time(&self, plan: &Plan, result: &Result<Results, Refusal>, took: Duration) {
-        let ([success, error, retry, unknown], [read, write, cross_database]) =
-            (&self.by_outcome, &self.by_kind);
+    pub fn time(&self, kind: Kind, result: &Result<Results, Refusal>, took: Duration) {
+        let [success, error, retry, unknown] = &self.by_outcome;
         let outcome = match result {
             Ok(Results { error: None, .. }) => success,
             Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => error,
             Err(Refusal::Unknown(_)) => unknown,
             Err(_) => retry,
         };
-        let kind = match &plan.parts[..] {
-            [] => return,
-            [only] if only.may_write() => write,
-            [_] => read,
-            _ => cross_database,
-        };
         outcome.inc();
-        kind.observe(took.as_secs_f64());
+        self.by_kind[kind as usize].observe(took.as_secs_f64());
     }
 
     pub fn took_over(&self, shard: &ShardId, cause: &'static str, from: Option<IncarnationId>) {

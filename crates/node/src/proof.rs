@@ -75,6 +75,10 @@ impl Proven<Results> {
         Self(Results::default())
     }
 
+    pub fn is_success(&self) -> bool {
+        self.0.error.is_none()
+    }
+
     pub fn has_read_sequence(&self) -> bool {
         self.0.answers.iter().any(Answer::has_read_sequence)
     }

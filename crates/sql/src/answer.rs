@@ -172,6 +172,11 @@ impl Answer {
         }
     }
 
+    /// Whether it has changed what `currval` gives.
+    pub fn has_drawn(&self) -> bool {
+        self.drew.is_some()
+    }
+
     pub fn tag(&self) -> impl std::fmt::Display {
         self.command.tag(self.count)
     }

@@ -121,6 +121,11 @@ impl<'a> Access<'a> {
         self.hold.roles.confirm().await
     }
 
+    /// Whether neither [`Access::refresh`] nor [`Access::renew`] has anything to do.
+    pub fn is_fresh(&self) -> bool {
+        !self.is_stale() && self.edition == self.hold.roles.edition()
+    }
+
     /// Takes up what the node has learnt since the last call. Says whether there was anything.
     pub fn renew(&mut self) -> bool {
         let edition = self.hold.roles.edition();

@@ -33,12 +33,22 @@ impl<B: Backend> Session<'_, B> {
             return;
         }
         let now = self.received_at();
+        self.show_active(text, now);
+    }
+
+    pub(super) fn show_active(&self, text: &str, now: i64) {
         let mut activity = self.seat.line.activity.lock();
         (activity.state, activity.state_changed) = (SessionState::Active, now);
         activity.query_started = Some(now);
         activity.transaction_started.get_or_insert(now);
         activity.query.clear();
         activity.query.push_str(shown(text));
+    }
+
+    pub(super) fn show_idle(&self) {
+        let mut activity = self.seat.line.activity.lock();
+        (activity.state, activity.state_changed, activity.transaction_started) =
+            (SessionState::Idle, self.now(), None);
     }
 
     pub(super) fn show_waiting(&self) {

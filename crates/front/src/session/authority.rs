@@ -21,7 +21,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// Runs before each statement too, since one request can hold many transactions and last for hours.
     pub(super) async fn keep_rights_fresh(&mut self) {
-        if self.unchecked.is_none() && self.access.is_stale() {
+        if self.launched.is_some() {
+            return;
+        } else if self.unchecked.is_none() && self.access.is_stale() {
             self.unchecked = Box::pin(self.access.refresh(&mut self.backend)).await.err();
         }
         if self.access.renew() {

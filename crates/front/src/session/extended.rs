@@ -10,7 +10,7 @@ use sql::{
     Arguments, Description, Effect, Format, Statement,
     scan::{Control, Placement, Query, Scanned},
 };
-use values::{Phase, Result, SqlError, Type, fail};
+use values::{Phase, Result, SqlError, fail};
 
 use super::{
     Session, TEXT, control,
@@ -34,14 +34,14 @@ fn executes<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
 }
 
 /// The statement that this message binds, if it is a Bind.
-fn binds<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
+pub fn binds<'a>(frame: Option<Frame<'a>>) -> Option<&'a str> {
     let mut body = frame.filter(|frame| frame.tag == b'B')?.body;
     body.text().and_then(|_portal| body.text()).ok()
 }
 
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn parse(&mut self, body: Fields<'_>, next: Option<Frame<'_>>) -> Result<()> {
-        let (name, text, mut types) = body.parse()?;
+        let (name, text, types) = body.parse()?;
         if name.is_empty() {
             self.statements.remove(name);
         }
@@ -58,13 +58,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let statement = statement.transpose()?;
         self.block.has_snapshot |= modes::plans_on_snapshot(statement.as_ref());
-        match &statement {
-            Some(Scanned::Query(query)) => types.resize(query.parameters, 0),
-            Some(Scanned::Control(control)) => control::complete_parameter_types(control, &mut types),
-            _ => {}
-        }
-        types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
-        let prepared = self.new_prepared(name, text, (statement, bytes), types)?;
+        let prepared = self.parsed(name, text, (statement, bytes), types)?;
 
         // A client that hears of a mistake here takes it that the statement was not created.
         let describes = |next: &Frame| next.tag == b'D' && next.body.object() == Ok(Object::Statement(name));
@@ -519,7 +513,7 @@ fn check_count(bind: &Bind, prepared: &Prepared) -> Result<()> {
     Ok(())
 }
 
-fn arguments(bind: &Bind, types: &[u32], literals: &Arguments) -> Arguments {
+pub fn arguments(bind: &Bind, types: &[u32], literals: &Arguments) -> Arguments {
     let mut arguments =
         Arguments::with_capacity(bind.value_bytes() + 5 * bind.count + literals.size_in_bytes());
     for ((format, value), &oid) in bind.values().zip(types) {

@@ -89,7 +89,7 @@ impl<B: Backend> Session<'_, B> {
         Box::pin(async {
             self.await_turn().await;
             // Thousands may be ended at once, and none has had its turn.
-            if let Some(why) = self.seat.line.ended.get() {
+            if let Some(why) = self.seat.line.ended.get().filter(|_| self.launched.is_none()) {
                 self.closed = Some(why.clone().into());
                 return 0;
             }
@@ -137,6 +137,7 @@ impl<B: Backend> Session<'_, B> {
         let (Front { host, debts, .. }, Some(tenant)) = (self.front, self.access.tenant()) else { return };
         tokio::select! {
             biased;
+            () = std::future::ready(()), if self.launched.is_some() => {}
             () = debts.await_turn(host, &tenant) => {}
             _ = self.seat.line.ended.wait() => {}
         }
@@ -176,7 +177,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn check_not_ended(&self) -> Result<()> {
-        if self.seat.line.ended.initialized() {
+        if self.seat.line.ended.initialized() && self.launched.is_none() {
             fail!(CANCELED, "canceling statement because its session is ending");
         }
         Ok(())
@@ -184,7 +185,9 @@ impl<B: Backend> Session<'_, B> {
 
     /// Accounts for work that is about to be done, after giving way if the turn is over.
     pub(super) async fn spend(&mut self, work: u32) -> Result<()> {
-        if self.replies.size_in_bytes() > MAX_REPLY_BYTES {
+        if self.launched.is_some() {
+            return Ok(());
+        } else if self.replies.size_in_bytes() > MAX_REPLY_BYTES {
             fail!(
                 LIMIT_EXCEEDED,
                 "the replies to one request may hold at most {} MiB",
@@ -259,7 +262,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// `None` if it takes too long for this thread.
-    fn scan_briefly(&mut self, text: &str, declared: usize) -> Option<Result<Measured>> {
+    pub(super) fn scan_briefly(&self, text: &str, declared: usize) -> Option<Result<Measured>> {
         if text.len() >= LONG_TEXT_BYTES {
             return None;
         }

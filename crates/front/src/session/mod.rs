@@ -8,7 +8,8 @@
 //!
 //! [`pending`] has the gaps, [`rewind`] the going back, [`transaction`] the backend calls, [`extended`]
 //! the messages from Parse to Close, and [`control`] the statements that the session answers itself.
-//! [`rerun`] goes back further, to run a transaction again after a conflict.
+//! [`rerun`] goes back further, to run a transaction again after a conflict. The commonest requests need none of this
+//! unless they fail: see [`express`].
 
 mod activity;
 mod administer;
@@ -19,6 +20,7 @@ mod control;
 mod copying;
 mod cursor;
 mod dumping;
+mod express;
 mod extended;
 mod fairness;
 mod local;
@@ -29,6 +31,7 @@ mod naming;
 mod oids;
 mod past;
 mod pending;
+mod plain;
 mod portal;
 mod prepared;
 mod presumed;
@@ -51,6 +54,7 @@ use values::{Result, SqlError, SqlState, fail};
 use self::{
     copying::CopyIn,
     dumping::Dump,
+    express::Launched,
     memory::Memory,
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
@@ -104,6 +108,8 @@ enum Origin {
     Extended,
 }
 
+/// What every transaction needs comes first, in a few cache lines.
+#[repr(C)]
 struct Session<'a, B: Backend> {
     front: &'a Front,
     backend: B,
@@ -112,6 +118,7 @@ struct Session<'a, B: Backend> {
     /// The database that the client connected to.
     own: Arc<str>,
     settings: Scoped,
+    replies: Replies,
     /// What RESET returns to.
     initial: Arc<Settings>,
     /// The settings as they were last reported to the client.
@@ -133,7 +140,7 @@ struct Session<'a, B: Backend> {
     in_doubt: Option<Box<InDoubt>>,
     checkpoint: Option<Checkpoint<B::Transaction>>,
     pending: Pending,
-    replies: Replies,
+    launched: Option<Box<Launched<B::Flight>>>,
     /// The backend has answered since replies were last sent.
     waited: bool,
     /// Why the role's rights could not be checked for these messages.
@@ -151,16 +158,28 @@ struct Session<'a, B: Backend> {
     turn_began: Option<Instant>,
 }
 
-pub async fn serve<'a, B: Backend>(front: &'a Front, mut link: Link<'_>, client: Client<'a>, backend: B) {
-    let tenant = client.access.tenant();
-    let room = || Room::new(&front.host, &front.transit, tenant.as_deref(), &client.database);
-    link.room = Some(room());
-    let memory = Memory::new(room(), client.settings.tally().clone(), tenant.is_some());
-    let mut session = Session::new(front, client, backend, memory);
-    let Err(why) = session.converse(&mut link).await;
-    session.block = Block::default();
-    front.host.timeout(PARTING, link.close(why)).await;
-    session.leave_no_locks().await;
+#[repr(C)]
+pub struct Connection<'a, B: Backend> {
+    link: Link<'a>,
+    session: Session<'a, B>,
+}
+
+impl<'a, B: Backend> Connection<'a, B> {
+    pub fn open(front: &'a Front, mut link: Link<'a>, client: Client<'a>, backend: B) -> Box<Self> {
+        let tenant = client.access.tenant();
+        let room = || Room::new(&front.host, &front.transit, tenant.as_deref(), &client.database);
+        link.room = Some(room());
+        let memory = Memory::new(room(), client.settings.tally().clone(), tenant.is_some());
+        Box::new(Self { link, session: Session::new(front, client, backend, memory) })
+    }
+
+    pub async fn serve(&mut self) {
+        let Self { link, session } = self;
+        let Err(why) = session.converse(link).await;
+        (session.block, session.launched) = Default::default();
+        Box::pin(session.front.host.timeout(PARTING, link.close(why))).await;
+        Box::pin(session.leave_no_locks()).await;
+    }
 }
 
 impl<'a, B: Backend> Session<'a, B> {
@@ -184,12 +203,13 @@ impl<'a, B: Backend> Session<'a, B> {
             copying: None,
             dump: None,
             origins: Default::default(),
-            position: Position::default(),
+            position: Position { origin: Origin::Sync, ..Position::default() },
             skipping: false,
             opens_block: false,
             in_doubt: None,
             checkpoint: None,
             pending: Pending::default(),
+            launched: None,
             replies: client.replies,
             waited: false,
             unchecked: None,
@@ -227,11 +247,17 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             self.show_waiting();
             self.count_the_rest().await?;
-            if self.dump.is_none() {
-                self.receive(link).await?;
+            if self.is_at_rest() && self.serve_plain_requests(link).await? == express::Left::Replies {
+                continue;
             }
-            self.check_role().await?;
+            if self.launched.is_none() {
+                if self.dump.is_none() {
+                    self.receive(link).await?;
+                }
+                self.check_role().await?;
+            }
             let used = self.feed_while_connected(link).await;
+            self.check_not_launched()?;
             self.end_checkpoint();
             link.consume(used);
             self.memory.scanned_bytes = 0;
@@ -332,6 +358,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
             };
             if let Err(error) = handled {
+                if self.launched.is_some() {
+                    return self.position.next;
+                }
                 Box::pin(self.fail(error)).await;
             }
             // An answer should not wait for the next transaction in the pipeline.
@@ -505,9 +534,14 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
+        let mut statement = self.undated_statement(query, arguments, formats);
+        (statement.now, statement.elapsed) = self.start_time();
+        statement
+    }
+
+    fn undated_statement(&self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
         statement.naming = self.naming(query);
-        (statement.now, statement.elapsed) = self.start_time();
         (statement.seed, statement.secret) = (self.front.host.random(), self.front.host.secret());
         statement.settings = self.settings.current.for_statements.clone();
         // A copy is the one write that may come from the past, and is then a restore.

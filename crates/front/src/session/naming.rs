@@ -52,19 +52,25 @@ impl<B: Backend> Session<'_, B> {
         database: &str,
         statement: &mut Statement,
     ) -> Result<()> {
+        if !self.may_mean_users_database(database, &statement.naming) {
+            return Ok(());
+        }
         let (naming, user) = (&mut statement.naming, self.access.role.name.clone());
-        if naming.reached != Reached::Directly
-            && naming.leads.here()
-            && !naming.sees_schemas
-            && ![database, &self.own].contains(&&*user)
-            && self.settings.current.begins_with_user()
-            && self.access.check_reading(&user).is_ok()
-            && self.backend.exists(&user).boxed().await?
-        {
+        if self.backend.exists(&user).boxed().await? {
             naming.leads = Leads::Elsewhere;
             naming.session.iter_mut().for_each(|session| session.path.insert(0, user.to_string()));
         }
         Ok(())
+    }
+
+    pub(super) fn may_mean_users_database(&self, database: &str, naming: &Naming) -> bool {
+        let user = &*self.access.role.name;
+        naming.reached != Reached::Directly
+            && naming.leads.here()
+            && !naming.sees_schemas
+            && ![database, &self.own].contains(&user)
+            && self.settings.current.begins_with_user()
+            && self.access.check_reading(user).is_ok()
     }
 
     pub(super) fn naming(&self, query: &Query) -> Naming {

@@ -303,14 +303,18 @@ impl<B: Backend> Session<'_, B> {
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
-            if !self.sees_schemas() {
-                self.origins.show_columns(&gap.database, &mut answer.columns);
-            }
+            self.show_origins(&gap.database, &mut answer);
             self.answer(gap.reply, answer);
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.statements.stop_noting_changes();
         Ok(outcome.error)
+    }
+
+    pub(super) fn show_origins(&mut self, database: &Arc<str>, answer: &mut Answer) {
+        if !self.sees_schemas() {
+            self.origins.show_columns(database, &mut answer.columns);
+        }
     }
 
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {

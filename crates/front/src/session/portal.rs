@@ -99,6 +99,10 @@ impl Portals {
         self.cursors.iter_mut().find(|cursor| cursor.declaration.name == name)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.cursors.is_empty()
+    }
+
     pub fn is_any_bound(&self) -> bool {
         self.open.iter().any(|portal| matches!(portal.state, State::Bound(_)))
     }

@@ -20,7 +20,7 @@ use sql::{
     Column, Effect, Statement,
     scan::{Control, Scanned},
 };
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, Type, fail};
 
 use super::Session;
 use crate::{
@@ -35,7 +35,7 @@ const MAX_STATEMENT_BYTES: usize = 96 << 20;
 const STATEMENT_OVERHEAD: usize = 400;
 
 pub struct Prepared {
-    name: Box<str>,
+    pub name: Box<str>,
     /// `None` for an empty query.
     pub statement: Option<Scanned>,
     /// A type for each parameter, or 0 where the client left it to us.
@@ -60,6 +60,23 @@ struct Types {
 }
 
 impl<B: Backend> Session<'_, B> {
+    /// For a Parse, which need not declare every parameter.
+    pub(super) fn parsed(
+        &self,
+        name: &str,
+        text: &str,
+        scanned: (Option<Scanned>, usize),
+        mut types: Vec<u32>,
+    ) -> Result<Arc<Prepared>> {
+        match &scanned.0 {
+            Some(Scanned::Query(query)) => types.resize(query.parameters, 0),
+            Some(Scanned::Control(control)) => super::control::complete_parameter_types(control, &mut types),
+            _ => {}
+        }
+        types.iter_mut().filter(|oid| **oid == Type::Unknown.oid()).for_each(|oid| *oid = 0);
+        self.new_prepared(name, text, scanned, types)
+    }
+
     /// `scanned_bytes` is what [`Session::scan`] gave with the statement.
     pub(super) fn new_prepared(
         &self,
@@ -190,6 +207,11 @@ impl Statements {
 
     pub fn is_unnamed(&self, prepared: &Arc<Prepared>) -> bool {
         self.unnamed.as_ref().is_some_and(|unnamed| Arc::ptr_eq(unnamed, prepared))
+    }
+
+    /// Whether [`Statements::add`] would take this name, for any statements of a small request.
+    pub fn would_take(&self, name: &str) -> bool {
+        name.is_empty() || self.bytes < MAX_STATEMENT_BYTES - (1 << 20) && !self.named.contains_key(name)
     }
 
     pub fn add(&mut self, name: &str, prepared: Arc<Prepared>) -> Result<()> {

@@ -160,6 +160,7 @@ impl<B: Backend> Session<'_, B> {
         is_final: bool,
         limit: Option<Duration>,
     ) -> Result<()> {
+        self.check_not_launched()?;
         self.note_steps(statements);
         let Some(Checkpoint { runs, .. }) = &mut self.checkpoint else { return Ok(()) };
         let was_spent = runs.is_spent;

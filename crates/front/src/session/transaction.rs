@@ -278,7 +278,9 @@ impl<B: Backend> Session<'_, B> {
             self.note_steps(&statements);
         }
         statements.extend(check.clone());
-        let mut outcome = {
+        let mut outcome = if let Some(launched) = self.launched.take() {
+            Box::pin(self.resume(*launched, statements, time)).await
+        } else {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, whole).await
         };

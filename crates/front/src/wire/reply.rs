@@ -89,7 +89,7 @@ impl Replies {
         self.put_off(self.bytes.len(), answer, Arc::new(write));
     }
 
-    fn put(&mut self, bytes: &[u8]) {
+    pub fn put(&mut self, bytes: &[u8]) {
         if self.bytes.capacity() == 0 {
             self.bytes.reserve(USUAL_BYTES);
         }

@@ -1,11 +1,17 @@
 //! A backend for one client at a time: images in a map. It records its calls, and fails on demand.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use front::{Backend, Cancel, Ending, Outcome, Routed, Transaction};
+use futures::{FutureExt, future::BoxFuture};
 use pages::Image;
 use parking_lot::Mutex;
-use sql::{Description, Engine, RunOptions};
+use sql::{Answer, Description, Engine, RunOptions};
 use values::{SqlError, SqlState};
 
 type Images = BTreeMap<Arc<str>, Image>;
@@ -188,6 +194,36 @@ impl Overlay {
 
 impl Backend for Databases {
     type Transaction = Overlay;
+    type Flight = (BoxFuture<'static, Outcome>, Cancel);
+
+    async fn launch(&mut self, statements: Vec<Routed>, _: Option<Duration>) -> Option<Self::Flight> {
+        let (mut this, cancel) = (self.clone(), Cancel::default());
+        let own = cancel.clone();
+        Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel))
+    }
+
+    fn poll_flight(
+        &mut self,
+        (call, _): &mut Self::Flight,
+        context: &mut Context,
+    ) -> Poll<Option<Vec<Answer>>> {
+        call.poll_unpin(context).map(|outcome| {
+            if outcome.error.is_none() {
+                return Some(outcome.answers);
+            }
+            *call = std::future::ready(outcome).boxed();
+            None
+        })
+    }
+
+    async fn resume(&mut self, (mut call, own): Self::Flight, _: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        tokio::select! {
+            biased;
+            outcome = &mut call => return outcome,
+            error = cancel.wait() => own.set(error.clone()).unwrap(),
+        }
+        call.await
+    }
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
         match ending {

@@ -15,27 +15,29 @@ use crate::Map;
 const FOR_EACH_THREAD: usize = 128;
 const LEAST: usize = 256;
 
+type Permits = Mutex<Map<Arc<str>, Arc<Semaphore>>>;
+
 pub struct UnderWay {
     most: usize,
     /// Only those who have a transaction under way, or waiting.
-    by_merchant: Mutex<Map<Arc<str>, Arc<Semaphore>>>,
+    by_merchant: Arc<Permits>,
 }
 
 /// Counts one transaction, until it is dropped.
-pub struct Counted<'a> {
-    all: &'a UnderWay,
+pub struct Counted {
+    all: Arc<Permits>,
     merchant: Arc<str>,
     permit: Option<OwnedSemaphorePermit>,
 }
 
 impl UnderWay {
     pub fn new(threads: usize) -> Self {
-        Self { most: LEAST.max(FOR_EACH_THREAD * threads), by_merchant: Mutex::default() }
+        Self { most: LEAST.max(FOR_EACH_THREAD * threads), by_merchant: Arc::default() }
     }
 
     /// Waits for the merchant's earlier transactions, in order of arrival.
-    pub async fn begin(&self, merchant: &Arc<str>) -> Counted<'_> {
-        let mut counted = Counted { all: self, merchant: merchant.clone(), permit: None };
+    pub async fn begin(&self, merchant: &Arc<str>) -> Counted {
+        let mut counted = Counted { all: self.by_merchant.clone(), merchant: merchant.clone(), permit: None };
         let new = || Arc::new(Semaphore::new(self.most));
         let permits = self.by_merchant.lock().entry(merchant.clone()).or_insert_with(new).clone();
         counted.permit = permits.acquire_owned().await.ok();
@@ -43,10 +45,10 @@ impl UnderWay {
     }
 }
 
-impl Drop for Counted<'_> {
+impl Drop for Counted {
     fn drop(&mut self) {
         self.permit = None;
-        let mut by_merchant = self.all.by_merchant.lock();
+        let mut by_merchant = self.all.lock();
         if by_merchant.get(&self.merchant).is_some_and(|permits| Arc::strong_count(permits) == 1) {
             by_merchant.remove(&self.merchant);
         }

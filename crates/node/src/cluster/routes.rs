@@ -13,7 +13,7 @@ use protocol::{IncarnationId, Members, ShardId};
 use crate::{
     rpc::{
         link::HANG_UP_AFTER,
-        message::{Reply, Request, Task},
+        message::{Reply, Request, Response, Task},
         peers::{CallError, Peers},
         plan::Heat,
         refusal::{Cause, Refusal},
@@ -33,6 +33,13 @@ struct Hint {
 pub struct Route {
     pub node: IncarnationId,
     resolve: bool,
+}
+
+impl Route {
+    /// Its node, unless that is a peer that stands in for one which is out of reach.
+    pub fn usual(self, me: IncarnationId) -> Option<IncarnationId> {
+        (!self.resolve || self.node == me).then_some(self.node)
+    }
 }
 
 /// Sends each task to the node that owns its shard.
@@ -76,7 +83,7 @@ impl Router {
         }
     }
 
-    fn set_heat(&self, shard: &ShardId, heat: Heat) {
+    pub fn set_heat(&self, shard: &ShardId, heat: Heat) {
         if self.heat(shard) != heat {
             self.update(shard, |hint| hint.heat = heat);
         }
@@ -114,33 +121,41 @@ impl Router {
         let Route { mut node, mut resolve } = self.route(shard);
         for _ in 0..REDIRECTS {
             let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, resolve };
-            let response = self.peers.call_cancellably(node, request, Some(cancel)).await.map_err(
-                |error| match error {
-                    CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
-                    CallError::Lost => Refusal::Retry(Cause::Lost),
-                    CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
-                    CallError::NoRoom
-                        if matches!(task, Task::Run(..) | Task::Coordinate(..) | Task::ReadPast(..)) =>
-                    {
-                        Refusal::Failed(Box::new(no_room(&self.shared.front.transit)))
-                    }
-                    CallError::NoRoom => Refusal::Retry(Cause::Overloaded),
-                    CallError::NotSent => Refusal::Retry(Cause::Unreachable),
-                },
-            )?;
-            response.heat.inspect(|&heat| self.set_heat(shard, heat));
-            match response.result {
+            let response = self.peers.call_cancellably(node, request, Some(cancel)).await;
+            match self.hear(shard, &task, response) {
                 Err(Refusal::Elsewhere(holder)) => {
                     self.set_holder(shard, Some(holder));
                     (node, resolve) = (holder, true);
-                }
-                Err(Refusal::Busier(busiest, heat)) => {
-                    self.set_heat(&busiest, heat);
-                    return Err(Refusal::Busier(busiest, heat));
                 }
                 result => return result.map(|reply| (node, reply)),
             }
         }
         Err(Cause::Moving.into())
+    }
+
+    /// What a node's response to a task comes to.
+    pub fn hear(
+        &self,
+        shard: &ShardId,
+        task: &Task,
+        response: Result<Response, CallError>,
+    ) -> Result<Reply, Refusal> {
+        let response = response.map_err(|error| match error {
+            CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
+            CallError::Lost => Refusal::Retry(Cause::Lost),
+            CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
+            CallError::NoRoom
+                if matches!(task, Task::Run(..) | Task::Coordinate(..) | Task::ReadPast(..)) =>
+            {
+                Refusal::Failed(Box::new(no_room(&self.shared.front.transit)))
+            }
+            CallError::NoRoom => Refusal::Retry(Cause::Overloaded),
+            CallError::NotSent => Refusal::Retry(Cause::Unreachable),
+        })?;
+        response.heat.inspect(|&heat| self.set_heat(shard, heat));
+        if let Err(Refusal::Busier(busiest, heat)) = &response.result {
+            self.set_heat(busiest, *heat);
+        }
+        response.result
     }
 }

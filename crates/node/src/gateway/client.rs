@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -17,11 +18,12 @@ use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
-use super::{interactive::Interactive, past::moment_of, reservations::Reservations};
+use super::{flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations};
 use crate::{
     admin::views::is_for_views,
     health::ANSWER_DEADLINE,
     incarnation::{Incarnation, Incarnations},
+    metrics::Kind,
     proof::Proven,
     rpc::{
         message::{Footing, Notice, Reply, Request, Task},
@@ -56,6 +58,8 @@ pub struct Client {
     pub is_ahead: Arc<AtomicBool>,
     /// The incarnation in which its request arrived. It is zero for the node's own work.
     arrived_in: Arc<AtomicU64>,
+    /// The first try of the next whole transaction, if that has been launched already.
+    resumed: Arc<Mutex<Option<Box<Flight>>>>,
 }
 
 /// A transaction being put together.
@@ -94,8 +98,8 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, calls, is_ahead, arrived_in) = Default::default();
-        Self { node, failed_on, reservations, calls, is_ahead, arrived_in }
+        let (failed_on, reservations, calls, is_ahead, arrived_in, resumed) = Default::default();
+        Self { node, failed_on, reservations, calls, is_ahead, arrived_in, resumed }
     }
 
     /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
@@ -138,11 +142,7 @@ impl Client {
         Err(if may_commit { Refusal::Unknown(Cause::Overdue) } else { Refusal::Retry(Cause::Overdue) })
     }
 
-    async fn count_under_way(
-        &self,
-        merchant: &Arc<str>,
-        cancel: &Cancel,
-    ) -> Result<host::Counted<'_>, Refusal> {
+    async fn count_under_way(&self, merchant: &Arc<str>, cancel: &Cancel) -> Result<host::Counted, Refusal> {
         let shared = &self.node.shared;
         tokio::select! {
             biased;
@@ -150,6 +150,17 @@ impl Client {
             _ = cancel.wait() => Err(why_canceled(cancel)),
             () = async { shared.host.sleep(WAIT_BEHIND_OWN).await } => Err(Cause::Overloaded.into()),
         }
+    }
+
+    async fn admit(&self, task: &Task, cancel: &Cancel) -> Result<Option<Box<host::Counted>>, Refusal> {
+        let counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
+            Some(merchant) if !self.is_ahead.load(Relaxed) => {
+                Some(Box::new(Box::pin(self.count_under_way(merchant, cancel)).await?))
+            }
+            _ => None,
+        };
+        self.node.current().admit(Stage::Clients, task).await?;
+        Ok(counted)
     }
 
     async fn retry(
@@ -170,35 +181,45 @@ impl Client {
         }
         let host = &self.node.shared.host;
         // Every queue on the way, here and at the owner, counts towards one deadline.
-        let asked_at = host.now();
-        let _counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
-            Some(merchant) if !self.is_ahead.load(Relaxed) => {
-                Some(Box::pin(self.count_under_way(merchant, cancel)).await?)
-            }
-            _ => None,
+        let mut flight =
+            self.resumed.lock().take_if(|_| matches!(task, Task::Run(..) | Task::Coordinate(..)));
+        let asked_at = flight.as_ref().map_or_else(|| host.now(), |flight| flight.asked_at);
+        let (_counted, began) = match &mut flight {
+            Some(flight) => (flight.counted.take(), asked_at),
+            None => (self.admit(&task, cancel).await?, host.now()),
         };
-        self.node.current().admit(Stage::Clients, &task).await?;
-        let (began, mut pause) = (host.now(), Duration::from_millis(2));
+        let mut pause = Duration::from_millis(2);
         let (mut losses, mut last_cause) = (0, None);
         loop {
-            let incarnation = if task.may_commit() { self.sender_of_changes()? } else { self.node.current() };
-            if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
-                *waited = host.now() - asked_at;
-            }
-            let (shard, creates) = match &task {
-                // The last attempt may have shown another of its shards to be the busiest.
-                Task::Coordinate(plan, _) => {
-                    let busiest = incarnation.coordinator.locking.busiest(plan);
-                    (&busiest.shard, busiest.creates)
+            let asked = if let Some(flight) = flight.take()
+                && let Some(heard) = Box::pin(flight.land(&task, cancel)).await
+            {
+                heard
+            } else {
+                let incarnation =
+                    if task.may_commit() { self.sender_of_changes()? } else { self.node.current() };
+                if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
+                    *waited = host.now() - asked_at;
                 }
-                _ => (shard, creates),
+                let (shard, creates) = match &task {
+                    // The last attempt may have shown another of its shards to be the busiest.
+                    Task::Coordinate(plan, _) => {
+                        let busiest = incarnation.coordinator.locking.busiest(plan);
+                        (&busiest.shard, busiest.creates)
+                    }
+                    _ => (shard, creates),
+                };
+                incarnation
+                    .router
+                    .ask_owner(shard, task.clone(), creates, cancel)
+                    .await
+                    .map(|(_, reply)| reply)
             };
-            let asked = incarnation.router.ask_owner(shard, task.clone(), creates, cancel).await;
             let (cause, is_handed_back) = match asked {
                 Err(Refusal::Retry(cause)) => (cause, false),
                 Err(Refusal::Busier(..)) => (Cause::LockBusy, true),
                 Err(Refusal::Canceled) => break,
-                result => return result.map(|(_, reply)| reply),
+                result => return result,
             };
             tracing::trace!(database = %shard, ?cause, waited = ?host.now() - began, "a try was refused");
             losses += u32::from(cause == Cause::Lost);
@@ -242,23 +263,16 @@ impl Client {
     }
 
     pub async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
-        match &plan.parts[..] {
-            [] => Ok(Reply::Results(Proven::silence())),
-            [only] if plan.goal != Goal::Pin => {
-                self.ask_cancellably(only, Task::Run(only.clone(), plan.goal, Duration::ZERO), cancel).await
-            }
-            [first, ..] => {
-                self.ask_cancellably(first, Task::Coordinate(plan.clone(), Duration::ZERO), cancel).await
-            }
-        }
+        let Some(first) = plan.parts.first() else { return Ok(Reply::Results(Proven::silence())) };
+        self.ask_cancellably(first, Task::of(plan, Duration::ZERO), cancel).await
     }
 
     /// Runs a transaction to its end.
     pub async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
         let Shared { host, metrics, .. } = &*self.node.shared;
-        let began = host.now();
+        let began = self.resumed.lock().as_ref().map_or_else(|| host.now(), |flight| flight.asked_at);
         let result = self.see_through(&plan, cancel).await;
-        metrics.time(&plan, &result, host.now() - began);
+        Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, host.now() - began));
         result
     }
 
@@ -393,9 +407,27 @@ impl Client {
 
 impl Backend for Client {
     type Transaction = Interactive;
+    type Flight = Flight;
 
     fn begin_request(&mut self) {
         self.arrived_in.store(self.node.current_id().0, Relaxed);
+    }
+
+    async fn launch(&mut self, statements: Vec<Routed>, time: Option<Duration>) -> Option<Flight> {
+        let mut draft = Draft::default();
+        draft.add(statements);
+        Flight::launch(self.sender_of_changes().ok()?, draft.plan(Goal::Commit), time).await
+    }
+
+    fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Vec<sql::Answer>>> {
+        flight.poll(context)
+    }
+
+    async fn resume(&mut self, flight: Flight, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
+        *self.resumed.lock() = Some(Box::new(flight));
+        let resumed = self.whole(statements, Ending::Commit, cancel).await;
+        // Whatever came of it without hearing the first try, that may have committed.
+        self.resumed.lock().take().map_or(resumed, |_| outcome(Err(Refusal::Unknown(Cause::Lost))))
     }
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {

@@ -4,6 +4,7 @@
 mod ahead;
 pub mod census;
 pub mod client;
+mod flight;
 pub mod interactive;
 pub mod pacing;
 pub mod past;

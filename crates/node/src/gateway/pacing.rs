@@ -98,7 +98,7 @@ impl Pacing {
     }
 
     pub fn may_apply(&self) -> bool {
-        self.host.now() - self.joined_at < RESTARTING
+        self.host.now() - self.joined_at < RESTARTING && self.state.lock().is_mass_restart
     }
 
     /// Runs a transaction of the platform's. A refusal is never held back.

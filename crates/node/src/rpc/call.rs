@@ -1,11 +1,15 @@
 //! The two ends of a call, which look the same whether the other is at a peer or in this node.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
 
 use front::Cancel;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use host::Host;
-use sql::Reservation;
+use sql::{Answer, Reservation};
 use tokio::sync::oneshot;
 
 use super::{
@@ -13,6 +17,7 @@ use super::{
     incoming::Incoming,
     large::Large,
     message::{Load, Notice, Reply, Request, Response},
+    plan::Heat,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,6 +154,24 @@ impl Asked {
                 _ => Err(CallError::NoRoom),
             },
         }
+    }
+
+    /// The answers of a transaction that has committed. Any other response is kept for [`Asked::response`].
+    pub fn poll_answers(&mut self, context: &mut Context) -> Poll<Option<(Vec<Answer>, Option<Heat>)>> {
+        let mut returned = ready!(self.returned.poll_unpin(context));
+        self.callee = None;
+        if let Ok(Returned::Whole(Response { result, heat })) = returned {
+            returned = match result.and_then(Reply::unpack) {
+                Ok(Reply::Results(results)) if results.is_success() => {
+                    return Poll::Ready(Some((results.into_inner().answers, heat)));
+                }
+                result => Ok(Returned::Whole(Response { result, heat })),
+            };
+        }
+        let keep;
+        (keep, self.returned) = oneshot::channel();
+        returned.map(|returned| drop(keep.send(returned))).ok();
+        Poll::Ready(None)
     }
 
     fn cancel(&mut self) {

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::{
     call::{Asked, CallError, Returned},
-    channel::{Frame, Inbox, Outbox},
+    channel::{Frame, Haste, Inbox, Outbox},
     large::Assembly,
     message::{Load, Request, Response},
     peers::Peers,
@@ -184,30 +184,37 @@ impl Link {
         }
     }
 
+    /// Fails with how long a connection is worth waiting for.
+    fn open_call(&self, peers: &Peers) -> Result<(Arc<Outbox>, u64, oneshot::Receiver<Returned>), Duration> {
+        let ((respond, returned), now) = (oneshot::channel(), peers.host.now());
+        let state = &mut *self.state.lock();
+        let patience = if peers.host.is_stopped() { Duration::ZERO } else { state.until_silent(now) };
+        let connection = state.connection.as_mut().filter(|_| !patience.is_zero()).ok_or(patience)?;
+        state.last_call += 1;
+        connection.calls.insert(state.last_call, respond);
+        Ok((connection.outbox.clone(), state.last_call, returned))
+    }
+
+    /// See [`Peers::launch`].
+    pub fn launch(&self, peers: &Peers, request: Request, time_left: Option<Duration>) -> Option<Asked> {
+        let (outbox, id, returned) = self.open_call(peers).ok()?;
+        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
+        Some(Asked::of_peer(returned, Some((outbox, id))))
+    }
+
     pub async fn call(
         &self,
         peers: &Peers,
         request: Request,
         cancel: Option<&Cancel>,
     ) -> Result<Response, CallError> {
-        let (respond, returned) = oneshot::channel();
-        let (outbox, id) = loop {
+        let (outbox, id, returned) = loop {
             let connected = self.connected.notified();
-            let patience = {
-                let mut state = self.state.lock();
-                let until_silent = state.until_silent(peers.host.now());
-                if until_silent.is_zero() || peers.host.is_stopped() {
-                    return Err(CallError::NotSent);
-                }
-                state.last_call += 1;
-                let id = state.last_call;
-                if let Some(connection) = &mut state.connection {
-                    connection.calls.insert(id, respond);
-                    break (connection.outbox.clone(), id);
-                }
-                until_silent
+            match self.open_call(peers) {
+                Ok(opened) => break opened,
+                Err(Duration::ZERO) => return Err(CallError::NotSent),
+                Err(patience) => peers.host.timeout(patience, connected).await,
             };
-            peers.host.timeout(patience, connected).await;
         };
         let time_left = cancel.and_then(|cancel| cancel.time_left(&peers.host));
         let sent = outbox.send_call(&peers.host, id, request, time_left);

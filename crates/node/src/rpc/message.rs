@@ -131,6 +131,14 @@ pub enum Task {
 }
 
 impl Task {
+    /// For a plan that has parts.
+    pub fn of(plan: &Arc<Plan>, waited: Duration) -> Self {
+        match &plan.parts[..] {
+            [only] if plan.goal != Goal::Pin => Self::Run(only.clone(), plan.goal, waited),
+            _ => Self::Coordinate(plan.clone(), waited),
+        }
+    }
+
     /// The terms of the transaction that it begins, if any. Only such work is held back under overload, since what has
     /// begun is worth finishing.
     pub fn begins(&self) -> Option<&Terms> {

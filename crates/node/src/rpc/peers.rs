@@ -88,6 +88,19 @@ impl Peers {
         self.link(node).ok_or(CallError::NotSent)?.call(self, request, cancel).await
     }
 
+    /// Sends a small request at once, or not at all.
+    pub fn launch(
+        &self,
+        node: IncarnationId,
+        request: Request,
+        time_left: Option<Duration>,
+    ) -> Option<Asked> {
+        match node == self.me {
+            true => Some(Asked::here(self.handler.upgrade()?, &self.host, request, time_left)),
+            false => self.links.read().get(&node)?.launch(self, request, time_left),
+        }
+    }
+
     /// For a question that a peer answers from memory. It is given up once the peer would count as silent.
     pub async fn ask_promptly(self: &Arc<Self>, node: IncarnationId, request: Request) -> Option<Reply> {
         self.host.timeout(self.silent_after(node), self.call(node, request)).await?.ok()?.result.ok()

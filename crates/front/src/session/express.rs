@@ -1,0 +1,181 @@
+//! A session at rest, serving [plain](super::plain) requests.
+//!
+//! Whatever a session keeps while it waits for the bucket has left the processor's cache by the time that the answer
+//! comes, and fetching it back costs more than the transaction's SQL. So for a plain request it keeps only the client's
+//! bytes and a [`Script`] of the replies: no statements, no gaps with their marks, no checkpoint.
+//!
+//! That is enough if the transaction commits. If it fails, is refused, is canceled or takes long, the session reads the
+//! same bytes again in its usual way, and takes the transaction that it has [`Launched`] as the first try. So errors,
+//! retries and time limits have one implementation. The second reading must arrive at that call whatever has happened
+//! since, because the transaction may have committed. Until then it heeds no cancel, and no change of rights.
+
+use std::{future::poll_fn, pin::pin, time::Duration};
+
+use host::Debts;
+use sql::Answer;
+use values::{Result, fail};
+
+use super::{
+    Origin, Session,
+    pending::{Allowance, Reply},
+    plain::{Gap, Plain, Script},
+};
+use crate::{
+    Backend, Outcome, Routed,
+    alarm::Alarm,
+    link::{Closed, Link},
+};
+
+/// After this long a transaction is left to the session's usual timers. Overload alone does not make one so late.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Launched<F> {
+    flight: F,
+    /// How much of its time it has had.
+    spent: Duration,
+}
+
+/// What the rest of the session has to see to.
+#[derive(PartialEq, Eq)]
+pub enum Left {
+    Replies,
+    Request,
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// Whether it is between transactions, and has nothing that a plain request would have to heed.
+    pub(super) fn is_at_rest(&self) -> bool {
+        let settings = &self.settings.current;
+        self.position.origin != Origin::Extended
+            && !(self.block.is_begun() || self.skipping || self.has_changed_settings)
+            && self.in_doubt.is_none()
+            && self.copying.is_none()
+            && self.dump.is_none()
+            && self.unchecked.is_none()
+            && self.portals.is_empty()
+            && self.locks.is_empty()
+            && self.locks.temporary.is_none()
+            && settings.as_of.is_none()
+            && settings.for_statements.as_ref().is_none_or(|it| !it.ignores_foreign_keys)
+    }
+
+    pub(super) async fn serve_plain_requests(&mut self, link: &mut Link<'_>) -> Result<Left, Closed> {
+        self.renew_cancel();
+        let (front, line, cancel) = (self.front, self.seat.line.clone(), self.cancel.clone());
+        let interruption = async move {
+            tokio::select! {
+                biased;
+                _ = cancel.wait() => {}
+                _ = line.ended.wait() => {}
+                () = line.drain.notified() => {}
+            }
+        };
+        let (mut alarm, mut script) =
+            (Alarm::new(front.host.clone(), Box::pin(interruption)), Script::default());
+        while front.registry.draining().is_none() {
+            let input = tokio::select! {
+                biased;
+                () = poll_fn(|context| alarm.poll(context, None)) => break,
+                input = link.receive_once(|| self.backend.begin_request()) => input?,
+            };
+            let began = front.host.now();
+            let Some(Plain { statements, time, bytes }) = self.read_in_turn(input, &mut script, began) else {
+                break;
+            };
+            let is_tracked = self.settings.current.tracks_statements;
+            if is_tracked {
+                self.track(&statements);
+            }
+            let Some(mut flight) = self.backend.launch(statements, time.limit()).await else { break };
+            let deadline = Some(began + time.0.min(PATIENCE));
+            let answers = tokio::select! {
+                biased;
+                answers = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => answers,
+                () = poll_fn(|context| alarm.poll(context, deadline)) => None,
+                () = link.due_and_hang_up().1 => None,
+            };
+            let Some(answers) = answers else {
+                self.launched =
+                    Some(Box::new(Launched { flight, spent: (front.host.now() - began).min(PATIENCE) }));
+                break;
+            };
+            if is_tracked && let Some(sent) = self.pending.tracked.take() {
+                self.record_usage(*sent, &answers);
+            }
+            let has_grown = self.follow(&mut script, answers)?;
+            link.consume(bytes);
+            if !link.try_send(&mut self.replies)? {
+                self.count_replies();
+                return Ok(Left::Replies);
+            }
+            self.show_idle();
+            if has_grown {
+                Box::pin(self.count_the_rest()).await?;
+            }
+        }
+        Ok(Left::Request)
+    }
+
+    /// `None` also if the role has to wait, for its turn or for its rights.
+    fn read_in_turn(&self, input: &[u8], script: &mut Script, began: host::Instant) -> Option<Plain> {
+        let (merchant, debts) = (self.access.tenant(), &self.front.debts);
+        if !self.access.is_fresh() || merchant.as_ref().is_some_and(|it| debts.is_in_debt(it, began)) {
+            return None;
+        }
+        let plain = self.read_plain(input, script);
+        if let Some(merchant) = merchant
+            && let now = self.front.host.now()
+            && now - began > Debts::BRIEF
+        {
+            debts.charge(&merchant, now - began, now);
+        }
+        plain
+    }
+
+    /// Returns whether the session may now hold more memory than before.
+    fn follow(&mut self, script: &mut Script, answers: Vec<Answer>) -> Result<bool> {
+        if answers.len() != script.gaps.len() {
+            fail!(OUTCOME_UNKNOWN, "a database's owner left a statement unanswered");
+        }
+        let (mut copied, mut has_drawn) = (0, false);
+        for (Gap { at, database, describe, formats, fetch }, mut answer) in script.gaps.drain(..).zip(answers)
+        {
+            self.replies.put(&script.replies.bytes[std::mem::replace(&mut copied, at)..at]);
+            has_drawn |= answer.has_drawn();
+            self.show_origins(&database, &mut answer);
+            self.answer(Reply::Rows { describe, formats, fetch: fetch.map(|it| *it) }, answer);
+        }
+        self.replies.put(&script.replies.bytes[copied..]);
+        if script.ends_unnamed {
+            self.statements.remove("");
+        }
+        let has_grown = has_drawn || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
+        script
+            .parsed
+            .drain(..)
+            .try_for_each(|prepared| self.statements.add(&prepared.name, prepared.clone()))?;
+        Ok(has_grown)
+    }
+
+    /// The call that the second reading arrives at.
+    pub(super) async fn resume(
+        &mut self,
+        launched: Launched<B::Flight>,
+        statements: Vec<Routed>,
+        time: Allowance,
+    ) -> Outcome {
+        let resumed = pin!(self.backend.resume(launched.flight, statements, &self.cancel));
+        self.watch
+            .limit(time.limit().map(|limit| limit.saturating_sub(launched.spent)), &self.cancel, resumed)
+            .await
+    }
+
+    /// Fails if the second reading has gone another way, which only a bug can cause. The connection must then end.
+    pub(super) fn check_not_launched(&self) -> Result<()> {
+        if self.launched.is_some() {
+            tracing::error!("a session has lost track of its transaction");
+            fail!(OUTCOME_UNKNOWN, "the transaction's outcome is unknown: its session has lost track of it");
+        }
+        Ok(())
+    }
+}
