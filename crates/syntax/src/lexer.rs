@@ -72,6 +72,16 @@ impl<'a> Lexer<'a> {
 
     /// Replaces `tokens` with those of the next statement that has any. False at the end.
     pub fn next_statement(&mut self, tokens: &mut Vec<Token>) -> Result<bool> {
+        self.read(tokens, true)
+    }
+
+    /// All the tokens, semicolons too.
+    pub fn all(mut self) -> Result<Vec<Token>> {
+        let mut tokens = Vec::new();
+        self.read(&mut tokens, false).map(|_| tokens)
+    }
+
+    fn read(&mut self, tokens: &mut Vec<Token>, splits: bool) -> Result<bool> {
         tokens.clear();
         let mut after_comment = false;
         while let Some(&byte) = self.bytes.get(self.at) {
@@ -79,8 +89,8 @@ impl<'a> Lexer<'a> {
             self.at += 1;
             match (byte, self.peek(0)) {
                 (b' ' | b'\t' | b'\n' | b'\r' | 0x0c, _) => {}
-                (b';', _) if tokens.is_empty() => {}
-                (b';', _) => break,
+                (b';', _) if splits && tokens.is_empty() => {}
+                (b';', _) if splits => break,
                 (b'-', b'-') => {
                     self.skip_while(|byte| byte != b'\n' && byte != b'\r');
                     after_comment = true;
@@ -135,6 +145,10 @@ impl<'a> Lexer<'a> {
             (b'[', _) => Kind::OpenBracket,
             (b']', _) => Kind::CloseBracket,
             (b',', _) => Kind::Comma,
+            (b'.', b'.') => {
+                self.at += 1;
+                Kind::Other
+            }
             (b'.', _) => Kind::Dot,
             (b':', b':') => {
                 self.at += 1;
@@ -159,7 +173,7 @@ impl<'a> Lexer<'a> {
 
     fn number(&mut self, first: u8) -> Result<Kind> {
         self.skip_while(|byte| byte.is_ascii_digit());
-        if first != b'.' && self.peek(0) == b'.' {
+        if first != b'.' && self.peek(0) == b'.' && self.peek(1) != b'.' {
             self.at += 1;
             self.skip_while(|byte| byte.is_ascii_digit());
         }

@@ -6,6 +6,7 @@
 //! | [`grammar`], `outline` | Ask PostgreSQL's own grammar what is a syntax error |
 //! | `parse`, `dialect` | Run the parsing library, within the statement's limits |
 //! | [`clauses`], [`precheck`], [`walk`] | Take its trees apart, leaving no clause unread |
+//! | [`plpgsql`] | The grammar of stored code |
 //!
 //! This crate knows nothing of what a database holds, nor of SQLite.
 
@@ -21,6 +22,7 @@ pub mod lexer;
 mod names;
 mod outline;
 mod parse;
+pub mod plpgsql;
 pub mod precheck;
 mod types;
 pub mod walk;
