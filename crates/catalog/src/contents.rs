@@ -4,9 +4,8 @@ use serde::{Deserialize, Serialize};
 use syntax::{Name, Object};
 use values::{Result, SqlError, Type, Typmod, fail};
 
-use crate::{FIRST_ID, Id, Namespace, PUBLIC_ID};
+use crate::{FIRST_ID, Id, Namespace, PUBLIC_ID, format};
 
-const FORMAT: u8 = 5;
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
 pub const MAX_COLUMNS: usize = 1600;
@@ -336,15 +335,15 @@ impl Catalog {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![FORMAT]).expect("plain data serializes");
+        let mut bytes = postcard::to_extend(self, vec![format::NEWEST]).expect("plain data serializes");
         bytes.extend(self.new_labels.iter().flat_map(|id| id.to_le_bytes()));
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         match bytes.split_first() {
-            Some((&FORMAT, rest))
-                if let Ok((catalog, labels)) = postcard::take_from_bytes(rest)
+            Some((&own @ format::OLDEST..=format::NEWEST, rest))
+                if let Ok((catalog, labels)) = format::read(own, rest)
                     && Self::is_sound(&catalog) =>
             {
                 let new_labels = labels.as_chunks().0.iter().copied().map(Id::from_le_bytes).collect();

@@ -8,9 +8,12 @@
 
 pub mod composite;
 mod contents;
+mod declared;
+mod format;
 pub mod namespace;
 pub mod objects;
 pub mod postgres;
+pub mod routine;
 pub mod temporary;
 
 pub use contents::{

@@ -3,9 +3,13 @@
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::DataType;
 use syntax::Object;
-use values::{Extension, Result, SqlError, SqlState, Type, Typmod, Value, fail};
+use values::{Extension, Result, SqlError, SqlState, Type, Value, fail};
 
 use crate::{Catalog, Check, Column, Id, Name, Relation};
+pub use crate::{
+    declared::Declared,
+    routine::{Function, Parameter, Returns},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Defined {
@@ -35,14 +39,6 @@ pub struct Label {
     pub order: f32,
 }
 
-/// A type as it is declared for a column, a parameter or a cast. A domain's values are those of its base type.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Declared {
-    pub ty: Type,
-    pub typmod: Typmod,
-    pub domain: Option<Id>,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Domain {
     pub base: Declared,
@@ -52,51 +48,7 @@ pub struct Domain {
     pub checks: Vec<Check>,
 }
 
-/// One in `LANGUAGE sql`. Each call binds its query afresh, as each use of a view does.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Function {
-    pub parameters: Vec<Parameter>,
-    pub returns: Returns,
-    pub query: String,
-    /// `i`, `s` or `v`, as it was declared.
-    pub volatility: char,
-    pub is_strict: bool,
-    /// Its own `search_path`.
-    pub path: Option<Vec<Id>>,
-    /// The rest is only shown.
-    pub is_security_definer: bool,
-    pub parallel: char,
-    pub cost: Option<f32>,
-    pub rows: Option<f32>,
-}
-
-/// Also a column of RETURNS TABLE.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parameter {
-    /// Empty if it has none.
-    pub name: String,
-    pub declared: Declared,
-    pub default: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Returns {
-    One(Declared),
-    SetOf(Declared),
-    Table(Vec<Parameter>),
-    /// `SETOF` a table or a view.
-    RowsOf(Id),
-}
-
 impl Declared {
-    pub fn plain(ty: Type) -> Self {
-        Self { ty, typmod: Typmod::NONE, domain: None }
-    }
-
-    pub fn oid(self) -> Id {
-        self.domain.unwrap_or(self.ty.oid())
-    }
-
     pub fn column(self, name: impl Into<String>) -> Column {
         Column { domain: self.domain, ..Column::new(name.into(), self.ty, self.typmod) }
     }
@@ -108,19 +60,12 @@ impl Column {
     }
 }
 
-impl Function {
-    /// Whether a namesake that comes later in the search path can never be chosen.
-    pub fn hides(&self, other: &Self) -> bool {
-        let oid = |parameter: &Parameter| parameter.declared.oid();
-        self.parameters.iter().map(oid).eq(other.parameters.iter().map(oid))
-    }
-}
-
 impl Defined {
     pub fn kind(&self) -> Object {
         match self.body {
             Body::Enum(_) | Body::Composite(_) => Object::Type,
             Body::Domain(_) => Object::Domain,
+            Body::Function(Function { is_procedure: true, .. }) => Object::Procedure,
             Body::Function(_) => Object::Function,
             Body::Extension => Object::Extension,
         }

@@ -61,6 +61,9 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("bytea_output", "hex", Kind::Only(&["hex"])),
     ("check_function_bodies", "on", Kind::Special),
     ("pg_stat_statements.track", "none", Kind::Special),
+    ("plpgsql.check_asserts", "on", Kind::Only(ON)),
+    ("plpgsql.extra_errors", "none", Kind::Only(&["none"])),
+    ("plpgsql.variable_conflict", "error", Kind::Only(&["error"])),
     ("client_min_messages", "notice", Kind::Free),
     ("default_statistics_target", "100", Kind::Free),
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
@@ -332,6 +335,9 @@ impl Settings {
         };
         if self.values.by_name.len() >= MAX_SETTINGS && self.values.get(name).is_none() {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_SETTINGS} settings");
+        }
+        if name.contains('.') && !name.starts_with("bucketbound.") {
+            Arc::make_mut(self.for_statements.get_or_insert_default()).set_own(name, &value);
         }
         if name == "application_name" {
             self.application_name = Some(value[..value.floor_char_boundary(values::MAX_NAME_BYTES)].into());

@@ -7,7 +7,7 @@ use account::{Metered, Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use values::SqlError;
+use values::{Notice, SqlError};
 
 use crate::{Command, Format, Formats};
 
@@ -32,7 +32,7 @@ pub struct Answer {
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
     pub listed_rows: Box<[u64]>,
     /// For the client to hear before the answer.
-    pub notice: Option<Box<SqlError>>,
+    pub notices: Box<[Notice]>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
     pub fetched: Option<Box<(u64, std::time::Duration)>>,
     pub(crate) drew: Option<Box<crate::CurrentValues>>,
@@ -132,7 +132,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             listed_rows: Box::default(),
-            notice: None,
+            notices: Box::default(),
             fetched: None,
             drew: None,
             read: None,
@@ -156,7 +156,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             listed_rows: Box::default(),
-            notice: None,
+            notices: Box::default(),
             fetched: None,
             drew: None,
             read: None,
@@ -239,7 +239,7 @@ impl Answer {
     }
 
     pub fn size_in_bytes(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + self.notices.iter().map(Notice::size_in_bytes).sum::<usize>()
     }
 
     /// Keeps `reservation` for as long as any of the rows are in memory, wherever they go.
@@ -262,7 +262,8 @@ impl Answer {
             .columns
             .as_ref()
             .map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.oid, it.modifier))));
-        let head = postcard::to_stdvec(&(self.command, self.count, columns, &self.parameters, drew));
+        let head =
+            postcard::to_stdvec(&(self.command, self.count, columns, &self.parameters, drew, &self.notices));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);
@@ -271,6 +272,6 @@ impl Answer {
 
     /// Whether it is only a write's non-zero row count.
     pub fn is_nonzero_count(&self) -> bool {
-        self.columns.is_none() && self.count > 0
+        self.columns.is_none() && self.count > 0 && self.notices.is_empty()
     }
 }

@@ -92,6 +92,9 @@ pub enum Stop {
     OverLimit(Box<SqlError>),
     /// The statement at this index needs a grant, as may some after it.
     Short(usize, Shortage),
+    /// The statement with this index and template was sent as a read, and has called a function that writes. Nothing is kept. Its
+    /// sender must [make it a write](Statement::promote) and send it again, since it would send a read twice.
+    Needs(usize, Arc<str>),
 }
 
 /// Runs statements on images. Holds the plans and SQLite connections that databases with the same

@@ -7,6 +7,7 @@
 //! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
 //! | `parse`, `bind` | Read a template with [`syntax`] and type it against a [`catalog`], giving a `plan` |
 //! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
+//! | `stored` | Interprets the functions that a plan calls, whose own statements come this way in turn |
 //! | `engine`, `seats`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
 //!
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
@@ -42,10 +43,12 @@ mod sequence;
 mod sqlite;
 mod staging;
 mod statement;
+mod stored;
 mod system;
 mod temporary;
 mod transaction;
 mod tree;
+mod variables;
 mod worker;
 
 use ::catalog::{self, composite, namespace, objects};
@@ -62,7 +65,9 @@ pub use privileges::Privileges;
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};
 pub use staging::Staging;
-pub use statement::{Argument, Arguments, Effect, Flow, Format, Formats, Piece, Settings, Source, Statement};
+pub use statement::{
+    Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
+};
 pub use system::{
     Activity, SessionState, Sessions, Signal,
     usage::{Totals, Usage},

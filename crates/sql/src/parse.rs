@@ -3,8 +3,14 @@
 use std::sync::Arc;
 
 use sqlparser::{ast, keywords::Keyword};
-use syntax::{grammar, precheck::check_part, read, refuse, syntax_error, unreadable};
-use values::{Result, SqlError};
+use syntax::{
+    grammar,
+    lexer::Lexer,
+    precheck::check_part,
+    read, refuse, syntax_error, unreadable,
+    walk::{Met, Walk},
+};
+use values::Result;
 
 pub use crate::tree::Tree;
 use crate::{
@@ -42,33 +48,21 @@ fn unexplained(text: &str) -> Result<Tree> {
     })
 }
 
-/// For the body of a function.
-pub fn check_is_one_query(text: &str) -> Result<()> {
-    let reads = |body: &ast::SetExpr| {
-        !matches!(
-            body,
-            ast::SetExpr::Insert(_)
-                | ast::SetExpr::Update(_)
-                | ast::SetExpr::Delete(_)
-                | ast::SetExpr::Merge(_)
-        )
-    };
-    match statement(text)? {
-        Tree::Parsed(statement) if matches!(&*statement, ast::Statement::Query(query) if reads(&query.body)) => {
-            Ok(())
-        }
-        _ => Err(SqlError::unsupported(
-            "a function that is more than one query, or that writes,",
-            "Send its statements from the client, together.",
-        )),
-    }
-}
-
 /// A definition's expressions and queries have been checked as they were read.
 pub fn check_grammar(tree: &Tree) -> Result<()> {
     match tree {
         Tree::Parsed(statement) => check_part(statement),
         Tree::Explain(explained, _) => check_grammar(explained),
-        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) => Ok(()),
+        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) | Tree::Do(_) => Ok(()),
     }
+}
+
+/// Whether the body of a function is one query that does not write.
+pub fn is_one_query(text: &str) -> Result<bool> {
+    use ast::SetExpr::{Delete, Insert, Merge, Update};
+    let (mut lexer, tokens) = (Lexer::new(text), &mut Vec::new());
+    let writes = |part: Met| matches!(part, Met::Query(it) if matches!(*it.body, Insert(_) | Update(_) | Delete(_) | Merge(_)));
+    Ok(lexer.next_statement(tokens)?
+        && !lexer.next_statement(tokens)?
+        && matches!(statement(text)?, Tree::Parsed(it) if matches!(*it, ast::Statement::Query(_)) && !it.has(writes)))
 }

@@ -49,6 +49,12 @@ pub struct Plan {
     /// It takes a number for a relation, and reads no catalog that the number could come from.
     pub takes_oid: bool,
     pub hidden_catalogs: HiddenCatalogs,
+    pub reads_catalogs: bool,
+    /// The tables that it reads, and those of them that it may still be reading when it calls stored code.
+    pub reads: Vec<Id>,
+    pub reads_among_calls: Arc<[Id]>,
+    /// Not counting checks and triggers.
+    pub calls_stored_code: bool,
     pub work: Work,
 }
 
@@ -110,6 +116,7 @@ pub enum Work {
     /// These foreign keys, and whether they are now deferred.
     SetConstraints(Vec<Id>, bool),
     Explain(Box<Explained>),
+    Do(String),
     Nothing,
 }
 
@@ -145,6 +152,15 @@ pub struct Member {
 pub enum Step {
     Query(Sql),
     Write(Box<Write>),
+    Late(Late),
+    /// The rows of an interpreted function, for these arguments.
+    Call(Id, Vec<Scalar>),
+}
+
+/// Outputs that are worked out over each row of a query once all have been read, or just once if there is no query.
+pub struct Late {
+    pub rows: Option<(Sql, Vec<Type>)>,
+    pub outputs: Vec<Scalar>,
 }
 
 /// A SQLite statement. Its k-th parameter is bound to the k-th slot.
@@ -185,6 +201,8 @@ pub enum Direct {
     Slot(Slot),
     Call(Arc<Function>, Vec<Direct>),
     Builtin(&'static Builtin, Vec<Direct>),
+    /// An interpreted function.
+    Stored(Id, Vec<Direct>),
     Construct(Construct, Arc<[Direct]>),
 }
 
@@ -214,7 +232,9 @@ impl Direct {
     /// Whether each of its parts is sure to be worked out.
     pub fn only_calls(&self) -> bool {
         match self {
-            Self::Call(_, arguments) | Self::Builtin(_, arguments) => arguments.iter().all(Self::only_calls),
+            Self::Call(_, arguments) | Self::Builtin(_, arguments) | Self::Stored(_, arguments) => {
+                arguments.iter().all(Self::only_calls)
+            }
             other => !matches!(other, Self::Construct(..)),
         }
     }
@@ -224,7 +244,7 @@ impl Direct {
             Self::Constant(_) | Self::Slot(_) => 1,
             // It takes twice as much of the stack.
             Self::Construct(_, operands) => 2 + operands.iter().map(Self::height).max().unwrap_or(0),
-            Self::Call(_, arguments) | Self::Builtin(_, arguments) => {
+            Self::Call(_, arguments) | Self::Builtin(_, arguments) | Self::Stored(_, arguments) => {
                 1 + arguments.iter().map(Self::height).max().unwrap_or(0)
             }
         }
@@ -235,6 +255,7 @@ impl Direct {
             Self::Constant(_) | Self::Slot(_) => false,
             Self::Construct(_, operands) => operands.iter().any(Self::draws),
             Self::Call(_, arguments) => arguments.iter().any(Self::draws),
+            Self::Stored(..) => true,
             Self::Builtin(builtin, arguments) => builtin.draws || arguments.iter().any(Self::draws),
         }
     }

@@ -19,6 +19,7 @@ use crate::{
     catalog::{Catalog, Id},
     plan::Writer,
     sqlite::{Connection, failure, layout::CATALOG},
+    stored::Programs,
 };
 
 const USER_VERSION: usize = 60;
@@ -37,8 +38,10 @@ pub struct Schema {
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
     has_functions: bool,
+    pub has_stored_code: bool,
+    pub programs: Programs,
     writers: Mutex<Map<Id, Arc<Writer>>>,
-    /// What all the writers of one worker take.
+    /// What all the writers and programs of one worker take.
     writer_bytes: Arc<AtomicUsize>,
 }
 
@@ -61,6 +64,12 @@ impl Schema {
             catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());
         Self {
             has_functions: catalog.defined.iter().any(|object| object.as_function().is_some()),
+            has_stored_code: catalog
+                .defined
+                .iter()
+                .flat_map(|object| object.as_function())
+                .any(|it| it.is_interpreted()),
+            programs: Programs::default(),
             catalog: Arc::new(catalog),
             digest,
             bytes,
@@ -72,6 +81,21 @@ impl Schema {
         }
     }
 
+    /// One that no cache has, for the rest of a statement.
+    pub fn successor(&self, encoded: &[u8], catalog: Catalog) -> Self {
+        Self::new(catalog, blake3::hash(encoded), self.bytes, self.writer_bytes.clone())
+    }
+
+    /// Makes something that the schema is to keep.
+    pub fn weighed<T>(&self, make: impl FnOnce() -> Result<T>) -> Result<(T, Weight)> {
+        let (made, bytes) = account::measure(make);
+        let made = made?;
+        // What was made after a refusal may be incomplete, and must not be kept.
+        account::spend(0)?;
+        self.writer_bytes.fetch_add(bytes, Relaxed);
+        Ok((made, Weight(Some((bytes, self.writer_bytes.clone())))))
+    }
+
     /// A function that the table's definitions call finds its names by the session's `path`.
     pub fn writer(&self, table: Id, path: &[Id]) -> Result<Arc<Writer>> {
         let path = if self.has_functions { path } else { &[] };
@@ -81,13 +105,9 @@ impl Schema {
         }
         let mut binder = Binder::for_definition(&self.catalog, true);
         binder.path = path;
-        let (writer, bytes) = account::measure(move || binder.writer(self.catalog.table(table)));
-        let mut writer = writer?;
-        self.writer_bytes.fetch_add(bytes, Relaxed);
-        writer.weight = Weight(Some((bytes, self.writer_bytes.clone())));
+        let (mut writer, weight) = self.weighed(move || binder.writer(self.catalog.table(table)))?;
+        writer.weight = weight;
         let writer = Arc::new(writer);
-        // What was made after a refusal may be incomplete, and must not be kept.
-        account::spend(0)?;
         writers.insert(table, writer.clone());
         Ok(writer)
     }

@@ -53,6 +53,7 @@ pub struct Statement {
     pub template: Arc<str>,
     pub arguments: Arguments,
     pub effect: Effect,
+    pub if_writes: IfWrites,
     /// `now()`, in microseconds since 1970.
     pub now: i64,
     /// Microseconds from then until this statement came.
@@ -138,6 +139,15 @@ pub enum Effect {
     CopyDatabase,
 }
 
+/// What becomes of a read that turns out to call a function which writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfWrites {
+    /// Its session has not readied it as a write.
+    Refuse,
+    /// The run stops with [`Stop::Needs`](crate::Stop::Needs).
+    Ask,
+}
+
 /// The session's settings that answers depend on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -154,6 +164,8 @@ pub struct Settings {
     pub trusts_function_bodies: bool,
     /// The schemas that unqualified names are looked for in, unless they are the default ones.
     pub search_path: Option<Vec<String>>,
+    /// The application's own, such as `app.actor`, for stored code to read. `None` if they are too large to travel.
+    pub own: Option<Vec<(String, String)>>,
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
     /// What the session's temporary tables in this database are held by.
@@ -166,7 +178,17 @@ impl Settings {
     /// Of the parts whose length a client chooses.
     pub fn size_in_bytes(&self) -> usize {
         let zones = self.time_zone.len() + self.prepared_in.as_ref().map_or(0, String::len);
-        zones + size_of_strings(self.search_path.iter().flatten())
+        let own = self.own.iter().flatten().flat_map(|(name, value)| [name, value]);
+        zones + size_of_strings(self.search_path.iter().flatten().chain(own))
+    }
+
+    pub fn set_own(&mut self, name: &str, value: &str) {
+        const MAX_BYTES: usize = 4 << 10;
+        self.own.take_if(|own| {
+            own.retain(|(other, _)| other != name);
+            own.push((name.into(), value.into()));
+            size_of_strings(own.iter().flat_map(|(name, value)| [name, value])) > MAX_BYTES
+        });
     }
 }
 
@@ -184,6 +206,7 @@ impl Default for Settings {
             ignores_foreign_keys: false,
             trusts_function_bodies: false,
             search_path: None,
+            own: Some(Vec::new()),
             iso_intervals: false,
             temporary: None,
             expects_hold: false,
@@ -221,6 +244,7 @@ impl Statement {
             template,
             arguments,
             effect,
+            if_writes: IfWrites::Refuse,
             now: 0,
             elapsed: 0,
             seed: 0,
@@ -328,6 +352,38 @@ impl Statement {
     /// False only if it cannot change the database. Such statements run without a lock.
     pub fn may_write(&self) -> bool {
         self.effect != Effect::Read
+    }
+
+    /// Whether it may write, now or once it has been promoted.
+    pub fn may_come_to_write(&self) -> bool {
+        self.may_write() || self.is_undecided()
+    }
+
+    /// Whether it is a read that its session has allowed to become a write.
+    pub fn is_undecided(&self) -> bool {
+        self.if_writes == IfWrites::Ask && !(self.may_write() || self.read_only || self.only_checks_types)
+    }
+
+    /// Makes it a write, if its session has allowed for that.
+    pub fn promote(&mut self) {
+        if self.is_undecided() {
+            self.effect = Effect::Write;
+        }
+    }
+
+    /// What the statements of the stored code that it calls go by.
+    pub(crate) fn as_caller(&self) -> Self {
+        let Self { if_writes, read_only, privileges, follows_unchecked_write, .. } = *self;
+        let (settings, naming) = (self.settings.clone(), self.naming.clone());
+        Self {
+            if_writes,
+            read_only,
+            privileges,
+            follows_unchecked_write,
+            settings,
+            naming,
+            ..Self::new(self.template.clone(), Arguments::default(), self.effect)
+        }
     }
 
     /// Whether it only checks or changes its session's advisory locks.

@@ -9,14 +9,14 @@ use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 use crate::{
     Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
     advisory,
-    catalog::MAX_CATALOG_BYTES,
-    define::Definer,
-    naming, oids,
+    catalog::Catalog,
+    define, naming, oids,
     plan::{HiddenCatalogs, IfLocked, Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
-    sqlite::{Connection, context::Shelf, estimates, moving},
+    sqlite::{Connection, context::Shelf, moving},
+    stored,
     worker::{Cached, Caches},
 };
 
@@ -121,6 +121,9 @@ impl<'a> Transaction<'a> {
             let answer = self.connection.check_order().and(answer);
             let (mut context, ends_run) =
                 (self.connection.context(), answer.is_err() || index + 1 == statements.len());
+            if let Some(Stop::Needs(at, _)) = &mut context.stop {
+                *at = answers.len();
+            }
             if let Some((first, mut shortage)) = context.counters.end(answers.len(), ends_run, drawn) {
                 shortage.confined_to = statement.confined_to;
                 context.stop = Some(Stop::Short(first, shortage));
@@ -154,9 +157,7 @@ impl<'a> Transaction<'a> {
 
     /// Comes before any change to SQLite's schema.
     fn begin_defining(&mut self) -> Result<()> {
-        // Definitions are cached, and must not be made from stand-in pages.
-        self.connection.stop_if_doomed()?;
-        self.connection.file.scout(false);
+        self.connection.begin_defining()?;
         *self.defined = true;
         Ok(())
     }
@@ -193,8 +194,7 @@ impl<'a> Transaction<'a> {
         if statement.only_checks_types {
             return check_types(plan, statement).map(|()| Answer::counted(Command::Select, 0));
         }
-        check(plan, statement)?;
-        crate::permit::check_privileges(plan, statement.privileges, &self.schema.catalog)?;
+        check(plan, statement, &self.schema.catalog)?;
         self.check_locking(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
         if let Work::Steps(_, Step::Write(write)) = &plan.work
@@ -206,45 +206,17 @@ impl<'a> Transaction<'a> {
             self.has_moved_table = true;
         }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
-        let mut answer = match &plan.work {
-            Work::Steps(members, step) => {
-                run::steps(runner, &self.schema, plan, members, step, statement, &mut self.carried)?
-            }
-            Work::Scan(scan) => run::scan(runner, plan, scan, statement)?,
-            Work::Define(definition) => {
-                self.begin_defining()?;
-                let mut definer = Definer::new(runner, (*self.schema.catalog).clone());
-                let mut answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
-                answer.notice = definer.notice.take().map(Box::new);
-                estimates::revise(self.connection, &self.schema.catalog, &definer.catalog)?;
-                let encoded = definer.catalog.encode();
-                if encoded.len() > MAX_CATALOG_BYTES {
-                    fail!(
-                        LIMIT_EXCEEDED,
-                        "a database's definitions may take {} MiB",
-                        MAX_CATALOG_BYTES >> 20
-                    );
-                }
-                self.schema = self.caches.schema(&encoded, || Ok(definer.catalog))?;
-                self.connection.set_replanning(self.schema.has_partial_indexes)?;
-                if !self.schema.has_unvalidated_keys {
-                    run::forget_unvalidated(self.connection)?;
-                }
-                answer
-            }
-            Work::SetConstraints(keys, deferred) => {
-                keys.iter()
-                    .try_for_each(|&key| run::set_deferred(self.connection, &self.schema, key, *deferred))?;
-                Answer::counted(plan.command, 0)
-            }
-            Work::Explain(explained) => run::explain(runner, &self.schema, plan, explained, statement)?,
-            Work::Nothing => Answer::counted(plan.command, 0),
-        };
+        let may_interpret = self.schema.has_stored_code || plan.command == Command::Do;
+        let mut answer = if may_interpret {
+            self.work_with_stored_code(runner, plan, statement)
+        } else {
+            self.work(runner, plan, statement)
+        }?;
         if plan.copied.is_none() && statement.leaves_types_to_infer() {
             answer.parameters = parameter_types(plan, statement).collect();
         }
         answer.read = self.connection.context().counters.read.take();
-        if plan.writes {
+        if plan.writes || (may_interpret && statement.may_write()) {
             Counters::store(self.connection)?;
             answer.drew = self.connection.context().counters.drew.take();
         }
@@ -265,6 +237,50 @@ impl<'a> Transaction<'a> {
         let hint = "Claim the rows in one statement, outside BEGIN: \
             UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP LOCKED) RETURNING ...";
         Err(SqlError::unsupported(what, hint))
+    }
+
+    fn work_with_stored_code(
+        &mut self,
+        runner: Runner,
+        plan: &Plan,
+        statement: &Statement,
+    ) -> Result<Answer> {
+        let (answer, redefined) =
+            stored::within(runner.connection, self.schema.clone(), plan, statement, || {
+                self.work(runner, plan, statement)
+            });
+        *self.defined |= redefined.is_some();
+        if let (Ok(_), Some(schema)) = (&answer, redefined) {
+            self.schema = self.caches.schema(&schema.catalog.encode(), || Ok((*schema.catalog).clone()))?;
+        }
+        answer
+    }
+
+    fn work(&mut self, runner: Runner, plan: &Plan, statement: &Statement) -> Result<Answer> {
+        Ok(match &plan.work {
+            Work::Steps(members, step) => {
+                run::steps(runner, &self.schema, plan, members, step, statement, &mut self.carried)?
+            }
+            Work::Scan(scan) => run::scan(runner, plan, scan, statement)?,
+            Work::Define(_) => {
+                self.begin_defining()?;
+                let answer;
+                (answer, self.schema) = define::carry_out(runner, &self.schema, plan, |encoded, catalog| {
+                    self.caches.schema(encoded, || Ok(catalog))
+                })?;
+                answer
+            }
+            Work::Do(body) => {
+                stored::run_block(self.connection, body).map(|()| Answer::counted(plan.command, 0))?
+            }
+            Work::SetConstraints(keys, deferred) => {
+                keys.iter()
+                    .try_for_each(|&key| run::set_deferred(self.connection, &self.schema, key, *deferred))?;
+                Answer::counted(plan.command, 0)
+            }
+            Work::Explain(explained) => run::explain(runner, &self.schema, plan, explained, statement)?,
+            Work::Nothing => Answer::counted(plan.command, 0),
+        })
     }
 
     /// Readies the context for a statement, and decodes its arguments.
@@ -373,8 +389,8 @@ fn check_types(plan: &Plan, statement: &Statement) -> Result<()> {
     }
 }
 
-fn check(plan: &Plan, statement: &Statement) -> Result<()> {
-    check_types(plan, statement)?;
+/// What binds the statements of stored code as it does the client's own.
+pub fn check_is_allowed(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
     if plan.locks_rows && !plan.writes && statement.read_only {
         let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
         return Err(SqlError::new(SqlState::READ_ONLY_TRANSACTION, message).in_phase(Phase::Bind));
@@ -388,6 +404,12 @@ fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     if plan.writes && plan.takes_oid {
         statement.naming.check_oid()?;
     }
+    crate::permit::check_privileges(plan, statement.privileges, catalog)
+}
+
+fn check(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
+    check_types(plan, statement)?;
+    check_is_allowed(plan, statement, catalog)?;
     if plan.sets_sequence && !statement.sets_sequence() {
         return Err(SqlError::unsupported("this spelling of setval", "Write its name without quotes."));
     }

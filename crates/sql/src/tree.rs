@@ -14,6 +14,8 @@ pub enum Tree {
     /// The names, or none for ALL, and whether they are to be deferred.
     SetConstraints(Vec<Name>, bool),
     Upkeep(Upkeep),
+    /// Its body, in PL/pgSQL.
+    Do(String),
     /// With whether the statement is also run.
     Explain(Arc<Tree>, bool),
 }

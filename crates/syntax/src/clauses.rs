@@ -139,6 +139,23 @@ pub struct Select<'e> {
 }
 
 impl<'e> Select<'e> {
+    /// Whether it has nothing but its outputs and its FROM.
+    pub fn is_bare(&self) -> bool {
+        matches!(
+            self,
+            Self {
+                outputs: _,
+                from: _,
+                filter: None,
+                group_by: [],
+                having: None,
+                windows: [],
+                distinct: false,
+                distinct_on: []
+            }
+        )
+    }
+
     pub fn of(select: &'e ast::Select) -> Result<Self> {
         let ast::Select {
             select_token: _,

@@ -27,6 +27,8 @@ pub enum Command {
     Create(Object),
     Alter(Object),
     Drop(Object),
+    Do,
+    Call,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub enum Object {
     Domain,
     Function,
     Extension,
+    Procedure,
+    Trigger,
 }
 
 impl Object {
@@ -58,6 +62,8 @@ impl Object {
             Self::Domain => "DOMAIN",
             Self::Function => "FUNCTION",
             Self::Extension => "EXTENSION",
+            Self::Procedure => "PROCEDURE",
+            Self::Trigger => "TRIGGER",
         }
     }
 }
@@ -81,6 +87,8 @@ impl Command {
             Self::Lock => f.write_str("LOCK TABLE"),
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
+            Self::Do => f.write_str("DO"),
+            Self::Call => f.write_str("CALL"),
             Self::Show => f.write_str("SHOW"),
             Self::Refresh => f.write_str("REFRESH MATERIALIZED VIEW"),
             Self::Explain => f.write_str("EXPLAIN"),

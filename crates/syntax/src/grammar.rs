@@ -113,6 +113,12 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             // Or ON would be taken for the last output's name.
             edits.push((at..at, "WHERE true".into()));
         }
+        // As an operand it means the whole row, and the parser would take it for the end of an output.
+        if starts_with(&tokens[at..], "_ _ _ IS")
+            && (&tokens[at + 1].token, &tokens[at + 2].token) == (&Token::Period, &Token::Mul)
+        {
+            edits.push((at + 1..at + 3, String::new()));
+        }
         // A dump writes `citext`'s operators so, which the parser does not take before ANY or ALL.
         if ["OPERATOR ( _ _ _ ) ANY (", "OPERATOR ( _ _ _ ) ALL ("]
             .iter()
@@ -203,7 +209,7 @@ fn is_only_a_name(tokens: &[TokenWithSpan]) -> bool {
     use Keyword::*;
     let Token::Word(word) = &tokens[0].token else { return false };
     match (word.keyword, tokens.get(1).map(|next| &next.token)) {
-        (TOP | GLOBAL, _) => true,
+        (TOP | GLOBAL, _) | (_, Some(Token::RArrow | Token::Assignment)) => true,
         (_, Some(Token::LParen)) => false,
         (TRIM | CUBE | ROLLUP, _) => true,
         (INTERVAL, Some(Token::Word(next))) => {

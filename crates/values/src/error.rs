@@ -119,6 +119,16 @@ impl SqlState {
     pub const SHUTTING_DOWN: Self = Self(*b"57P01");
     pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
 
+    pub const NO_ACTIVE_HANDLER: Self = Self(*b"0Z002");
+    pub const CASE_NOT_FOUND: Self = Self(*b"20000");
+    pub const ERROR_IN_ASSIGNMENT: Self = Self(*b"22005");
+    pub const TRIGGERED_CHANGE: Self = Self(*b"27000");
+    pub const NO_RETURN: Self = Self(*b"2F005");
+    pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
+    pub const NO_DATA_FOUND: Self = Self(*b"P0002");
+    pub const TOO_MANY_ROWS: Self = Self(*b"P0003");
+    pub const ASSERT_FAILURE: Self = Self(*b"P0004");
+
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.0).unwrap_or("XX000")
     }
@@ -148,6 +158,12 @@ pub struct Details {
     pub table: Option<String>,
     pub column: Option<String>,
     pub phase: Phase,
+    pub schema: Option<String>,
+    pub data_type: Option<String>,
+    /// Where stored code was, from the innermost call outwards.
+    pub context: Option<String>,
+    /// What the statement raised before it failed.
+    pub notices: Vec<Notice>,
 }
 
 /// The message of the extended protocol that PostgreSQL answers with an error.
@@ -157,6 +173,46 @@ pub enum Phase {
     Bind,
     #[default]
     Execute,
+}
+
+/// A message that does not end its statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub level: Level,
+    pub report: SqlError,
+}
+
+impl Notice {
+    pub fn size_in_bytes(&self) -> usize {
+        let SqlError { message, hint, details, .. } = &self.report;
+        let texts = details
+            .iter()
+            .flat_map(|it| [&it.detail, &it.constraint, &it.table, &it.column, &it.schema, &it.data_type]);
+        size_of::<Self>()
+            + message.len()
+            + texts
+                .chain([hint])
+                .map(|it| size_of_val(it) + it.as_ref().map_or(0, String::len))
+                .sum::<usize>()
+    }
+}
+
+/// In the order of `client_min_messages`, which never holds back the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Level {
+    Debug,
+    Log,
+    Notice,
+    Warning,
+    Info,
+}
+
+impl Level {
+    pub const ALL: [Self; 5] = [Self::Debug, Self::Log, Self::Notice, Self::Warning, Self::Info];
+
+    pub fn name(self) -> &'static str {
+        ["DEBUG", "LOG", "NOTICE", "WARNING", "INFO"][self as usize]
+    }
 }
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -214,13 +270,17 @@ impl SqlError {
         Self::new(SqlState::NOT_SUPPORTED, format!("{what} is not supported")).with_hint(hint)
     }
 
+    pub fn is_refusal(&self) -> bool {
+        self.state == SqlState::NOT_SUPPORTED && self.message.ends_with("is not supported")
+    }
+
     pub fn not_utf8() -> Self {
         Self::new(SqlState::INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\"")
     }
 }
 
 /// Many messages quote the input, and an error outlives the account that paid for that.
-fn abridged(text: String) -> String {
+pub fn abridged(text: String) -> String {
     const MAX_BYTES: usize = 16 << 10;
     if text.len() <= MAX_BYTES {
         text

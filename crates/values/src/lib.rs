@@ -31,13 +31,13 @@ pub use cast::{Coercion, can_cast, cast, common_type};
 pub use cell::{Cell, Collation};
 pub use codec::utf8;
 pub use env::Env;
-pub use error::{Details, Phase, Result, SqlError, SqlState};
+pub use error::{Details, Level, Notice, Phase, Result, SqlError, SqlState, abridged};
 pub use functions::{
     EXTENSIONS, Extension, function, is_set_function, operator, overloads, quote_identifier, set_function,
 };
 pub use numeric::{Decimal, Numeric};
 pub use range::Range;
-pub use resolve::is_builtin;
+pub use resolve::{choose_overload, is_builtin};
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility, decide};
 pub use time::{Interval, Zone};
 pub use types::{Category, MAX_NAME_BYTES, Type, Typmod};

@@ -87,6 +87,21 @@ pub(crate) struct Overload<Body> {
 }
 
 impl<Body> Overload<Body> {
+    fn new(slots: Vec<Slot>, result: Slot, body: Option<Body>) -> Self {
+        let (required, volatility) = (slots.len(), Volatility::Immutable);
+        Self {
+            slots,
+            required,
+            variadic: false,
+            result,
+            strict: true,
+            volatility,
+            casts_to_text: false,
+            native: None,
+            body,
+        }
+    }
+
     /// The body wants to see NULL arguments.
     pub fn takes_nulls(&mut self) -> &mut Self {
         self.strict = false;
@@ -183,16 +198,11 @@ impl<Body: Copy> Table<Body> {
         }
         let list = list.replace("[]", "*");
         let types = || list.split([',', ' ', '[', ']', '.']).filter(|ty| !ty.is_empty());
+        let slots = types().map(|ty| Slot::parse(&ty.replace('*', "[]"))).collect();
         self.overloads.push_mut(Overload {
-            slots: types().map(|ty| Slot::parse(&ty.replace('*', "[]"))).collect(),
             required: types().count() - list.matches('[').count(),
             variadic: list.contains("..."),
-            result: Slot::parse(result),
-            strict: true,
-            volatility: Volatility::Immutable,
-            casts_to_text: false,
-            native: None,
-            body,
+            ..Overload::new(slots, Slot::parse(result), body)
         })
     }
 
@@ -269,6 +279,15 @@ impl<Body: Copy> Table<Body> {
             body,
         })
     }
+}
+
+/// Which of a database's own overloads, each given by its types, PostgreSQL would call.
+pub fn choose_overload(overloads: impl Iterator<Item = Vec<Type>>, args: &[Type]) -> Result<usize, SqlState> {
+    let all =
+        Vec::from_iter(overloads.enumerate().map(|(at, types)| {
+            Overload::new(types.into_iter().map(Slot::Is).collect(), Slot::Any, Some(at))
+        }));
+    pick("f", &Vec::from_iter(&all), args).map(|it| it.body.unwrap_or_default()).map_err(|error| error.state)
 }
 
 fn pick<'a, Body>(name: &str, overloads: &[&'a Overload<Body>], args: &[Type]) -> Result<&'a Overload<Body>> {

@@ -74,12 +74,18 @@ async fn the_past_cannot_be_written_and_has_a_range() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (_cluster, mut client) = platform(dir.path(), 2, &[]).await?;
     insist(&mut client, "CREATE SEQUENCE m1.s; INSERT INTO m1.t VALUES ('kept')").await?;
+    insist(
+        &mut client,
+        "CREATE FUNCTION m1.erase() RETURNS void LANGUAGE sql SET search_path = m1 AS 'DELETE FROM t'",
+    )
+    .await?;
     let before = bookmark(&mut client).await;
     insist(&mut client, &format!("UPDATE m1.t SET a = 'changed'; {before}")).await?;
     let writes = [
         "DELETE FROM m1.t",
         "WITH gone AS (DELETE FROM m1.t RETURNING a) SELECT a FROM gone",
         "SELECT nextval('m1.s')",
+        "SELECT m1.erase()",
         "TRUNCATE m1.t",
         "DROP TABLE m1.t",
         "CREATE TABLE m1.u AS SELECT * FROM m1.t",

@@ -40,7 +40,7 @@ pub(super) type Resolved = Map<(Arc<str>, i64), DatabaseId>;
 impl Access<'_> {
     /// The grant that a statement rests on. `None` if the role may run it on every database.
     fn grant_for(&self, database: &str, statement: &Statement) -> Result<Option<&Grant>> {
-        let right = if statement.may_write() { Right::Write } else { Right::Read };
+        let right = if statement.may_come_to_write() { Right::Write } else { Right::Read };
         let adds_nothing =
             || statement.naming.manages_database || self.privileges(ALL).contains(self.privileges(database));
         if self.right(ALL) >= Some(right) && (right == Right::Read || adds_nothing()) {
@@ -53,6 +53,9 @@ impl Access<'_> {
     /// Confines a statement to the database that its grant is for. False if the grant must be resolved first.
     pub fn confine(&self, database: &Arc<str>, statement: &mut Statement) -> Result<bool> {
         statement.privileges = self.privileges(database);
+        if statement.if_writes == sql::IfWrites::Ask && self.right(database) != Some(Right::Write) {
+            statement.if_writes = sql::IfWrites::Refuse;
+        }
         let Some(grant) = self.grant_for(database, statement)? else { return Ok(true) };
         statement.confined_to = grant.database.get().copied().or_else(|| {
             let id = *self.hold.roles.resolved.lock().get(&(database.clone(), grant.since))?;

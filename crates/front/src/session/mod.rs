@@ -509,6 +509,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 return;
             }
         }
+        self.tell(error.details.as_ref().map_or(&[], |details| &details.notices));
         self.replies.error(Severity::Error, &error);
         (self.copying, self.dump) = (None, None);
         // The client may have sent the rest of the block already, and that must not commit by itself.
@@ -547,6 +548,9 @@ impl<'a, B: Backend> Session<'a, B> {
         // A copy is the one write that may come from the past, and is then a restore.
         let is_copy = query.copied_database.is_some();
         statement.read_only = if is_copy { self.has_read_only_mode() } else { self.is_read_only() };
+        if query.names.may_call_stored_code && query.cursor.is_none() {
+            statement.if_writes = sql::IfWrites::Ask;
+        }
         statement.result_formats = formats;
         statement
     }

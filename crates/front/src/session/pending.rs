@@ -9,7 +9,7 @@ use sql::{
     Answer, Flow, Formats, Statement,
     scan::{CopyOptions, Declaration},
 };
-use values::{Result, SqlError, SqlState, fail};
+use values::{Level, Notice, Result, SqlError, SqlState, fail};
 
 use super::{
     Session,
@@ -170,7 +170,10 @@ impl Pending {
             statement: Statement::rollback_to(number),
             terms: terms.clone(),
         };
-        later.filter(|it| it.statement.may_write() && databases.insert(&it.database)).map(rollback).collect()
+        later
+            .filter(|it| it.statement.may_come_to_write() && databases.insert(&it.database))
+            .map(rollback)
+            .collect()
     }
 
     /// Whether one of them acts on what those before it have done or drawn.
@@ -254,7 +257,7 @@ impl<B: Backend> Session<'_, B> {
         if pending.is_empty() {
             self.statements.note_changes();
         }
-        let writes = routed.statement.may_write();
+        let writes = routed.statement.may_come_to_write();
         if writes {
             self.portals.note_write(&routed.database);
             self.block.has_written = true;
@@ -317,8 +320,22 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    /// Sends those that `client_min_messages` lets through.
+    pub(super) fn tell(&mut self, notices: &[Notice]) {
+        if notices.is_empty() {
+            return;
+        }
+        let least = self.settings.current.get("client_min_messages").unwrap_or_default().to_uppercase();
+        let least =
+            Level::ALL.into_iter().find(|level| least.starts_with(level.name())).unwrap_or(Level::Info);
+        for Notice { level, report } in notices.iter().filter(|notice| notice.level >= least) {
+            self.replies.error(crate::wire::Severity::Notice(*level), report);
+        }
+    }
+
     pub(super) fn answer(&mut self, reply: Reply, mut answer: Answer) {
         self.drew.learn(&answer);
+        self.tell(&std::mem::take(&mut answer.notices));
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
             Reply::Slice => return self.answer_slice(answer),
@@ -340,9 +357,6 @@ impl<B: Backend> Session<'_, B> {
             }
             Reply::Silent | Reply::Role(_) => return,
         };
-        if let Some(notice) = answer.notice.take() {
-            self.replies.error(crate::wire::Severity::Notice, &notice);
-        }
         if answer.command == sql::Command::Explain
             && let Some(sent) = self.block.analyzing_since.take()
         {

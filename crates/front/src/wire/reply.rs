@@ -14,7 +14,7 @@ const USUAL_BYTES: usize = 512;
 
 #[derive(Clone, Copy)]
 pub enum Severity {
-    Notice,
+    Notice(values::Level),
     Warning,
     Error,
     /// The connection closes next.
@@ -253,7 +253,7 @@ impl Replies {
 
     pub fn error(&mut self, severity: Severity, error: &SqlError) {
         let (tag, severity) = match severity {
-            Severity::Notice => (b'N', "NOTICE"),
+            Severity::Notice(level) => (b'N', level.name()),
             Severity::Warning => (b'N', "WARNING"),
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
@@ -267,6 +267,9 @@ impl Replies {
             (b'M', Some(&error.message)),
             (b'D', details.and_then(|details| details.detail.as_deref())),
             (b'H', error.hint.as_deref()),
+            (b'W', details.and_then(|details| details.context.as_deref())),
+            (b's', details.and_then(|details| details.schema.as_deref())),
+            (b'd', details.and_then(|details| details.data_type.as_deref())),
             (b't', details.and_then(|details| details.table.as_deref())),
             (b'c', details.and_then(|details| details.column.as_deref())),
             (b'n', details.and_then(|details| details.constraint.as_deref())),

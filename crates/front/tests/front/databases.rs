@@ -156,7 +156,9 @@ impl Overlay {
             } else if let Some((_, earlier)) = marks.split_off(&statement.savepoint).pop_first() {
                 self.changed = earlier;
             }
-            let statement = hearing.told(statement, &outcome.answers);
+            let mut statement = sql::Statement::clone(&hearing.told(statement, &outcome.answers));
+            // A gateway waits until an owner asks for this.
+            statement.promote();
             let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
             match run.map_err(stopped).and_then(|run| Ok((run.result?, run.answers))) {
                 Ok((image, answers)) => {

@@ -26,6 +26,10 @@ const STATEMENTS: &[(&str, &[&str])] = &[
     ("WITH gone AS (DELETE FROM t) SELECT 1", &["DELETE"]),
     ("WITH gone AS (DELETE FROM t RETURNING a) INSERT INTO keyed SELECT a FROM gone", &["INSERT", "DELETE"]),
     ("MERGE INTO t USING keyed k ON t.a = k.a WHEN MATCHED THEN DELETE", &["DELETE"]),
+    ("SELECT empty()", &["DELETE"]),
+    ("DO 'BEGIN PERFORM FROM t; END'", &[]),
+    ("DO 'BEGIN INSERT INTO t VALUES (1); PERFORM empty(); END'", &["INSERT", "DELETE"]),
+    ("DO $$ BEGIN EXECUTE 'DROP TABLE keyed'; END $$", &["CREATE"]),
     ("TRUNCATE t", &["TRUNCATE"]),
     ("DROP TABLE keyed", &["CREATE"]),
     ("ALTER TABLE t ADD b int", &["CREATE"]),
@@ -37,7 +41,8 @@ const STATEMENTS: &[(&str, &[&str])] = &[
 
 async fn shop() -> (Server, Client) {
     let (server, administrator) = platform().await;
-    let more = "CREATE TABLE mine.keyed (a int PRIMARY KEY); CREATE SEQUENCE mine.ids; CREATE VIEW mine.v AS SELECT a FROM mine.t";
+    let more = "CREATE TABLE mine.keyed (a int PRIMARY KEY); CREATE SEQUENCE mine.ids; CREATE VIEW mine.v AS SELECT a FROM mine.t;
+        CREATE FUNCTION mine.empty() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = mine AS 'DELETE FROM t'";
     administrator.batch_execute(more).await.unwrap();
     (server, administrator)
 }

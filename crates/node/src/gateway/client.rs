@@ -47,6 +47,7 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Client {
+    pub(super) writers: Arc<super::promotion::Writers>,
     pub node: Arc<Incarnations>,
     /// The shards that the last interactive attempt read, if it failed.
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
@@ -98,8 +99,8 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, calls, is_ahead, arrived_in, resumed) = Default::default();
-        Self { node, failed_on, reservations, calls, is_ahead, arrived_in, resumed }
+        let (failed_on, reservations, calls, is_ahead, arrived_in, resumed, writers) = Default::default();
+        Self { node, failed_on, reservations, calls, is_ahead, arrived_in, resumed, writers }
     }
 
     /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
@@ -271,7 +272,14 @@ impl Client {
     pub async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
         let Shared { host, metrics, .. } = &*self.node.shared;
         let began = self.resumed.lock().as_ref().map_or_else(|| host.now(), |flight| flight.asked_at);
-        let result = self.see_through(&plan, cancel).await;
+        let mut plan = self.writers.promoted(&plan).unwrap_or(plan);
+        let result = loop {
+            let result = self.see_through(&plan, cancel).await;
+            let Err(Refusal::Needs(template)) = &result else { break result };
+            self.writers.note(template);
+            let Some(promoted) = self.writers.promoted(&plan) else { break result };
+            plan = promoted;
+        };
         Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, host.now() - began));
         result
     }
@@ -416,7 +424,9 @@ impl Backend for Client {
     async fn launch(&mut self, statements: Vec<Routed>, time: Option<Duration>) -> Option<Flight> {
         let mut draft = Draft::default();
         draft.add(statements);
-        Flight::launch(self.sender_of_changes().ok()?, draft.plan(Goal::Commit), time).await
+        let plan = draft.plan(Goal::Commit);
+        Flight::launch(self.sender_of_changes().ok()?, self.writers.promoted(&plan).unwrap_or(plan), time)
+            .await
     }
 
     fn poll_flight(&mut self, flight: &mut Flight, context: &mut Context) -> Poll<Option<Vec<sql::Answer>>> {

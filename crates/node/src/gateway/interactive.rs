@@ -137,15 +137,25 @@ impl Interactive {
     async fn run_group(
         &mut self,
         shard: ShardId,
-        statements: Vec<Statement>,
+        mut statements: Vec<Statement>,
         terms: Terms,
         early_counts: bool,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
         let index = self.touch(&shard);
         self.touched[index].terms = terms;
-        self.keep_listing(&shard, statements.iter().any(Statement::may_write), cancel).await?;
-        self.run_on(shard, statements, early_counts, cancel).await
+        loop {
+            self.client.writers.promote(&mut statements);
+            let again = statements.iter().any(Statement::is_undecided).then(|| statements.clone());
+            self.keep_listing(&shard, statements.iter().any(Statement::may_write), cancel).await?;
+            statements = match (self.run_on(shard.clone(), statements, early_counts, cancel).await, again) {
+                (Err(Refusal::Needs(template)), Some(again)) => {
+                    self.client.writers.note(&template);
+                    again
+                }
+                (results, _) => return results,
+            };
+        }
     }
 
     /// Runs statements on one shard, and keeps them with their answers.
@@ -486,7 +496,13 @@ impl Interactive {
         match statements.iter().find(|routed| routed.statement.may_write()) {
             // All its answers are true of one moment, so it commits there.
             None if !self.has_written() && (statements.is_empty() || self.listing.is_some()) => {
-                return self.run(statements, false, cancel).await;
+                let ran = self.run(statements, false, cancel).await;
+                if ran.error.is_some() || !self.has_written() {
+                    return ran;
+                }
+                // One of them has called a function that writes.
+                let committed = Box::pin(self.commit_in_present(Vec::new(), cancel)).await;
+                return if committed.error.is_some() { committed } else { ran };
             }
             None => {}
             Some(write) => {

@@ -8,4 +8,5 @@ mod flight;
 pub mod interactive;
 pub mod pacing;
 pub mod past;
+mod promotion;
 mod reservations;

@@ -19,6 +19,8 @@ pub enum Refusal {
     Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
     Short(usize, Box<Shortage>),
+    /// See [`sql::Stop::Needs`].
+    Needs(std::sync::Arc<str>),
     /// Its caller gave up, or its time ran out, before anything was appended.
     Canceled,
     Failed(Box<SqlError>),
@@ -103,7 +105,7 @@ impl Refusal {
             Self::Failed(error) => *error,
             Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::Retry(Cause::Moving).into_error(),
             // A replay that wants more values than it drew has gone another way.
-            Self::Short(..) => Self::Retry(Cause::Conflict).into_error(),
+            Self::Short(..) | Self::Needs(_) => Self::Retry(Cause::Conflict).into_error(),
         }
     }
 }

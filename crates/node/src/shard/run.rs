@@ -246,7 +246,9 @@ impl Runner {
                 Err(Stop::Unreadable(error)) if effort.is_on_the_past => return Err(effort.lose(error)),
                 Err(Stop::Unreadable(error)) => return Err(self.blame(shard, error).await),
                 Err(Stop::OverLimit(error)) => return Err(Refusal::Failed(error)),
-                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..)) => return Err(Refusal::Canceled),
+                Err(Stop::OverBudget | Stop::Canceled | Stop::Short(..) | Stop::Needs(..)) => {
+                    return Err(Refusal::Canceled);
+                }
             }
         }
     }
@@ -309,6 +311,7 @@ impl Runner {
             Stop::Miss(miss) => effort.missed = Some(miss),
             Stop::Unreadable(error) if effort.is_on_the_past => return Err(effort.lose(error)),
             Stop::Unreadable(error) => return Err(Box::pin(self.blame(shard, error)).await),
+            Stop::Needs(_, template) => return Err(Refusal::Needs(template)),
             Stop::Canceled => return Err(Refusal::Canceled),
             Stop::OverLimit(error) => return Err(Refusal::Failed(error)),
             Stop::Short(index, shortage) => return Err(Refusal::Short(index, Box::new(shortage))),
@@ -474,6 +477,8 @@ fn perform(
         engine.run(image, &statements, &options).map_err(|stop| match stop {
             Stop::Short(index, _) if index < earlier.len() => conflict(&earlier[index]),
             Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
+            // It only read when its client was answered.
+            Stop::Needs(index, _) if index < earlier.len() => conflict(&earlier[index]),
             other => Halt::Stopped(other),
         })?;
     let mut again = answers.drain(..earlier.len().min(answers.len()));

@@ -12,12 +12,12 @@ use crate::{Cluster, Halt, Point, Verb, millis, secs};
 
 type Client = Connection<Box<dyn Stream>>;
 
-async fn log_in(cluster: &Cluster, node: usize, database: u32) -> Step<Client> {
+pub(super) async fn log_in(cluster: &Cluster, node: usize, database: u32) -> Step<Client> {
     cluster.log_in_to(node, &database_name(database)).await.map_err(|_| Halt::Astray)
 }
 
 /// The first field of the last statement's first row, if it has one.
-async fn ask(client: &mut Client, sql: &str) -> Step<Option<i64>> {
+pub(super) async fn ask(client: &mut Client, sql: &str) -> Step<Option<i64>> {
     let answers = client.query(sql).await.map_err(|_| Halt::Astray)?;
     Ok(answers.last().and_then(|answer| answer.rows.first()?.integer(0)))
 }

@@ -19,6 +19,7 @@ mod draws;
 mod errands;
 mod expiry;
 mod failover;
+mod functions;
 mod gray;
 mod handovers;
 mod laggards;
@@ -302,6 +303,7 @@ pub const STORIES: &[Story] = &stories![
     conversations::a_statement_is_typed_by_an_outdated_schema in trio,
     draws::a_setval_comes_before_an_error_under_a_savepoint in trio,
     draws::no_value_is_given_twice in |_| {},
+    functions::the_reply_to_a_function_that_pays_is_lost in trio,
     counters::a_setval_meets_a_silent_bucket in trio,
     counters::a_setval_is_sent_as_its_lock_is_lost in watched_trio,
     counters::a_transaction_runs_again_after_its_setval in watched_trio,

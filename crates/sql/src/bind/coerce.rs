@@ -42,6 +42,9 @@ impl Binder<'_> {
     }
 
     fn parameter(&mut self, name: &str) -> Result<Typed> {
+        if let Some(variable) = self.numbered_variable(name)? {
+            return Ok(variable);
+        }
         let index = match name.strip_prefix('$').map(str::parse::<usize>) {
             Some(Ok(number @ 1..=MAX_PARAMETERS)) if self.stored.is_none() => number - 1,
             Some(Ok(number @ 1..)) if let Some(value) = self.function_parameter(number - 1) => return value,

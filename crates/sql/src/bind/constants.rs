@@ -294,7 +294,11 @@ pub fn folded(direct: &Direct) -> Option<Value> {
         Direct::Call(function, arguments) if function.volatility == Volatility::Immutable => {
             function.call(&arguments.iter().map(folded).collect::<Option<Vec<_>>>()?, &Env::default()).ok()
         }
-        Direct::Call(..) | Direct::Slot(_) | Direct::Builtin(..) | Direct::Construct(..) => None,
+        Direct::Call(..)
+        | Direct::Slot(_)
+        | Direct::Builtin(..)
+        | Direct::Stored(..)
+        | Direct::Construct(..) => None,
     }
 }
 
@@ -304,7 +308,7 @@ fn is_constant(direct: &Direct) -> bool {
         Direct::Call(function, arguments) => {
             function.volatility == Volatility::Immutable && arguments.iter().all(is_constant)
         }
-        Direct::Slot(Slot::Input(..)) | Direct::Builtin(..) => false,
+        Direct::Slot(Slot::Input(..)) | Direct::Builtin(..) | Direct::Stored(..) => false,
         // Its outline says which of its operands are worked out.
         Direct::Construct(..) => false,
     }
@@ -330,7 +334,9 @@ impl Binder<'_> {
                 let values = arguments.iter().map(|it| self.value_of(it)).collect::<Result<Vec<_>>>()?;
                 function.call(&values, &Env::default())
             }
-            Direct::Slot(_) | Direct::Builtin(..) | Direct::Construct(..) => Ok(Value::Null),
+            Direct::Slot(_) | Direct::Builtin(..) | Direct::Stored(..) | Direct::Construct(..) => {
+                Ok(Value::Null)
+            }
         }
     }
 

@@ -7,11 +7,11 @@ use values::{Result, SqlError, Type, fail};
 
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
-    clauses::{Named, foreign, plain_arguments},
+    callee::{Callee, named_arguments},
+    clauses::{Named, foreign},
     coerce::call_arguments,
     constants::Behind,
     expression::{boolean, connect},
-    inline::Callee,
     join,
     joins::{self, Stands},
     query::{Query, seen_as},
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
-    objects::{Declared, Returns},
+    objects::Declared,
     sqlite::{layout, names},
     syntax::{self, refuse},
     system,
@@ -228,7 +228,7 @@ impl Binder<'_> {
                     "unnest".into(),
                     self.function_source(
                         &Name::plain("unnest"),
-                        &arrays,
+                        (&arrays, &[]),
                         *with_ordinality,
                         alias,
                         before,
@@ -270,20 +270,27 @@ impl Binder<'_> {
                     return Ok((source.sql, names.movable(may_have_moved)));
                 }
                 Named { name, alias, arguments: Some(arguments), with_ordinality } => {
-                    let (name, arguments) = (syntax::object_name(name)?, plain_arguments(arguments)?);
+                    let (name, (arguments, names)) =
+                        (syntax::object_name(name)?, named_arguments(arguments)?);
                     let of_json = name.name.strip_prefix("json_").or(name.name.strip_prefix("jsonb_"));
                     if let (
                         Some("to_record" | "to_recordset" | "populate_record" | "populate_recordset"),
                         None | Some("pg_catalog"),
                         false,
-                    ) = (of_json, name.schema.as_deref(), with_ordinality)
+                    ) = (of_json, name.schema.as_deref(), with_ordinality || !names.is_empty())
                     {
                         return self.records(&name.name, &arguments, alias, before, joining);
                     } else if name.schema.is_some() && name.name == "unnest" && arguments.len() > 1 {
                         fail!(UNDEFINED_FUNCTION, "function pg_catalog.unnest takes one array");
                     }
-                    let source =
-                        self.function_source(&name, &arguments, with_ordinality, alias, before, joining)?;
+                    let source = self.function_source(
+                        &name,
+                        (&arguments, &names),
+                        with_ordinality,
+                        alias,
+                        before,
+                        joining,
+                    )?;
                     (name.name, source, alias)
                 }
             },
@@ -537,27 +544,37 @@ impl Binder<'_> {
     fn function_source(
         &mut self,
         name: &Name,
-        arguments: &[&Expr],
+        (arguments, names): (&[&Expr], &[String]),
         with_ordinality: bool,
         alias: Option<&TableAlias>,
         before: &Namespace,
         joining: &mut Joining,
     ) -> Result<Source> {
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
-        let references = self.references();
+        let (references, comes_first) = (self.references(), std::mem::take(&mut self.may_call_first));
         let (arguments, scope) =
             self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
-        if let Some(Callee::Own(object, function)) = self.callee(name, &arguments)? {
-            syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a function in SQL")])?;
+        if let Some(Callee::Own(object, function, arguments)) = self.callee(name, &arguments, names)? {
+            syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a database's own function")])?;
             let column = alias.map_or_else(|| name.name.clone(), |alias| syntax::name(&alias.name));
-            let query = self.inline_rows(object, function, arguments, &column)?;
+            let query = match function.is_interpreted() {
+                true => {
+                    let (handles, fields) =
+                        self.interpreted_rows(object, function, &arguments, &column, comes_first)?;
+                    let handles = self.once(handles, !is_lateral && self.references() == references);
+                    let Source { sql, kind: _, fields } = self.shelved(&handles, fields, true);
+                    joining.keeps_order |= is_lateral && function.volatility == 'v';
+                    Query::new(fields, format!(" FROM {sql}{FENCE}"))
+                }
+                false => self.inline_rows(object, function, arguments, &column)?,
+            };
             let mut source = match self.is_outline {
                 true => Source { sql: query.rest, kind: Kind::Computed, fields: query.outputs },
                 false => Source { kind: Kind::Computed, ..self.query_source(query, is_lateral, joining) },
             };
             source.fields.iter_mut().for_each(|field| field.source = None);
-            if let Returns::RowsOf(relation) = function.returns {
+            if let Some(relation) = function.returns.relation() {
                 let columns = self.catalog.find_id(relation).into_iter().flat_map(Relation::columns);
                 let live = columns.enumerate().filter(|(_, column)| !column.dropped);
                 for (field, (position, _)) in source.fields.iter_mut().zip(live) {

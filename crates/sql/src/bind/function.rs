@@ -9,11 +9,10 @@ use values::{Coercion, Function, Result, SetFunction, SqlState, Type, Value, Vol
 use super::{
     Binder, Typed,
     aggregate::is_window_function,
+    callee::{Callee, named_arguments},
     clauses::{Call, Form, plain_arguments},
     coerce::{call, call_arguments, directs, types},
-    collation,
-    inline::Callee,
-    join,
+    collation, join,
     scope::Clause,
     volatile::{mentioning, most_volatile},
 };
@@ -79,9 +78,22 @@ impl Binder<'_> {
         let is_special =
             call.distinct || !call.order.is_empty() || call.filter.is_some() || call.over.is_some();
         let earlier_constants = self.constants.found.len();
+        let mut names = Vec::new();
         let arguments = match call.form {
             Form::Bare => return self.keyword_function(name),
             Form::Subquery(query) if call.is_keyword("array") => return self.array_of(query),
+            Form::List(list)
+                if call
+                    .schema
+                    .as_ref()
+                    .map_or(!values::is_builtin(name) && !KEYWORDS.contains(&name), |schema| {
+                        schema != "pg_catalog"
+                    }) =>
+            {
+                let exprs;
+                (exprs, names) = named_arguments(list)?;
+                self.expressions(exprs)?
+            }
             _ if call.schema.as_ref().is_some_and(|schema| schema != "pg_catalog") => {
                 self.expressions(call.arguments()?)?
             }
@@ -110,8 +122,12 @@ impl Binder<'_> {
         let value = match call.may_be_keyword && KEYWORDS.contains(&name) {
             true => self.keyword_call(name, arguments)?,
             false => {
-                match self.callee(&Name { schema: call.schema.clone(), name: name.into() }, &arguments)? {
-                    Some(Callee::Own(object, function)) => {
+                match self.callee(
+                    &Name { schema: call.schema.clone(), name: name.into() },
+                    &arguments,
+                    &names,
+                )? {
+                    Some(Callee::Own(object, function, arguments)) => {
                         self.own_call(object, function, arguments, earlier_constants)?
                     }
                     Some(Callee::Builtin) => self.function_or_cast(name, arguments)?,

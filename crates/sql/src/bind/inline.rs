@@ -15,32 +15,20 @@ use super::{
     volatile::{mentioning, most_volatile, unrepeatable},
 };
 use crate::{
-    catalog::{Column, Id, Name, Part},
+    catalog::{Column, Id, Part},
     objects::{Declared, Defined, Function, Returns},
     sqlite::names,
     syntax::{self, refuse},
 };
 
-/// What a call's name and arguments lead to.
-pub enum Callee<'a> {
-    /// PostgreSQL's own, or an extension's.
-    Builtin,
-    Own(&'a Defined, &'a Function),
-}
-
 /// The expression of a query that is nothing but `SELECT expression`.
 fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
     let SetExpr::Select(select) = Clauses::of(query).ok().filter(Clauses::is_bare)?.body else { return None };
-    match Select::of(select).ok()? {
+    match Select::of(select).ok().filter(Select::is_bare)? {
         Select {
             outputs: [SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, alias: _ }],
             from: [],
-            filter: None,
-            group_by: [],
-            having: None,
-            windows: [],
-            distinct: false,
-            distinct_on: [],
+            ..
         } => Some(expr),
         _ => None,
     }
@@ -51,6 +39,14 @@ fn is_opaque(function: &Function, query: &ast::Query) -> bool {
     only_expression(query).is_none() || function.is_security_definer || function.path.is_some()
 }
 
+fn check_are_steady(arguments: &[Typed]) -> Result<()> {
+    if most_volatile(arguments).is_volatile() {
+        Err(unrepeatable("as an argument of a function in SQL"))
+    } else {
+        Ok(())
+    }
+}
+
 fn mismatch(function: &Defined) -> SqlError {
     SqlError::new(
         SqlState::INVALID_FUNCTION_DEFINITION,
@@ -59,74 +55,6 @@ fn mismatch(function: &Defined) -> SqlError {
 }
 
 impl<'a> Binder<'a> {
-    /// `None` if the database defines nothing of that name. No function of its own has a name of PostgreSQL's.
-    pub(super) fn callee(&mut self, name: &Name, arguments: &[Typed]) -> Result<Option<Callee<'a>>> {
-        let is_systems =
-            name.schema.as_deref().map_or(values::is_builtin(&name.name), |schema| schema == "pg_catalog");
-        let found = if is_systems { Vec::new() } else { self.catalog.callables(name, self.path_of_text()) };
-        let call = || format!("{name}({})", join(arguments.iter().map(|value| value.ty.to_string()), ", "));
-        match (found.first(), name.schema.as_deref()) {
-            (Some(extension), _) if extension.as_function().is_none() => {
-                self.used.push(Part { relation: extension.id, column: None });
-                return Ok(Some(Callee::Builtin));
-            }
-            (None, None | Some("pg_catalog")) => return Ok(None),
-            (None, Some("information_schema")) if name.name.starts_with("_pg_") => return Ok(None),
-            (None, Some("information_schema")) => return refuse(format_args!("the function {name}")),
-            (None, Some(schema)) => drop(self.catalog.schema(schema)?),
-            _ => {}
-        }
-        let mut fitting = Vec::<(bool, &Defined, &Function)>::new();
-        for (object, function) in found.into_iter().filter_map(|object| Some((object, object.as_function()?)))
-        {
-            let pairs =
-                || arguments.iter().zip(function.parameters.iter().map(|parameter| parameter.declared));
-            if function
-                .parameters
-                .get(arguments.len()..)
-                .is_some_and(|rest| rest.iter().all(|it| it.default.is_some()))
-                && pairs().all(|(value, to)| values::can_cast(value.ty, to.ty, Coercion::Implicit))
-                && !fitting.iter().any(|(_, _, earlier)| earlier.hides(function))
-            {
-                fitting.push((
-                    pairs().all(|(value, to)| value.declared().oid() == to.oid()),
-                    object,
-                    function,
-                ));
-            }
-        }
-        if fitting.iter().any(|(is_exact, ..)| *is_exact) {
-            fitting.retain(|(is_exact, ..)| *is_exact);
-        }
-        match fitting[..] {
-            [] => fail!(UNDEFINED_FUNCTION, "function {} does not exist", call()),
-            [(_, object, function)] => Ok(Some(Callee::Own(object, function))),
-            _ => Err(SqlError::unsupported(
-                format_args!("choosing among the overloads of {}", call()),
-                "Cast each argument to its parameter's type.",
-            )),
-        }
-    }
-
-    /// A value for each parameter, of its type.
-    fn pass(&mut self, function: &Function, given: Vec<Typed>) -> Result<Vec<Typed>> {
-        let (mut given, mut arguments) = (given.into_iter(), Vec::new());
-        for parameter in &function.parameters {
-            let value = match (given.next(), &parameter.default) {
-                (None, Some(text)) => {
-                    let scope = Scope::empty(Clause::Plain("DEFAULT expressions"));
-                    self.apart(scope, |binder| binder.expression(&syntax::expression(text)?))?
-                }
-                (value, _) => value.expect("the function was picked because it fits"),
-            };
-            arguments.push(self.conform(value, parameter.declared, Coercion::Assignment)?);
-        }
-        if most_volatile(&arguments).is_volatile() {
-            return Err(unrepeatable("as an argument of a function in SQL"));
-        }
-        Ok(arguments)
-    }
-
     /// SQL that fails with this error if it is ever evaluated.
     pub fn failure(&mut self, error: &SqlError) -> Result<String> {
         let parts = [error.state.as_str(), &error.message].map(|it| Typed::constant(it.into(), Type::Text));
@@ -222,6 +150,9 @@ impl<'a> Binder<'a> {
         given: Vec<Typed>,
         earlier: usize,
     ) -> Result<Typed> {
+        if function.is_interpreted() {
+            return self.interpreted_value(object, function, given);
+        }
         let (outlines, reads) =
             ([earlier, self.constants.found.len()], self.reads.len() + self.catalog_reads);
         let value = self.inline(object, function, given.clone())?;
@@ -244,11 +175,11 @@ impl<'a> Binder<'a> {
         Ok(value)
     }
 
-    fn inline(&mut self, object: &Defined, function: &'a Function, given: Vec<Typed>) -> Result<Typed> {
+    fn inline(&mut self, object: &Defined, function: &'a Function, arguments: Vec<Typed>) -> Result<Typed> {
         let Returns::One(result) = function.returns else {
             return refuse("a set-returning function in SQL outside FROM");
         };
-        let arguments = self.pass(function, given)?;
+        check_are_steady(&arguments)?;
         let keeps_rows = |value: &Typed| value.sql.contains(names::KEPT);
         let stand_in = |sql| Typed::declared_as(sql, result);
         let (value, volatility) =
@@ -332,7 +263,7 @@ impl<'a> Binder<'a> {
             .built(crate::plan::Construct::Case, tests.iter().flat_map(|test| [test, &null]).chain([&value])))
     }
 
-    fn is_stored_value(&mut self) -> bool {
+    pub(super) fn is_stored_value(&mut self) -> bool {
         matches!(self.scope().clause, Clause::Plain(place) if place.starts_with("index") || place.starts_with("column generation"))
     }
 
@@ -341,12 +272,12 @@ impl<'a> Binder<'a> {
         &mut self,
         object: &Defined,
         function: &'a Function,
-        given: Vec<Typed>,
+        arguments: Vec<Typed>,
         name: &str,
     ) -> Result<Query> {
         let columns: Vec<Column> = match &function.returns {
             Returns::One(result) if let Type::Composite(_) = result.ty => {
-                let value = self.inline(object, function, given)?;
+                let value = self.inline(object, function, arguments)?;
                 let volatility = value.volatility;
                 let mut query = self
                     .wrap(Query { volatility, ..Query::new(vec![Field::new(name, value)], String::new()) });
@@ -357,7 +288,7 @@ impl<'a> Binder<'a> {
                 self.catalog.fields(result.ty).to_vec()
             }
             Returns::One(_) => {
-                let value = self.inline(object, function, given)?;
+                let value = self.inline(object, function, arguments)?;
                 return Ok(Query {
                     volatility: value.volatility,
                     ..Query::new(vec![Field::new(name, value)], String::new())
@@ -368,8 +299,9 @@ impl<'a> Binder<'a> {
                 columns.iter().map(|column| column.declared.column(&column.name)).collect()
             }
             Returns::RowsOf(id) => self.columns_of(*id),
+            _ => unreachable!("any other function is interpreted"),
         };
-        let arguments = self.pass(function, given)?;
+        check_are_steady(&arguments)?;
         let stand_in = |sql: String| {
             Query::new(columns.iter().map(Field::blank).collect(), format!(" FROM (SELECT 1 WHERE {sql})"))
         };
@@ -414,7 +346,11 @@ impl<'a> Binder<'a> {
     pub fn check_function(&mut self, object: &Defined, function: &'a Function) -> Result<()> {
         // As if a statement made the call, so that no error is put off.
         self.stored = None;
-        let nulls = function.parameters.iter().map(|_| Typed::constant(Value::Null, Type::Unknown));
+        let nulls = function.parameters.iter().map(|it| Typed {
+            domain: it.declared.domain,
+            typmod: it.declared.typmod,
+            ..Typed::constant(Value::Null, it.declared.ty)
+        });
         self.inline_rows(object, function, nulls.collect(), "").map(drop)
     }
 }

@@ -8,7 +8,7 @@ use values::{Result, SqlError, Value};
 use super::{Binder, Place, Typed};
 use crate::{
     catalog::{Catalog, Column, Expression, Fill, Id, Part, Table, View},
-    objects::{Body, Declared, Returns},
+    objects::{Body, Declared},
     syntax,
 };
 
@@ -137,7 +137,7 @@ impl Reach {
         let (Self::NewColumn(relation) | Self::LostColumn(relation)) = self else { return true };
         let returns_its_rows = |id| {
             let function = catalog.object(id).and_then(|object| object.as_function());
-            function.is_some_and(|function| function.returns == Returns::RowsOf(relation))
+            function.is_some_and(|function| function.returns.relation() == Some(relation))
         };
         let mut named = view.uses.iter().filter(|part| part.column.is_none());
         named.any(|part| self == Self::LostColumn(part.relation) || returns_its_rows(part.relation))

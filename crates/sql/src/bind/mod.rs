@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod bounds;
+mod callee;
 mod coerce;
 mod collation;
 mod compare;
@@ -18,6 +19,7 @@ mod function;
 mod in_place;
 mod inline;
 mod insert;
+mod interpreted;
 mod joins;
 mod meaning;
 mod merge;
@@ -34,6 +36,7 @@ mod system;
 mod target;
 mod types;
 mod unread;
+mod variable;
 mod volatile;
 mod with;
 mod write;
@@ -45,6 +48,7 @@ use host::{Map, Set};
 use sqlparser::ast;
 use values::{Result, Type, Typmod, Value, Volatility, fail};
 
+pub use callee::output_arguments;
 pub use clauses::plain_arguments;
 pub use collation::check_collation;
 use constants::Constants;
@@ -54,6 +58,7 @@ pub use meaning::{Meanings, Reach};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;
+pub use variable::{Taking, conversion};
 pub use writer::is_one_family;
 
 use crate::{
@@ -257,6 +262,15 @@ pub struct Binder<'a> {
     /// The functions whose queries are being bound, and whether the text at hand is the innermost's own.
     calling: Vec<Id>,
     is_in_function: bool,
+    /// Set for a statement of stored code.
+    variables: Option<&'a Taking<'a>>,
+    /// The volatility of each call of an interpreted function.
+    interpreted: Vec<Volatility>,
+    /// How many of `reads` are over before the first of those calls.
+    finished_reads: usize,
+    /// Set while the next function in FROM is all that the statement selects from, and then its call, which comes first.
+    may_call_first: bool,
+    first_call: Option<crate::plan::Member>,
     /// That of the most volatile call so far, in the innermost expression or query that is being bound.
     volatility: Volatility,
     /// How many calls compute a value from a row, and so may fail on some rows only.
@@ -346,6 +360,11 @@ impl<'a> Binder<'a> {
             reads_afresh: Vec::new(),
             calling: Vec::new(),
             is_in_function: false,
+            variables: None,
+            interpreted: Vec::new(),
+            finished_reads: 0,
+            may_call_first: false,
+            first_call: None,
             volatility: Volatility::Immutable,
             row_calls: 0,
             limited_lists: 0,
@@ -498,8 +517,24 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         sets_sequence: runs && plan.sets_sequence,
         takes_oid: plan.takes_oid,
         hidden_catalogs: plan.hidden_catalogs,
+        reads_catalogs: plan.reads_catalogs,
+        reads: plan.reads.clone(),
+        reads_among_calls: plan.reads_among_calls.clone(),
+        calls_stored_code: plan.calls_stored_code,
         work: Work::Explain(Box::new(Explained { plan, runs, entries })),
     })
+}
+
+/// For a statement of stored code.
+pub fn plan_inside<'a>(
+    schema: &'a Schema,
+    path: &'a [Id],
+    tree: &Arc<Tree>,
+    variables: &'a Taking<'a>,
+) -> Result<Plan> {
+    syntax::refuse_any(&[(matches!(**tree, Tree::Explain(..)), "EXPLAIN in stored code")])?;
+    let binder = Binder { variables: Some(variables), ..Binder::new(&schema.catalog, path, &[])? };
+    Ok(plan_with(binder, schema, tree)?.0)
 }
 
 fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(Plan, Vec<Labelled>)> {
@@ -512,6 +547,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
             Work::SetConstraints(deferrable(&schema.catalog, path, names, *deferred)?, *deferred),
             None,
         ),
+        Tree::Do(body) => (Command::Do, Work::Do(body.clone()), None),
         Tree::Definition(definition) => (definition.command(), Work::Define(tree.clone()), None),
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
@@ -551,12 +587,16 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         } else {
             binder.if_locked
         },
-        reads_afresh: !binder.reads_afresh.is_empty(),
+        reads_afresh: !binder.reads_afresh.is_empty() || binder.interpreted.contains(&Volatility::Effectful),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
         takes_oid: binder.takes_oid && binder.catalog_reads == 0,
         hidden_catalogs: binder.hidden_catalogs,
         from_zero: fields.iter().flatten().enumerate().filter_map(counts_from_zero).collect(),
+        reads_catalogs: binder.catalog_reads > 0,
+        reads_among_calls: binder.reads[binder.finished_reads..].into(),
+        reads: binder.reads,
+        calls_stored_code: !binder.interpreted.is_empty(),
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
         writes: writes || matches!(work, Work::Define(_)),
         work,

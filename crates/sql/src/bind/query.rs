@@ -95,6 +95,11 @@ impl Query {
             && self.outputs.iter().all(is_cheap)
     }
 
+    /// Whether it is a bare select list that can be worked out without SQLite.
+    pub fn is_direct(&self) -> bool {
+        self.rest.is_empty() && !self.closed && self.outputs.iter().all(|field| field.value.direct.is_some())
+    }
+
     pub fn values(&self) -> Vec<Typed> {
         self.outputs.iter().map(|field| field.value.clone()).collect()
     }

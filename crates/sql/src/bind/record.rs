@@ -116,7 +116,11 @@ impl Binder<'_> {
     }
 
     fn whole_row(&mut self, name: &str) -> Result<Option<Record>> {
-        let Ok((level, entry)) = self.relation(name) else { return Ok(None) };
+        let Ok((level, entry)) = self.relation(name) else {
+            return Ok(self
+                .row_variable(name)
+                .map(|(fields, presence)| Record { fields, witness: Some(presence) }));
+        };
         let entry = entry.clone();
         // A table's row has its own names for its columns, and in a view it gains those that are added later.
         let is_renamed = |field: &Field| {

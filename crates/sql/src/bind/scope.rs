@@ -412,6 +412,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Typed> {
+        if let Some(variable) = self.variable(parts)? {
+            return Ok(variable);
+        }
         let (qualifier, name) = match parts {
             [name] => (None, syntax::name(name)),
             [qualifier, name] | [_, qualifier, name] => (Some(syntax::name(qualifier)), syntax::name(name)),

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     Command,
     catalog::{Fill, Relation, Table},
-    plan::{Member, NewRows, OnConflict, Scan, Slot, Sql, Step, Work, Write, WriteKind},
+    plan::{Late, Member, NewRows, OnConflict, Scan, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
@@ -35,7 +35,7 @@ const AFRESH: &str =
 type Bound = (Command, Step, Option<Vec<Field>>);
 
 /// The statement that a query's body is, if it writes.
-fn writing(body: &SetExpr) -> Option<&Statement> {
+pub(super) fn writing(body: &SetExpr) -> Option<&Statement> {
     match body {
         SetExpr::Insert(statement) | SetExpr::Update(statement) | SetExpr::Delete(statement) => {
             Some(statement)
@@ -71,6 +71,15 @@ impl<'a> Binder<'a> {
         }
         let mut members = Vec::new();
         let (command, step, fields) = match statement {
+            Statement::Call(call) => {
+                self.procedure_call(call).map(|(step, fields)| (Command::Call, step, fields))?
+            }
+            Statement::Query(query)
+                if schema.has_stored_code
+                    && let Some((step, fields)) = self.called_from_outside(query)? =>
+            {
+                (Command::Select, step, Some(fields))
+            }
             Statement::Query(query) => {
                 let query = &Clauses::of(query)?;
                 if query.recursive && matches!(query.body, SetExpr::Merge(_)) {
@@ -99,7 +108,14 @@ impl<'a> Binder<'a> {
                             self.locked.push((table, key.iter().map(|value| value.ty).collect()));
                             query.outputs.extend(key.into_iter().map(|value| Field::new("", value)));
                         }
-                        (Command::Select, Step::Query(finish(&query.sql())), Some(fields))
+                        let step = match self.variables.is_some() && query.is_direct() {
+                            true => Step::Late(Late {
+                                rows: None,
+                                outputs: query.values().into_iter().map(Typed::into_scalar).collect(),
+                            }),
+                            false => Step::Query(finish(&query.sql())),
+                        };
+                        (Command::Select, step, Some(fields))
                     }
                 }
             }
@@ -109,6 +125,7 @@ impl<'a> Binder<'a> {
         for (member, table) in members.iter_mut().zip(&self.common_tables) {
             member.needed = table.references > 0 && !matches!(table.rows, Rows::Named(..));
         }
+        members.extend(self.first_call.take());
         Ok((command, Work::Steps(members, step), fields))
     }
 
@@ -224,8 +241,10 @@ impl<'a> Binder<'a> {
         )])?;
         let streams = matches!(kind, WriteKind::Insert(_, _))
             && !self.reads.contains(&table.id)
-            && !writer.reads_itself;
-        let (at_once, alone) = if writer.is_watched { (None, None) } else { (at_once, alone) };
+            && !writer.reads_itself
+            && !self.interpreted.contains(&values::Volatility::Stable);
+        let (at_once, alone) =
+            if writer.is_watched || !self.interpreted.is_empty() { (None, None) } else { (at_once, alone) };
         let mut write =
             Box::new(Write { table: writer, kind, returning, shown_by, streams, at_once, in_place: None });
         if let Some((alone, list)) = alone {

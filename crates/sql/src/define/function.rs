@@ -1,15 +1,17 @@
-//! CREATE FUNCTION, in `LANGUAGE sql`.
+//! CREATE FUNCTION and CREATE PROCEDURE.
 
-use sqlparser::ast::DataType;
-use values::{Extension, Result, SqlError, Typmod, fail};
+use catalog::routine::Language;
+use values::{Extension, Result, SqlError, Type, Typmod, fail};
 
 use super::{
     Definer, STORED,
-    tree::{NewFunction, NewParameter, NewReturns},
+    tree::{NewFunction, NewParameter, NewReturns, RoutineType},
 };
 use crate::{
+    Object,
     catalog::{Name, Relation, Table},
     objects::{Body, Declared, Defined, Function, Parameter, Returns},
+    stored,
     syntax::{self, refuse},
 };
 
@@ -33,30 +35,58 @@ fn may_rival(one: &Function, other: &Function) -> bool {
     required(one) <= other.parameters.len() && required(other) <= one.parameters.len()
 }
 
+fn is_named(written: &RoutineType, name: &str) -> bool {
+    matches!(written, RoutineType::Written(written) if syntax::type_name(written).0 == name)
+}
+
 impl Definer<'_> {
     /// A function forgets its types' modifiers.
-    fn routine_type(&self, written: &DataType) -> Result<Declared> {
-        match self.catalog.data_type(written, &self.path)? {
-            declared if matches!(declared.ty, values::Type::Void | values::Type::Unknown) => {
-                refuse(format_args!("type {} in a function", declared.ty))
+    fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
+        let declared = match written {
+            RoutineType::Written(written) => self.catalog.data_type(written, &self.path)?,
+            RoutineType::OfColumn(table, column) => {
+                let columns = self.catalog.relation(table, &self.path)?.columns();
+                let Some(found) = columns.iter().find(|it| it.name == *column && !it.dropped) else {
+                    fail!(UNDEFINED_COLUMN, "column \"{column}\" of relation \"{table}\" does not exist");
+                };
+                found.declared()
             }
-            declared if declared.domain.is_some() => Ok(declared),
-            declared => Ok(Declared { typmod: Typmod::NONE, ..declared }),
+        };
+        match declared.ty {
+            Type::Void | Type::Unknown => refuse(format_args!("type {} in this place", declared.ty)),
+            _ if declared.domain.is_some() => Ok(declared),
+            _ => Ok(Declared { typmod: Typmod::NONE, ..declared }),
         }
     }
 
-    fn parameters(&self, written: &[NewParameter]) -> Result<Vec<Parameter>> {
+    /// Those that have one of these modes.
+    fn parameters(&self, written: &[NewParameter], modes: &str) -> Result<Vec<Parameter>> {
         if written.len() > MAX_PARAMETERS {
             fail!(TOO_MANY_ARGUMENTS, "functions cannot have more than {MAX_PARAMETERS} arguments");
         }
-        let mut parameters = Vec::<Parameter>::new();
-        for NewParameter { name, data_type, default } in written {
+        let (mut parameters, mut last_mode) = (Vec::<Parameter>::new(), 'i');
+        for NewParameter { mode, name, data_type, default } in
+            written.iter().filter(|it| modes.contains(it.mode))
+        {
+            let declared = self.routine_type(data_type)?;
             if !name.is_empty() && parameters.iter().any(|earlier| earlier.name == *name) {
                 fail!(INVALID_FUNCTION_DEFINITION, "parameter name \"{name}\" used more than once");
-            } else if default.is_none() && parameters.iter().any(|earlier| earlier.default.is_some()) {
+            } else if *mode == 'o' && default.is_some() {
+                fail!(INVALID_FUNCTION_DEFINITION, "only input parameters can have default values");
+            } else if *mode != 'o'
+                && default.is_none()
+                && parameters.iter().any(|earlier| earlier.default.is_some())
+            {
                 fail!(
                     INVALID_FUNCTION_DEFINITION,
                     "input parameters after one with a default value must also have defaults"
+                );
+            } else if std::mem::replace(&mut last_mode, *mode) == 'v'
+                || (*mode == 'v' && !declared.ty.is_array())
+            {
+                fail!(
+                    INVALID_FUNCTION_DEFINITION,
+                    "VARIADIC parameter must be an array, and the last input parameter"
                 );
             }
             let stored = |expr: &sqlparser::ast::Expr| {
@@ -68,23 +98,80 @@ impl Definer<'_> {
                 )?;
                 self.free_standing(expr, "a parameter's default")
             };
-            let (declared, default) =
-                (self.routine_type(data_type)?, default.as_deref().map(stored).transpose()?);
+            let default = default.as_deref().map(stored).transpose()?;
             self.check_default(default.as_deref(), declared)?;
-            parameters.push(Parameter { name: name.clone(), declared, default });
+            parameters.push(Parameter {
+                name: name.clone(),
+                declared,
+                default: default.filter(|_| modes.contains('i')),
+            });
         }
         Ok(parameters)
+    }
+
+    fn returns(&self, kind: Object, written: Option<&NewReturns>, outputs: &[Parameter]) -> Result<Returns> {
+        let (result, is_set) = match (written, outputs) {
+            (None, []) if kind == Object::Procedure => return Ok(Returns::One(Declared::plain(Type::Void))),
+            (None, []) => fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified"),
+            (None, [only]) if kind == Object::Function => return Ok(Returns::One(only.declared)),
+            (None, _) => return Ok(Returns::Record),
+            (Some(NewReturns::Table(columns)), []) => {
+                return self.parameters(columns, "i").map(Returns::Table);
+            }
+            (Some(NewReturns::Table(_)), _) => {
+                fail!(SYNTAX_ERROR, "OUT and INOUT arguments aren't allowed in TABLE functions")
+            }
+            (Some(NewReturns::One(result)), _) => (result, false),
+            (Some(NewReturns::SetOf(result)), _) => (result, true),
+        };
+        let own = if let RoutineType::Written(written) = result { syntax::own_type(written) } else { None };
+        let [one, set] = match own.and_then(|(name, is_array)| self.find(&name).filter(|_| !is_array)) {
+            _ if is_named(result, "record") => [Returns::Record, Returns::Records],
+            _ if is_named(result, "trigger") && !is_set => [Returns::Trigger, Returns::Trigger],
+            _ if is_named(result, "void") && !is_set => {
+                [Returns::One, Returns::SetOf].map(|it| it(Declared::plain(Type::Void)))
+            }
+            Some(relation @ (Relation::Table(_) | Relation::View(_))) => {
+                [Returns::RowOf(relation.id()), Returns::RowsOf(relation.id())]
+            }
+            _ => self.routine_type(result).map(|result| [Returns::One(result), Returns::SetOf(result)])?,
+        };
+        let fits = match outputs {
+            [] => true,
+            [only] => one == Returns::One(only.declared),
+            _ => one == Returns::Record,
+        };
+        if !fits {
+            fail!(INVALID_FUNCTION_DEFINITION, "function result type must be that of the OUT parameters");
+        }
+        Ok(if is_set { set } else { one })
     }
 
     /// Without `parameters`, it must be the only one of its name.
     pub(super) fn function(&self, name: &Name, parameters: Option<&[NewParameter]>) -> Result<&Defined> {
         let oids = |list: &[NewParameter]| {
-            list.iter().map(|it| Ok(self.routine_type(&it.data_type)?.oid())).collect::<Result<Vec<_>>>()
+            list.iter()
+                .filter(|it| it.mode != 'o')
+                .map(|it| Ok(self.routine_type(&it.data_type)?.oid()))
+                .collect::<Result<Vec<_>>>()
         };
         let (wanted, mut found) =
             (parameters.map(oids).transpose()?, self.catalog.callables(name, &self.path));
         if found.iter().any(|object| object.as_function().is_none()) {
             return refuse("changing an extension's function");
+        }
+        let may_list_outputs = |function: &Function, list: &[NewParameter]| {
+            function.is_procedure
+                && function.modes.contains('o')
+                && function.modes.len() == list.len()
+                && list.iter().all(|it| it.mode == 'i')
+        };
+        if found
+            .iter()
+            .flat_map(|it| it.as_function().zip(parameters))
+            .any(|(it, list)| may_list_outputs(it, list))
+        {
+            return refuse("naming a procedure by its OUT parameters, without the word OUT,");
         }
         found.retain(|object| wanted.as_ref().is_none_or(|wanted| has_signature(object, wanted)));
         match found[..] {
@@ -96,28 +183,10 @@ impl Definer<'_> {
         }
     }
 
-    /// A function's query is kept as it was written, and a qualifier in it is read as one of this database's schemas.
-    /// So its author must mean that too.
-    fn check_qualifiers(&self, query: &str, function: &str, parameters: &[Parameter]) -> Result<()> {
-        let mut qualifiers = crate::scan::qualifiers(query, |name| self.find(name).is_some())?;
-        qualifiers.retain(|name| name != function && parameters.iter().all(|it| it.name != *name));
-        super::each_name(&mut syntax::query(query)?, |_, text| {
-            qualifiers.extend(syntax::name_in(text).ok().and_then(|name| name.schema));
-        });
-        let context = self.runner.connection.context();
-        match qualifiers.iter().find(|&name| !context.local_schema(name).is_ok_and(|local| local == name)) {
-            Some(name) if !context.is_missing => Err(SqlError::unsupported(
-                format_args!(
-                    "the qualifier \"{name}\" in a function's query, unless you connected to the function's database,"
-                ),
-                "Leave it out, and give the function SET search_path.",
-            )),
-            _ => Ok(()),
-        }
-    }
-
     pub(super) fn create_function(&mut self, written: &NewFunction) -> Result<()> {
         let &NewFunction {
+            kind,
+            is_plpgsql,
             ref name,
             or_replace,
             ref parameters,
@@ -131,28 +200,48 @@ impl Definer<'_> {
             cost,
             rows,
         } = written;
-        let (schema, parameters) = (self.home(name)?, self.parameters(parameters)?);
+        let mut later = parameters.iter().skip_while(|it| it.default.is_none() && it.mode != 'v');
+        if kind == Object::Procedure && later.any(|it| it.mode == 'o') {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "a procedure's OUT parameter cannot follow one that is VARIADIC or has a default"
+            );
+        }
+        let modes = Some(String::from_iter(parameters.iter().map(|it| it.mode)))
+            .filter(|it| it.contains(['o', 'b', 'v']));
+        let (schema, parameters, outputs) =
+            (self.home(name)?, self.parameters(parameters, "ibv")?, self.parameters(parameters, "ob")?);
         check_name(&name.name)?;
-        let returns = match returns {
-            NewReturns::One(result) => Returns::One(self.routine_type(result)?),
-            NewReturns::Table(columns) => Returns::Table(self.parameters(columns)?),
-            NewReturns::SetOf(result) => match syntax::own_type(result)
-                .and_then(|(name, is_array)| self.find(&name).filter(|_| !is_array))
-            {
-                Some(relation @ (Relation::Table(_) | Relation::View(_))) => Returns::RowsOf(relation.id()),
-                _ => Returns::SetOf(self.routine_type(result)?),
-            },
-        };
+        let returns = self.returns(kind, returns.as_ref(), &outputs)?;
         let Some(query) = query.clone() else {
             fail!(INVALID_FUNCTION_DEFINITION, "no function body specified")
         };
         if cost.into_iter().chain(rows).any(|estimate| estimate <= 0.0)
-            || (rows.is_some() && matches!(returns, Returns::One(_)))
+            || (rows.is_some() && !returns.is_set())
         {
             fail!(INVALID_PARAMETER, "COST and ROWS must be positive, and only a set has ROWS");
         }
-        crate::parse::check_is_one_query(&query)?;
-        self.check_qualifiers(&query, &name.name, &parameters)?;
+        if returns == Returns::Trigger && !(is_plpgsql && parameters.is_empty()) {
+            fail!(
+                INVALID_FUNCTION_DEFINITION,
+                "a trigger's function must be in PL/pgSQL, and cannot have declared arguments"
+            );
+        } else if kind == Object::Procedure
+            && (volatility, is_strict, parallel, cost) != ('v', false, 'u', None)
+        {
+            fail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition");
+        }
+        let is_plain =
+            outputs.is_empty() && !returns.is_void() && !returns.is_row() && returns != Returns::Records;
+        let language = match is_plpgsql {
+            true => Language::PlPgSql,
+            false if is_plain && crate::parse::is_one_query(&query)? => {
+                let is_own = |it: &str| it == name.name || parameters.iter().any(|own| own.name == it);
+                self.runner.connection.context().check_qualifiers(&query, is_own)?;
+                Language::Query
+            }
+            false => Language::Statements,
+        };
         let entries =
             path.as_ref().map(|path| path.iter().filter(|name| !["", "pg_temp"].contains(&name.as_str())));
         let schema_id = |name: &String| {
@@ -162,7 +251,12 @@ impl Definer<'_> {
                 .find_schema(name)?
                 .map_or_else(|| refuse("a missing schema in a function's search_path"), Ok)
         };
-        let path = entries.map(|entries| entries.map(schema_id).collect()).transpose()?;
+        let path = match path.as_deref() {
+            Some([]) => {
+                Some(self.path.iter().copied().filter(|&id| !self.catalog.is_temporary(id)).collect())
+            }
+            _ => entries.map(|entries| entries.map(schema_id).collect()).transpose()?,
+        };
         let signature = Vec::from_iter(parameters.iter().map(|parameter| parameter.declared.oid()));
         let function = Function {
             parameters,
@@ -175,6 +269,10 @@ impl Definer<'_> {
             parallel,
             cost,
             rows,
+            language,
+            outputs,
+            modes: modes.unwrap_or_default(),
+            is_procedure: kind == Object::Procedure,
         };
 
         let namesakes = self.catalog.callables(&Name::plain(&name.name), &[schema]);
@@ -199,6 +297,7 @@ impl Definer<'_> {
                 "function \"{}\" already exists with same argument types",
                 name.name
             ),
+            Some(old) if old.kind() != kind => fail!(WRONG_OBJECT_TYPE, "cannot change routine kind"),
             Some(old) => {
                 let (id, old) = (old.id, old.as_function().expect("it has a signature"));
                 let keeps = |(old, new): (&Parameter, &Parameter)| {
@@ -206,6 +305,7 @@ impl Definer<'_> {
                         && old.default.is_some() <= new.default.is_some()
                 };
                 if old.returns != function.returns
+                    || (old.outputs != function.outputs && old.outputs.len().max(function.outputs.len()) > 1)
                     || !old.parameters.iter().zip(&function.parameters).all(keeps)
                 {
                     fail!(
@@ -229,10 +329,17 @@ impl Definer<'_> {
             .as_ref()
             .is_some_and(|settings| settings.trusts_function_bodies);
         let object = self.catalog.object(id).expect("it was just made");
-        object
-            .as_function()
-            .filter(|_| !is_unchecked)
-            .map_or(Ok(()), |function| self.binder().check_function(object, function))
+        match object.as_function() {
+            Some(function) if function.is_interpreted() => stored::check_body(
+                &self.runner.connection.context(),
+                &self.catalog,
+                &object.name,
+                function,
+                !is_unchecked,
+            ),
+            Some(function) if !is_unchecked => self.binder().check_function(object, function),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use sqlparser::ast::Expr;
 use syntax::walk::{Met, Walk};
-use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
+use values::{Level, MAX_NAME_BYTES, Notice, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
 use self::tree::{Commented, Definition};
 pub use self::{
@@ -39,11 +39,15 @@ pub use self::{
 use crate::{
     Answer,
     bind::{Binder, STORED, finish},
+    catalog::MAX_CATALOG_BYTES,
     catalog::{Catalog, Expression, Id, Name, Part, Relation, Table},
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     parse::Tree,
+    plan::{Plan, Work},
     run::{self, Inputs, Runner},
+    schema::Schema,
+    sqlite::estimates,
     sqlite::layout::{self, OLD_TABLE},
     syntax::{self, refuse},
 };
@@ -56,6 +60,31 @@ pub struct Definer<'a> {
     pub catalog: Catalog,
     path: Path,
     pub notice: Option<SqlError>,
+}
+
+/// Carries out the plan of a definition. `keep` is given the new catalog and its stored form, and makes a schema of it.
+pub fn carry_out(
+    runner: Runner,
+    before: &Schema,
+    plan: &Plan,
+    keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
+) -> Result<(Answer, Arc<Schema>)> {
+    let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
+    let (connection, mut definer) = (runner.connection, Definer::new(runner, (*before.catalog).clone()));
+    let mut answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+    answer.notices =
+        definer.notice.take().map(|report| Notice { level: Level::Notice, report }).into_iter().collect();
+    estimates::revise(connection, &before.catalog, &definer.catalog)?;
+    let encoded = definer.catalog.encode();
+    if encoded.len() > MAX_CATALOG_BYTES {
+        fail!(LIMIT_EXCEEDED, "a database's definitions may take {} MiB", MAX_CATALOG_BYTES >> 20);
+    }
+    let schema = keep(&encoded, definer.catalog)?;
+    connection.set_replanning(schema.has_partial_indexes)?;
+    if !schema.has_unvalidated_keys {
+        crate::run::forget_unvalidated(connection)?;
+    }
+    Ok((answer, schema))
 }
 
 impl<'a> Definer<'a> {

@@ -117,7 +117,9 @@ impl Definer<'_> {
         name.schema.iter().try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
         let is_builtin = name.schema.is_none() && values::is_builtin(&name.name);
         let found = match kind {
-            Object::Function if !is_builtin => return self.function(name, parameters.as_deref()),
+            Object::Function | Object::Procedure if !is_builtin => {
+                Some(self.function(name, parameters.as_deref())?)
+            }
             Object::Extension if name.name != "plpgsql" => self.catalog.extension(&name.name),
             Object::Type | Object::Domain if !is_builtin => self.catalog.find_type(name, &self.path),
             _ => return refuse(format_args!("changing PostgreSQL's own {name}")),
@@ -130,6 +132,9 @@ impl Definer<'_> {
             }
             Some(object) if object.kind() == Object::Type => {
                 fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
+            }
+            Some(object) if object.as_function().is_some() => {
+                fail!(WRONG_OBJECT_TYPE, "{name} is not a {}", kind.keyword().to_lowercase())
             }
             None if *kind == Object::Extension || self.find(name).is_none() => {
                 fail!(
@@ -251,10 +256,8 @@ impl Definer<'_> {
             Body::Function(function) => {
                 let in_result = match &function.returns {
                     Returns::One(result) | Returns::SetOf(result) => self.is_any(*result, objects),
-                    Returns::Table(columns) => {
-                        columns.iter().any(|column| self.is_any(column.declared, objects))
-                    }
-                    Returns::RowsOf(relation) => objects.contains(relation),
+                    Returns::RowOf(relation) | Returns::RowsOf(relation) => objects.contains(relation),
+                    _ => function.results().iter().any(|column| self.is_any(column.declared, objects)),
                 };
                 in_result
                     || function
@@ -299,9 +302,9 @@ impl Definer<'_> {
     /// Drops the functions that return the rows of relations that have gone.
     pub(super) fn drop_stray_functions(&mut self, cascade: bool) -> Result<()> {
         let is_stray = |object: &&Defined| {
-            object.as_function().is_some_and(
-                |it| matches!(it.returns, Returns::RowsOf(id) if self.catalog.find_id(id).is_none()),
-            )
+            object
+                .as_function()
+                .is_some_and(|it| it.returns.relation().is_some_and(|id| self.catalog.find_id(id).is_none()))
         };
         let stray = Vec::from_iter(self.catalog.objects().filter(is_stray));
         stray.iter().try_for_each(|object| may_go(cascade, format_args!("function {}", object.name)))?;

@@ -343,7 +343,7 @@ impl About {
         match self {
             Self::CreateEnum(..) | Self::CreateComposite(..) => Command::Create(Object::Type),
             Self::CreateDomain(_) => Command::Create(Object::Domain),
-            Self::CreateFunction(_) => Command::Create(Object::Function),
+            Self::CreateFunction(function) => Command::Create(function.kind),
             Self::CreateExtension { .. } => Command::Create(Object::Extension),
             Self::Change(_, ObjectChange::Comment(_)) => Command::Comment,
             Self::Change(name, _) => Command::Alter(name.kind),
@@ -392,13 +392,16 @@ pub enum DomainRule {
 
 /// As [`Function`](crate::objects::Function).
 pub struct NewFunction {
+    pub kind: Object,
+    pub is_plpgsql: bool,
     pub name: Name,
     pub or_replace: bool,
     pub parameters: Vec<NewParameter>,
-    pub returns: NewReturns,
+    pub returns: Option<NewReturns>,
     pub query: Option<String>,
     pub volatility: char,
     pub is_strict: bool,
+    /// Empty for FROM CURRENT.
     pub path: Option<Vec<String>>,
     pub is_security_definer: bool,
     pub parallel: char,
@@ -407,13 +410,21 @@ pub struct NewFunction {
 }
 
 pub struct NewParameter {
+    /// As in `pg_proc.proargmodes`.
+    pub mode: char,
     pub name: String,
-    pub data_type: DataType,
+    pub data_type: RoutineType,
     pub default: Option<Box<Expr>>,
 }
 
+pub enum RoutineType {
+    Written(DataType),
+    /// `table.column%TYPE`
+    OfColumn(Name, String),
+}
+
 pub enum NewReturns {
-    One(DataType),
-    SetOf(DataType),
+    One(RoutineType),
+    SetOf(RoutineType),
     Table(Vec<NewParameter>),
 }

@@ -93,6 +93,8 @@ impl Explainer<'_> {
     fn step(&mut self, step: &Step, depth: usize) -> Result<()> {
         let (title, query) = match step {
             Step::Query(sql) => ("Select".into(), Some(sql)),
+            Step::Late(late) => ("Select".into(), late.rows.as_ref().map(|(sql, _)| sql)),
+            Step::Call(..) => ("Function Scan".into(), None),
             Step::Write(write) => {
                 let (verb, query) = match &write.kind {
                     WriteKind::Insert(NewRows::Query(sql, ..), _) => ("Insert", Some(sql)),

@@ -22,6 +22,7 @@ impl Changer<'_> {
         output: &mut Output,
     ) -> Result<u64> {
         let (runner, table) = (self.runner, &*write.table);
+        self.begin_change(table)?;
         let (mut count, mut new) = (0, Row::new());
         let mut new_value = |call: &Call| {
             if call.len() > 1 {

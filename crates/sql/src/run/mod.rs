@@ -177,6 +177,9 @@ impl<'a> Runner<'a> {
                 }
             }
             Direct::Construct(construct, operands) => self.construct(construct, operands, inputs),
+            Direct::Stored(function, arguments) => {
+                crate::stored::value(self.connection, *function, all(arguments)?)
+            }
             Direct::Builtin(builtin, arguments) => {
                 let arguments = all(arguments)?;
                 if let (true, Some(&Value::Int(sequence))) = (builtin.draws, arguments.first()) {
@@ -194,11 +197,34 @@ enum Output<'a> {
     Client(&'a [Type], &'a Formats, &'a mut Vec<u8>),
     /// A WITH member's rows, as handles.
     Shelf(&'a [Type], &'a mut Vec<usize>),
+    Collected(&'a [Type], &'a mut Collected),
+}
+
+/// The rows of a statement that stored code runs.
+#[derive(Clone, Default)]
+pub struct Collected {
+    pub rows: Vec<Row>,
+    /// A query stops at so many, unless that is none. A write never stops.
+    most: usize,
+}
+
+impl Collected {
+    pub fn none() -> Self {
+        Self::first(0)
+    }
+
+    pub fn first(most: usize) -> Self {
+        Self { rows: Vec::new(), most }
+    }
+
+    pub fn all() -> Self {
+        Self::first(usize::MAX)
+    }
 }
 
 impl<'a> Output<'a> {
     fn types(&self) -> &'a [Type] {
-        let (Self::Client(types, ..) | Self::Shelf(types, _)) = self;
+        let (Self::Client(types, ..) | Self::Shelf(types, _) | Self::Collected(types, _)) = self;
         types
     }
 
@@ -212,10 +238,18 @@ impl<'a> Output<'a> {
         }
     }
 
+    fn is_full(&self) -> bool {
+        matches!(self, Self::Collected(_, own) if own.most > 0 && own.rows.len() == own.most)
+    }
+
     fn push(&mut self, connection: &Connection, row: &[Value]) -> Result<()> {
         let context = &mut *connection.context();
         let (types, formats, buffer) = match self {
             Self::Client(types, formats, buffer) => (types, formats, buffer),
+            Self::Collected(_, own) => {
+                own.rows.extend((own.rows.len() < own.most).then(|| row.to_vec()));
+                return Ok(());
+            }
             Self::Shelf(types, handles) => {
                 return context.shelve_values(types, row).map(|handle| handles.push(handle));
             }
@@ -285,6 +319,14 @@ pub struct Carried {
     unsettled: VecDeque<Unsettled>,
     /// Whether the run has another statement after this one.
     pub may_wait: bool,
+    /// Set if the statement's rows are for stored code, and not for the client.
+    pub collected: Option<Collected>,
+}
+
+impl Carried {
+    pub fn collecting(rows: Collected) -> Self {
+        Self { collected: Some(rows), ..Self::default() }
+    }
 }
 
 /// All parts of a statement see the database as it was before it. So when there are several, each
@@ -317,8 +359,11 @@ pub fn steps(
     }
     let mut rows = Vec::with_capacity(if plan.columns.is_some() { 256 } else { 0 });
     let later = (!members.is_empty()).then_some(&mut changes);
-    let count =
-        changer.step(last, &mut Output::Client(&plan.types, &statement.result_formats, &mut rows), later)?;
+    let mut output = match &mut carried.collected {
+        Some(collected) => Output::Collected(&plan.types, collected),
+        None => Output::Client(&plan.types, &statement.result_formats, &mut rows),
+    };
+    let count = changer.step(last, &mut output, later)?;
     changes.append(&mut unread);
     changer.apply_together(changes)?;
     match statement.piece {

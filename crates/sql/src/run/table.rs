@@ -116,11 +116,30 @@ impl<'a> Changer<'a> {
         Ok(Change::Update { old, new, assignment })
     }
 
+    /// Tells any stored code that is running that a row has been worked out, and is not changed yet.
+    pub fn put_off(&self, table: &Writer) {
+        if self.schema.has_stored_code
+            && let Some(running) = &mut self.runner.connection.context().running
+        {
+            running.overlap.put_off(table.id);
+        }
+    }
+
+    pub fn begin_change(&self, table: &Writer) -> Result<()> {
+        if self.schema.has_stored_code
+            && let Some(running) = &mut self.runner.connection.context().running
+        {
+            running.overlap.change(table.id, &self.schema.catalog)?;
+        }
+        Ok(())
+    }
+
     pub fn apply(&mut self, table: &Arc<Writer>, change: Change) -> Result<()> {
         fn at<'r>(table: &Writer, row: &'r Row) -> impl Fn(&usize) -> Bound<&'r Value> {
             |&position| Bound(table.types[position], &row[position])
         }
         account::spend(STEPS_PER_ROW + table.width)?;
+        self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
         }

@@ -10,7 +10,8 @@ use super::{
 };
 use crate::{
     Arguments, Piece,
-    plan::{NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
+    plan::{Late, NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
+    stored,
     syntax::refuse,
 };
 
@@ -53,10 +54,34 @@ impl Changer<'_> {
                     let (row, keys) = row.split_at(output.types().len());
                     let keys = &mut keys.iter();
                     locked.iter().for_each(|(table, key)| self.list_row(*table, keys.take(key.len())));
-                    output.push(connection, row).map(ControlFlow::Continue)
+                    output.push(connection, row)?;
+                    Ok(if output.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
                 })?
             }
+            Step::Late(Late { rows: query, outputs }) => {
+                let mut rows = Vec::from_iter(query.is_none().then(Row::new));
+                if let Some((sql, types)) = query {
+                    self.runner.each(sql, Inputs::default(), types, |row| {
+                        rows.push(std::mem::take(row));
+                        Ok(ControlFlow::Continue(()))
+                    })?;
+                }
+                while let Some(row) = rows.get(count as usize).filter(|_| !output.is_full()) {
+                    output.push(connection, &self.runner.values(outputs, Inputs::of(row))?)?;
+                    count += 1;
+                }
+            }
+            Step::Call(function, arguments) => {
+                let rows =
+                    stored::rows(connection, *function, self.runner.values(arguments, Inputs::default())?)?;
+                // A procedure may have no result.
+                for row in &rows[..if output.types().is_empty() { 0 } else { rows.len() }] {
+                    output.push(connection, row)?;
+                    count += 1;
+                }
+            }
             Step::Write(write) if let (Some(sql), None, None) = (&write.at_once, &later, &self.listed) => {
+                self.begin_change(&write.table)?;
                 self.runner.first(sql, Inputs::default(), &[])?;
                 count = connection.sqlite().changes();
                 if count > 0 {
@@ -154,6 +179,7 @@ impl Changer<'_> {
             match write.streams {
                 true => changer.make(&mut progress, change),
                 false => {
+                    changer.put_off(&write.table);
                     waiting.push(change);
                     Ok(())
                 }
@@ -198,6 +224,7 @@ impl Changer<'_> {
 
     fn report(&self, progress: &mut Progress, change: &Change, others: &[Value]) -> Result<()> {
         progress.count += 1;
+        self.put_off(&progress.write.table);
         let Some(returning) = &progress.write.returning else { return Ok(()) };
         progress
             .output

@@ -53,6 +53,8 @@ pub struct Names {
     pub other_tables: bool,
     /// It may create a temporary table, view or sequence.
     pub makes_temporary: bool,
+    /// It calls a function that only its database knows, and that may write.
+    pub may_call_stored_code: bool,
     /// What a query of the catalog asks about.
     pub subject: Subject,
     pub asks_of_schemas: Option<Box<Schemas>>,

@@ -15,7 +15,7 @@ pub enum Placement {
 }
 
 impl Placement {
-    pub(super) fn of(mut cursor: Cursor) -> Self {
+    pub(crate) fn of(mut cursor: Cursor) -> Self {
         if cursor.eat_any(&["create index concurrently", "create unique index concurrently"]) {
             Self::Alone("CREATE INDEX CONCURRENTLY")
         } else if cursor.eat("drop index concurrently") {

@@ -7,7 +7,7 @@ use super::{
     cursor::{self, Cursor},
     keyword::{Keyword, is_type_word},
     lexer::{Kind, Token, continues_word},
-    names::{Walk, is_system_table},
+    names::{Names, Walk, is_system_table},
 };
 use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMETERS};
 
@@ -47,13 +47,15 @@ pub fn query(
         first,
         Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete | Merge)
     );
-    let parameters = match !is_data
-        && tokens.iter().take(4).any(|token| token.text(text).eq_ignore_ascii_case("function"))
-    {
-        // Those in a function's definition are the function's own.
-        true => declared,
-        false => count_parameters(text, tokens)?.max(declared),
-    };
+    let parameters =
+        match !is_data
+            && tokens.iter().take(4).any(|token| {
+                ["function", "procedure"].iter().any(|it| token.text(text).eq_ignore_ascii_case(it))
+            }) {
+            // Those in a function's definition are the function's own.
+            true => declared,
+            false => count_parameters(text, tokens)?.max(declared),
+        };
     let mut arguments = parameters;
     let mut literals = Arguments::default();
     walk.restart();
@@ -128,6 +130,13 @@ pub fn query(
             says_temporary(&pair[0])
                 && matches!(pair[1].kind, Kind::Dot | Kind::Word(Keyword::Table | Keyword::Relation))
         });
+    names.may_call_stored_code = is_data && !walk.writes && calls_stranger(text, tokens);
+    let verb = (!is_data).then(|| cursor::name(text, &tokens[0]));
+    if verb.as_deref() == Some("do") {
+        walk.sets_sequence |= note_block(&text[tokens[0].start..end], &mut names);
+    }
+    // These write only if their code does, so any role may send them.
+    names.may_call_stored_code |= matches!(verb.as_deref(), Some("do" | "call"));
     let source = walk.manages_database.then(|| copied(Cursor::new(text, tokens))).flatten();
     let blank_template = BLANK_TEMPLATES.into_iter().find(|blank| source.as_deref() == Some(blank));
     let copied_database = source.filter(|_| blank_template.is_none());
@@ -138,7 +147,7 @@ pub fn query(
         }
         Kind::Word(Keyword::Create) if walk.manages_database => Effect::CreateDatabase,
         _ if walk.sets_sequence => Effect::SetSequence,
-        _ if is_data && !walk.writes => Effect::Read,
+        _ if (is_data || names.may_call_stored_code) && !walk.writes => Effect::Read,
         _ if !is_data && locks_to_read(Cursor::new(text, tokens)) => Effect::Read,
         _ => Effect::Write,
     };
@@ -228,11 +237,38 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
         (_, Some(Kind::String)) => tokens[at].text(text).len() > 1,
         (_, next) => next == Some(Kind::Open),
     };
-    (1..tokens.len()).any(|at| {
-        matches!(tokens[at].kind, Kind::Word(Keyword::None) | Kind::QuotedName)
-            && may_be_one(at)
-            && is_stranger(at)
+    (1..tokens.len()).any(|at| may_be_stranger(text, &tokens[at]) && may_be_one(at) && is_stranger(at))
+}
+
+/// A few of the words that the scanner looks for are free to be names.
+fn may_be_stranger(text: &str, token: &Token) -> bool {
+    use Keyword::{Copy, Database, Index, OverTables, Relation};
+    matches!(
+        token.kind,
+        Kind::Word(Keyword::None | Copy | Database | Index | OverTables | Relation) | Kind::QuotedName
+    ) || token.text(text).eq_ignore_ascii_case("set")
+}
+
+/// Whether it may call a function that is not PostgreSQL's own.
+fn calls_stranger(text: &str, tokens: &[Token]) -> bool {
+    tokens.array_windows().any(|[name, next]| {
+        next.kind == Kind::Open
+            && may_be_stranger(text, name)
+            && !values::is_builtin(&cursor::name(text, name))
+            && !["in", "any", "all", "coalesce", "over", "filter"]
+                .iter()
+                .any(|it| name.text(text).eq_ignore_ascii_case(it))
     })
+}
+
+/// Has the session supply what the words of a DO suggest that it needs. Returns whether it may call `setval`.
+fn note_block(text: &str, names: &mut Names) -> bool {
+    let words = || text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let says = |wanted: &[&str]| words().any(|word| wanted.iter().any(|it| word.eq_ignore_ascii_case(it)));
+    names.lists_roles = says(&["pg_roles", "pg_user"]);
+    names.reads_settings = says(&["current_setting", "pg_settings"]);
+    names.makes_temporary = says(&["temp", "temporary"]) && says(&["create"]);
+    says(&["setval"])
 }
 
 fn count_parameters(text: &str, tokens: &[Token]) -> Result<usize> {

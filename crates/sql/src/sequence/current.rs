@@ -121,7 +121,7 @@ fn check_apart(counters: &Counters) -> Result<()> {
 pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: bool) -> Result<()> {
     if context.naming.sees_schemas {
         let drew = context.counters.drew.get_or_insert_default();
-        drew.is_partial = !is_own_database(&context.naming);
+        drew.is_partial |= !is_own_database(&context.naming);
         let name = match drew.values.get(&sequence) {
             Some(&(name, _)) => name,
             None => name_of(&context.catalog, context.catalog.sequence(sequence)?),

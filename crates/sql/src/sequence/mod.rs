@@ -16,6 +16,7 @@
 
 mod current;
 mod grants;
+mod nested;
 pub mod readings;
 
 use std::{

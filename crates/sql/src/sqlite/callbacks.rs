@@ -14,11 +14,11 @@ use rusqlite::{
 use values::{Accumulator, Aggregate, Function, Result, SetFunction, SqlError, SqlState, Type, Value};
 
 use super::{
-    Bound,
+    Bound, Connection,
     context::{self, Context},
     read,
 };
-use crate::system;
+use crate::{stored, system, variables::Datum};
 
 pub mod names {
     /// How each of these begins.
@@ -29,6 +29,10 @@ pub mod names {
     /// `(name, arguments...)`, for functions that see the catalog or the session.
     pub const BUILTIN: &str = "pg_builtin";
     pub const BUILTIN_VOLATILE: &str = "pg_builtin_volatile";
+    /// `(oid, arguments...)`, for interpreted functions. The last gives the handles of shelved rows.
+    pub const STORED: &str = "pg_stored";
+    pub const STORED_VOLATILE: &str = "pg_stored_volatile";
+    pub const STORED_ROWS: &str = "pg_stored_rows";
     /// `(operator, value, array type, array, decisive)`: ANY if `true` decides, ALL if `false` does.
     pub const QUANTIFY: &str = "pg_quantify";
 
@@ -72,6 +76,26 @@ impl Shared {
             context.error.get_or_insert(error);
             rusqlite::Error::UserFunctionError("see the context".into())
         })
+    }
+
+    /// Runs an interpreted function, which will take the context itself. Also returns a NULL of its result's type.
+    fn interpret<T>(
+        &self,
+        call: &Call,
+        run: impl FnOnce(&Connection, u32, Vec<Value>) -> Result<T>,
+    ) -> rusqlite::Result<(T, Datum)> {
+        let done = heap::may_refuse(false, || {
+            let (id, catalog) = (text(call, 0).parse().unwrap_or_default(), self.0.lock().catalog.clone());
+            let function =
+                catalog.object(id).and_then(|it| it.as_function()).ok_or_else(|| unknown(text(call, 0)))?;
+            let arguments =
+                arguments(call, 1, &Vec::from_iter(function.parameters.iter().map(|it| it.declared.ty)))?;
+            Ok((
+                stored::from_sqlite(|connection| run(connection, id, arguments))?,
+                Datum::null_result(&catalog, function),
+            ))
+        });
+        self.with(|_| done)
     }
 }
 
@@ -150,6 +174,24 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
             Ok(Bound(builtin.result, builtin.call(context, &arguments(call, 1, builtin.args)?)?))
         });
     }
+    for (name, flags) in [(names::STORED, steady), (names::STORED_VOLATILE, volatile)] {
+        let shared = shared();
+        sqlite.create_scalar_function(name, -1, flags, move |call| {
+            let (value, null) = shared.interpret(call, stored::value)?;
+            Ok(Bound(if let Datum::Scalar(result, _) = null { result.ty } else { Type::Text }, value))
+        })?;
+    }
+    let for_rows = shared();
+    sqlite.create_scalar_function(names::STORED_ROWS, -1, volatile, move |call| {
+        let (rows, null) = for_rows.interpret(call, stored::rows)?;
+        for_rows.with(|context| {
+            let types = Vec::from_iter(null.columns().unwrap_or_default().iter().map(|it| it.ty));
+            rows.iter()
+                .map(|row| context.shelve_values(&types, row))
+                .collect::<Result<Vec<_>>>()
+                .map(context::list)
+        })
+    })?;
     let operators = Resolved::new(Function::from_symbol);
     scalar!(names::QUANTIFY, steady, |call, context| quantify(
         &*operators.get(call.get_raw(0))?,

@@ -13,6 +13,7 @@ use crate::{
     namespace::{PG_CATALOG_ID, Path, SYSTEM_SCHEMAS},
     naming,
     sequence::Counters,
+    stored::Running,
     syntax,
 };
 
@@ -37,11 +38,42 @@ pub struct Context {
     pub counters: Counters,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
+    /// Set while a statement runs that could call stored code.
+    pub running: Option<Box<Running>>,
     /// Why a callback failed. SQLite would pass on only the message.
     pub error: Option<SqlError>,
 }
 
 impl Context {
+    pub fn running(&mut self) -> &mut Running {
+        self.running.as_mut().expect("only a statement that is ready for stored code calls any")
+    }
+
+    /// The text of stored code is kept as it was written, and a qualifier in it is read as one of this database's
+    /// schemas. So its author must mean that too, unless it `is_own`: the name of a variable, say.
+    pub fn check_qualifiers(&self, text: &str, is_own: impl Fn(&str) -> bool) -> Result<()> {
+        if self.naming.is_at_home() || self.is_missing {
+            return Ok(());
+        }
+        let mut qualifiers =
+            crate::scan::qualifiers(text, |name| self.catalog.find(name, &self.path).is_some())?;
+        qualifiers.retain(|name| !is_own(name) && name != "excluded");
+        if let Ok(crate::parse::Tree::Parsed(mut statement)) = crate::parse::statement(text) {
+            crate::define::each_name(&mut statement, |_, text| {
+                qualifiers.extend(syntax::name_in(text).ok().and_then(|name| name.schema))
+            });
+        }
+        match qualifiers.iter().find(|&name| !self.local_schema(name).is_ok_and(|local| local == name)) {
+            Some(name) => Err(SqlError::unsupported(
+                format_args!(
+                    "the qualifier \"{name}\" in stored code, unless you connected to its database,"
+                ),
+                "Leave it out, and give the function SET search_path.",
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// The database that the client connected to.
     pub fn connected_to(&self) -> &str {
         self.naming.session.as_ref().map_or(&self.database, |session| &session.database)

@@ -96,6 +96,12 @@ impl Connection {
         disorder.map_or(Ok(()), |error| account::spend(0).map_err(SqlError::from).and(Err(error)))
     }
 
+    /// Comes before any change to SQLite's schema.
+    pub fn begin_defining(&self) -> Result<()> {
+        // Definitions are cached, and must not be made from stand-in pages.
+        self.stop_if_doomed().map(|()| self.file.scout(false))
+    }
+
     /// Gives the table or index that is created next a root page that does not depend on the data, so that databases
     /// still share connections after a migration. The commit is only to a private image, which an error discards.
     pub fn offer_root(&self) -> Result<()> {
@@ -166,6 +172,10 @@ pub fn failure(error: rusqlite::Error) -> SqlError {
         Some(ErrorCode::Unknown) | None => {
             return SqlError::unsupported("a statement of this shape", "Try writing it more simply.")
                 .with_detail(format!("SQLite said: {message}"));
+        }
+        Some(ErrorCode::OperationAborted) => {
+            let what = "undoing a function's writes in the middle of a query, in a transaction that has changed definitions,";
+            return SqlError::unsupported(what, "Commit the definitions first.");
         }
         Some(_) => SqlState::INTERNAL,
     };

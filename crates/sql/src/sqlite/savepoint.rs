@@ -9,9 +9,9 @@ use values::Result;
 use super::Connection;
 
 /// It may be returned to any number of times. To release it, drop it.
+#[derive(Clone)]
 pub struct Mark(Image);
 
-#[cfg_attr(not(test), allow(dead_code))]
 impl Connection {
     pub fn mark(&self) -> Result<Mark> {
         self.stop_if_doomed()?;

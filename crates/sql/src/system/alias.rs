@@ -33,6 +33,8 @@ pub enum Alias {
     Vector,
     /// What a cast makes of one: an ordinary array, but for where it begins.
     FromZero,
+    /// A function's row that goes straight to the client, held as its text. With the oid of its type.
+    Row(u32),
     /// A row of `_pg_expandarray`, held as its handle on the shelf. Its fields begin at this cell.
     Expanded {
         at: usize,
@@ -57,7 +59,7 @@ impl Alias {
 
     /// The type that a client is told of, if not text.
     pub fn oid(self) -> Option<u32> {
-        OIDS.iter().find(|it| it.0 == self).map(|it| it.1)
+        if let Self::Row(oid) = self { Some(oid) } else { OIDS.iter().find(|it| it.0 == self).map(|it| it.1) }
     }
 
     pub fn counts_from_zero(self) -> bool {

@@ -23,7 +23,8 @@ use crate::{
 };
 
 const RECORD: Id = 2249;
-const SQL_LANGUAGE: Id = 14;
+const TRIGGER: Id = 2279;
+pub const LANGUAGES: [(Id, &str); 4] = [(12, "internal"), (13, "c"), (14, "sql"), (13_565, "plpgsql")];
 /// Those of `pg_trgm`, with their access methods.
 pub const TRIGRAM_CLASSES: [(Id, &str, Id); 2] =
     [(16_310, "gin_trgm_ops", 2742), (16_311, "gist_trgm_ops", 783)];
@@ -180,12 +181,20 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "routines",
-        columns: "routine_type=FUNCTION dtd_identifier=0 routine_body=SQL external_language=SQL parameter_style=GENERAL \
+        columns: "dtd_identifier=0 parameter_style=GENERAL \
             sql_data_access=MODIFIES schema_level_routine=YES max_dynamic_result_sets=0 as_locator=NO is_udt_dependent=NO",
         rows: |context| {
             let of = |(object, function): (&Defined, &Function)| {
+                let of_row = match function.returns {
+                    Returns::Trigger => "trigger",
+                    Returns::RowOf(_) | Returns::RowsOf(_) => "USER-DEFINED",
+                    _ => "record",
+                };
                 let own = row![routine_catalog: context.connected_to(), routine_schema: context.schema(object.schema), routine_name: &object.name,
-                    data_type: result_type(function).map_or("record".into(), |result| data_type(context, result)), routine_definition: &function.query,
+                    routine_type: object.kind().keyword(), external_language: language(function).1.to_uppercase(),
+                    routine_body: if language(function).1 == "sql" { "SQL" } else { "EXTERNAL" },
+                    data_type: (!function.is_procedure).then(|| result_type(function).map_or(of_row.into(), |result| data_type(context, result))),
+                    routine_definition: &function.query,
                     is_deterministic: yes(function.volatility == 'i'), is_null_call: yes(function.is_strict),
                     security_type: if function.is_security_definer { "DEFINER" } else { "INVOKER" }];
                 [own, of_routine(context, object)].concat()
@@ -198,8 +207,8 @@ pub const TABLES: &[Table] = &[
         columns: "is_result=NO as_locator=NO",
         rows: |context| {
             let of = |(object, function): (&Defined, &Function)| {
-                let of_parameter = |(at, own): (usize, &Parameter)| {
-                    let row = row![ordinal_position: at + 1, parameter_mode: if at < function.parameters.len() { "IN" } else { "OUT" },
+                let of_parameter = |(at, (mode, own)): (usize, (char, &Parameter))| {
+                    let row = row![ordinal_position: at + 1, parameter_mode: mode_name(if mode == 'v' { 'i' } else { mode }),
                         parameter_name: Some(&own.name).filter(|name| !name.is_empty()), data_type: data_type(context, own.declared),
                         dtd_identifier: (at + 1).to_string(), parameter_default: parameter_default(context, own)];
                     let names = type_columns(context, own.declared)
@@ -207,7 +216,7 @@ pub const TABLES: &[Table] = &[
                         .filter(|(column, _)| column.starts_with("udt_"));
                     [row, names.collect(), of_routine(context, object)].concat()
                 };
-                Vec::from_iter(all_parameters(function).enumerate().map(of_parameter))
+                Vec::from_iter(function.all_parameters().enumerate().map(of_parameter))
             };
             functions(&context.catalog).flat_map(of).collect()
         },
@@ -240,21 +249,12 @@ fn parameter_default(context: &Context, parameter: &Parameter) -> Option<String>
     Some(Describer::plain(context).value_for(parameter.declared, parameter.default.as_ref()?))
 }
 
-/// With the columns of RETURNS TABLE.
-fn all_parameters(function: &Function) -> impl Iterator<Item = &Parameter> {
-    function.parameters.iter().chain(if let Returns::Table(columns) = &function.returns {
-        &columns[..]
-    } else {
-        &[]
-    })
-}
-
 /// `None` for a row.
 fn result_type(function: &Function) -> Option<Declared> {
     match &function.returns {
         Returns::One(result) | Returns::SetOf(result) => Some(*result),
         Returns::Table(columns) if let [only] = &columns[..] => Some(only.declared),
-        Returns::Table(_) | Returns::RowsOf(_) => None,
+        _ => None,
     }
 }
 
@@ -320,18 +320,24 @@ pub fn domain_constraint(describer: Describer, id: Id) -> Option<String> {
 
 pub fn function_rows(context: &Context) -> Vec<Row> {
     let of = |(object, function): (&Defined, &Function)| {
-        let (is_set, is_table) =
-            (!matches!(function.returns, Returns::One(_)), matches!(function.returns, Returns::Table(_)));
-        let all = || all_parameters(function);
-        let modes = (0..all().count()).map(|at| if at < function.parameters.len() { "i" } else { "t" });
+        let (is_set, has_modes) =
+            (function.returns.is_set(), function.all_parameters().any(|(mode, _)| mode != 'i'));
+        let all = || function.all_parameters().map(|(_, own)| own);
+        let modes = function.all_parameters().map(|(mode, _)| mode.to_string());
+        let of_row = match function.returns.relation() {
+            Some(relation) => row_types::oids(relation)[0],
+            None if function.returns == Returns::Trigger => TRIGGER,
+            None => RECORD,
+        };
         let defaults = Vec::from_iter(all().filter_map(|parameter| parameter_default(context, parameter)));
-        row![oid: object.id, proname: &object.name, pronamespace: object.schema, prolang: SQL_LANGUAGE,
+        row![oid: object.id, proname: &object.name, pronamespace: object.schema, prolang: language(function).0,
+             prokind: if function.is_procedure { "p" } else { "f" },
              procost: function.cost.unwrap_or(100.0).to_string(), prorows: function.rows.unwrap_or(if is_set { 1000.0 } else { 0.0 }).to_string(),
              prosecdef: function.is_security_definer, proisstrict: function.is_strict, proretset: is_set,
              provolatile: function.volatility.to_string(), proparallel: function.parallel.to_string(),
-             pronargs: function.parameters.len(), pronargdefaults: defaults.len(), prorettype: result_type(function).map_or(RECORD, Declared::oid),
+             pronargs: function.parameters.len(), pronargdefaults: defaults.len(), prorettype: result_type(function).map_or(of_row, Declared::oid),
              proargtypes: Vec::from_iter(function.parameters.iter().map(|it| it.declared.oid())),
-             proallargtypes: is_table.then(|| Vec::from_iter(all().map(|it| it.declared.oid()))), proargmodes: is_table.then(|| Vec::from_iter(modes)),
+             proallargtypes: has_modes.then(|| Vec::from_iter(all().map(|it| it.declared.oid()))), proargmodes: has_modes.then(|| Vec::from_iter(modes)),
              proargnames: all().any(|it| !it.name.is_empty()).then(|| Vec::from_iter(all().map(|it| &it.name))),
              proargdefaults: describe::tree(context, |_| Some(defaults.join(", ")).filter(|all| !all.is_empty())),
              prosrc: &function.query, proconfig: search_path(context, function, quote).map(|path| vec![format!("search_path={path}")])]
@@ -407,8 +413,9 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
                     .collect()
             }
             Body::Function(function) => {
-                let types = all_parameters(function)
-                    .map(|it| it.declared)
+                let types = function
+                    .all_parameters()
+                    .map(|(_, own)| own.declared)
                     .chain(result_type(function))
                     .filter_map(of_type);
                 let defaults = function
@@ -416,11 +423,7 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
                     .iter()
                     .flat_map(|it| &it.default)
                     .flat_map(|text| named(text, &nothing));
-                let rows = if let Returns::RowsOf(relation) = function.returns {
-                    Some(("pg_class", relation, 0))
-                } else {
-                    None
-                };
+                let rows = function.returns.relation().map(|relation| ("pg_class", relation, 0));
                 types.chain(defaults).chain(rows).collect()
             }
         };
@@ -454,30 +457,51 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
     }
 }
 
-fn parameter_list(context: &Context, parameters: &[Parameter], with_defaults: bool) -> String {
-    let spell = |parameter: &Parameter| {
-        let name = if parameter.name.is_empty() { String::new() } else { quote(&parameter.name) + " " };
-        let default = parameter_default(context, parameter)
-            .filter(|_| with_defaults)
-            .map(|text| format!(" DEFAULT {text}"));
-        name + &context.type_name(parameter.declared) + &default.unwrap_or_default()
-    };
-    Vec::from_iter(parameters.iter().map(spell)).join(", ")
+fn language(function: &Function) -> (Id, &'static str) {
+    LANGUAGES[2 + usize::from(function.language == catalog::routine::Language::PlPgSql)]
 }
 
-fn result(context: &Context, function: &Function) -> String {
-    match &function.returns {
-        Returns::One(result) => context.type_name(*result),
-        Returns::SetOf(result) => format!("SETOF {}", context.type_name(*result)),
-        Returns::Table(columns) => format!("TABLE({})", parameter_list(context, columns, false)),
-        Returns::RowsOf(id) => format!(
-            "SETOF {}",
-            context.catalog.find_id(*id).map(|it| context.visible_name(it)).unwrap_or_default()
-        ),
+fn mode_name(mode: char) -> &'static str {
+    match mode {
+        'o' | 't' => "OUT",
+        'b' => "INOUT",
+        'v' => "VARIADIC",
+        _ => "IN",
     }
 }
 
-fn definition(context: &Context, object: &Defined, function: &Function) -> String {
+/// The columns of RETURNS TABLE, or else all the others.
+fn parameter_list(context: &Context, function: &Function, of_table: bool, with_defaults: bool) -> String {
+    let spell = |(mode, parameter): (char, &Parameter)| {
+        let words = [
+            (function.is_procedure || !"it".contains(mode)).then(|| mode_name(mode).into()),
+            (!parameter.name.is_empty()).then(|| quote(&parameter.name)),
+            Some(context.type_name(parameter.declared)),
+            parameter_default(context, parameter)
+                .filter(|_| with_defaults)
+                .map(|text| format!("DEFAULT {text}")),
+        ];
+        Vec::from_iter(words.into_iter().flatten()).join(" ")
+    };
+    Vec::from_iter(function.all_parameters().filter(|(mode, _)| (*mode == 't') == of_table).map(spell))
+        .join(", ")
+}
+
+fn result(context: &Context, function: &Function) -> Option<String> {
+    let one = match &function.returns {
+        _ if function.is_procedure => return None,
+        Returns::Table(_) => {
+            return Some(format!("TABLE({})", parameter_list(context, function, true, false)));
+        }
+        Returns::One(result) | Returns::SetOf(result) => context.type_name(*result),
+        Returns::RowOf(id) | Returns::RowsOf(id) => context.visible_name(context.catalog.find_id(*id)?),
+        Returns::Record | Returns::Records => "record".into(),
+        Returns::Trigger => "trigger".into(),
+    };
+    Some(if function.returns.is_set() { format!("SETOF {one}") } else { one })
+}
+
+fn definition(context: &Context, object: &Defined, function: &Function) -> Option<String> {
     let flags = [
         (function.volatility == 'i', " IMMUTABLE"),
         (function.volatility == 's', " STABLE"),
@@ -494,30 +518,30 @@ fn definition(context: &Context, object: &Defined, function: &Function) -> Strin
         search_path(context, function, |name| format!("'{}'", name.replace('\'', "''")))
             .map(|path| format!(" SET search_path TO {path}\n")),
     );
-    let mut tag = String::from("$function");
+    let mut tag = format!("${}", object.kind().keyword().to_lowercase());
     while function.query.contains(&tag) && account::spend_on(function.query.len()).is_ok() {
         tag.push('x');
     }
-    let (name, parameters) = (
-        context.qualified_name(object.schema, &object.name),
-        parameter_list(context, &function.parameters, true),
-    );
-    format!(
-        "CREATE OR REPLACE FUNCTION {name}({parameters})\n RETURNS {}\n LANGUAGE sql\n{options}AS {tag}${}{tag}$\n",
-        result(context, function),
+    let (name, parameters) =
+        (context.qualified_name(object.schema, &object.name), parameter_list(context, function, false, true));
+    Some(format!(
+        "CREATE OR REPLACE {} {name}({parameters})\n{} LANGUAGE {}\n{options}AS {tag}${}{tag}$\n",
+        object.kind().keyword(),
+        result(context, function).map(|it| format!(" RETURNS {it}\n")).unwrap_or_default(),
+        language(function).1,
         function.query
-    )
+    ))
 }
 
 /// One of PostgreSQL's own functions is known only by its types.
 fn about(
     context: &Context,
     oid: &[Value],
-    own: fn(&Context, &Defined, &Function) -> String,
+    own: fn(&Context, &Defined, &Function) -> Option<String>,
     systems: fn(&[&'static str]) -> Option<Vec<&'static str>>,
 ) -> Result<Value> {
     if let Some((object, function)) = functions(&context.catalog).find(|(object, _)| object.id == id(oid)) {
-        return Ok(own(context, object, function).into());
+        return Ok(own(context, object, function).datum());
     }
     let Some(record) = postgres::FUNCTIONS.iter().find(|record| postgres::oid(record[0]) == id(oid)) else {
         return Ok(Value::Null);
@@ -539,7 +563,7 @@ pub const BUILTINS: &[Builtin] = &[
         about(
             context,
             oid,
-            |context, _, it| parameter_list(context, &it.parameters, true),
+            |context, _, it| Some(parameter_list(context, it, false, true)),
             |it| Some(it[4..].into()),
         )
     }),
@@ -547,15 +571,15 @@ pub const BUILTINS: &[Builtin] = &[
         about(
             context,
             oid,
-            |context, _, it| parameter_list(context, &it.parameters, false),
+            |context, _, it| Some(parameter_list(context, it, false, false)),
             |it| Some(it[4..].into()),
         )
     }),
     define("pg_get_function_arg_default", &[Oid, Type::Int4], Text, |context, arguments| {
         let function = context.catalog.object(id(arguments)).and_then(Defined::as_function);
         let parameter =
-            function.and_then(|it| it.parameters.get(usize::try_from(arguments[1].int() - 1).ok()?));
-        Ok(parameter.and_then(|parameter| parameter_default(context, parameter)).datum())
+            function.and_then(|it| it.all_parameters().nth(usize::try_from(arguments[1].int() - 1).ok()?));
+        Ok(parameter.and_then(|(_, parameter)| parameter_default(context, parameter)).datum())
     }),
     define("pg_get_function_sqlbody", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_function_is_visible", &[Oid], Type::Bool, |context, oid| {

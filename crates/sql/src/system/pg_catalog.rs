@@ -228,8 +228,8 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
         name: "pg_language",
         columns: "lanowner=10",
         rows: |_| {
-            [(12, "internal"), (13, "c"), (14, "sql")]
-                .map(|(oid, name)| row![oid: oid, lanname: name, lanpltrusted: name == "sql"])
+            super::objects::LANGUAGES
+                .map(|(oid, name)| row![oid: oid, lanname: name, lanpltrusted: name.ends_with("sql")])
                 .into()
         },
     },

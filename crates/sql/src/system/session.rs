@@ -124,7 +124,15 @@ pub const BUILTINS: &[Builtin] = &[
     }),
     define("current_setting", &[Text, Bool], Text, |context, arguments| {
         let name = arguments[0].text();
-        match settings(context)?.iter().find(|(own, _)| own.eq_ignore_ascii_case(name)) {
+        let is_own = name.split_once('.').is_some_and(|(family, _)| {
+            !["bucketbound", "plpgsql", "pg_stat_statements"].iter().any(|it| it.eq_ignore_ascii_case(family))
+        });
+        let own = context.settings.as_ref().map_or(Some(&[][..]), |it| it.own.as_deref()).filter(|_| is_own);
+        match settings(context)
+            .or_else(|refusal| own.ok_or(refusal))?
+            .iter()
+            .find(|(own, _)| own.eq_ignore_ascii_case(name))
+        {
             Some((_, value)) => Ok(value.datum()),
             // Only the session knows which of PostgreSQL's we lack.
             None if !name.contains('.') => syntax::refuse(format_args!("the setting {name}")),
@@ -187,7 +195,7 @@ fn of_session(context: &Context) -> Result<&Context> {
 pub fn settings(context: &Context) -> Result<&[(String, String)]> {
     match context.naming.session.as_ref().map(|session| &session.settings[..]) {
         Some(settings @ [_, ..]) => Ok(settings),
-        _ => syntax::refuse("reading a setting in a default, a check or a view"),
+        _ => syntax::refuse("reading this setting in a function, a default, a check or a view"),
     }
 }
 

@@ -105,7 +105,7 @@ fn a_stopped_run_leaves_the_engine_as_it_was() {
 }
 
 /// The same database as a node with empty caches sees it. With no memory, every transaction finds it cold.
-async fn cold_copy(warm: &Image, memory_bytes: usize) -> Image {
+pub async fn cold_copy(warm: &Image, memory_bytes: usize) -> Image {
     let host = Host::real();
     let objects = MemoryStore::new(host.clone(), Duration::ZERO);
     let bucket = Bucket::new(host.clone(), Arc::new(objects.clone()));
@@ -118,7 +118,7 @@ async fn cold_copy(warm: &Image, memory_bytes: usize) -> Image {
 }
 
 /// Also returns how often it had to stop and fetch.
-async fn run_cold(engine: &Engine, cold: &Image, text: &str, budget: Option<u64>) -> (Run, usize) {
+pub async fn run_cold(engine: &Engine, cold: &Image, text: &str, budget: Option<u64>) -> (Run, usize) {
     let (all, options) = (statements(text, 1000).unwrap(), RunOptions { budget, ..options(true) });
     let (mut held, mut fetches) = (Held::default(), 0);
     loop {

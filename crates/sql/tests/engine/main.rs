@@ -7,6 +7,7 @@ mod indexes;
 mod limits;
 mod sequences;
 mod staging;
+mod stored;
 #[path = "../support/mod.rs"]
 mod support;
 mod tidy;

@@ -27,6 +27,10 @@ pub fn statements(text: &str, moment: i64) -> Result<Vec<Statement>, SqlError> {
         if query.names.qualifier.is_some() && !query.manages_database {
             statement.naming.reached = Reached::ByQualifier;
         }
+        if query.names.may_call_stored_code {
+            statement.if_writes = sql::IfWrites::Ask;
+            statement.promote();
+        }
         Ok(statement)
     };
     scanned.into_iter().enumerate().map(statement).collect()

@@ -20,8 +20,12 @@ impl Reader<'_> {
             reader.expect("begin")?;
             let mut block = Block { label, declared, body: reader.statements()?, ..Block::default() };
             if reader.tokens.eat("exception") {
-                block.caught = ["sqlstate", "sqlerrm"].map(|name| reader.declare(name, Typing::Written("text".into())));
-                block.caught.iter().for_each(|&variable| reader.program.variables[variable].is_constant = true);
+                block.caught =
+                    ["sqlstate", "sqlerrm"].map(|name| reader.declare(name, Typing::Written("text".into())));
+                block
+                    .caught
+                    .iter()
+                    .for_each(|&variable| reader.program.variables[variable].is_constant = true);
                 while block.handlers.is_empty() || reader.sees(&["when"]) {
                     block.handlers.push(reader.handler()?);
                 }
@@ -31,7 +35,12 @@ impl Reader<'_> {
     }
 
     /// Reads a block or a loop, and the label that may follow it.
-    fn labelled<T>(&mut self, label: &Option<String>, is_loop: bool, read: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    fn labelled<T>(
+        &mut self,
+        label: &Option<String>,
+        is_loop: bool,
+        read: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let outer = self.scope;
         self.bind(label.as_deref().unwrap_or_default(), None);
         self.around.push((label.clone(), is_loop));
@@ -62,7 +71,9 @@ impl Reader<'_> {
     }
 
     pub(super) fn code(&mut self) -> Result<values::SqlState> {
-        let Some(state) = state_coded(&self.tokens.string()?) else { fail!(SYNTAX_ERROR, "invalid SQLSTATE code") };
+        let Some(state) = state_coded(&self.tokens.string()?) else {
+            fail!(SYNTAX_ERROR, "invalid SQLSTATE code")
+        };
         Ok(state)
     }
 
@@ -74,7 +85,12 @@ impl Reader<'_> {
         let mut statements = Vec::new();
         while !self.sees(&["end", "else", "elsif", "elseif", "when", "exception"]) || self.sees_assignment() {
             account::spend(1)?;
-            statements.push(Statement { line: self.line(), action: self.statement()? });
+            match &statements.push_mut(Statement { line: self.line(), action: self.statement()? }).action {
+                Action::Return(value) => self.program.returns.push((false, Some(value.is_some()))),
+                Action::ReturnNext(value) => self.program.returns.push((true, Some(value.is_some()))),
+                Action::ReturnQuery(_) => self.program.returns.push((true, None)),
+                _ => {}
+            }
             self.expect(";")?;
         }
         self.depth -= 1;
@@ -84,12 +100,14 @@ impl Reader<'_> {
     fn statement(&mut self) -> Result<Action> {
         match self.label()? {
             label if self.sees(&["declare", "begin"]) => self.block(label).map(Action::Block),
-            label if self.sees(&["loop", "while", "for", "foreach"]) => self.labelled(&label.clone(), true, |reader| {
-                let cycle = reader.cycle()?;
-                reader.expect("loop")?;
-                let body = reader.statements()?;
-                reader.expect("end loop").map(|()| Action::Loop { label, cycle, body })
-            }),
+            label if self.sees(&["loop", "while", "for", "foreach"]) => {
+                self.labelled(&label.clone(), true, |reader| {
+                    let cycle = reader.cycle()?;
+                    reader.expect("loop")?;
+                    let body = reader.statements()?;
+                    reader.expect("end loop").map(|()| Action::Loop { label, cycle, body })
+                })
+            }
             Some(_) => Err(self.tokens.unexpected()),
             None if self.tokens.eat("if") => self.branches(),
             None if self.tokens.eat("case") => self.case(),

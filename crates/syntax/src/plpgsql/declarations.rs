@@ -24,7 +24,8 @@ impl Reader<'_> {
     fn declaration(&mut self) -> Result<Option<Var>> {
         account::spend(1)?;
         let name = self.tokens.name()?;
-        if self.program.in_sight(self.scope).take_while(|it| it.variable.is_some()).any(|it| it.name == name) {
+        if self.program.in_sight(self.scope).take_while(|it| it.variable.is_some()).any(|it| it.name == name)
+        {
             fail!(SYNTAX_ERROR, "duplicate declaration at or near \"{name}\"");
         }
         if self.tokens.eat("alias for") {
@@ -34,8 +35,10 @@ impl Reader<'_> {
             };
             self.bind(&name, Some(variable));
             return Ok(None);
-        } else if self.tokens.eat_any(&["cursor", "scroll cursor", "no scroll cursor"]) {
-            return self.bound_cursor(&name).map(|typing| Some(self.declare(&name, typing)));
+        } else if let Some(scrolls) = self.scrolling("cursor") {
+            let cursor = self.bound_cursor(&name).map(|typing| self.declare(&name, typing))?;
+            self.program.forward_only.extend((!scrolls).then_some(cursor));
+            return Ok(Some(cursor));
         }
         let is_constant = self.tokens.eat("constant");
         let typing = self.typing(&["collate", "not null", "default", ": =", "="])?;
@@ -45,12 +48,23 @@ impl Reader<'_> {
         let not_null = self.tokens.eat("not null");
         let default = (self.tokens.eat("default") || self.eat_assignment()).then(|| self.expression(&[]));
         if not_null && default.is_none() {
-            fail!(NULL_NOT_ALLOWED, "variable \"{name}\" must have a default value, since it's declared NOT NULL");
+            fail!(
+                NULL_NOT_ALLOWED,
+                "variable \"{name}\" must have a default value, since it's declared NOT NULL"
+            );
         }
         let variable = self.declare(&name, typing);
         let own = &mut self.program.variables[variable];
         (own.is_constant, own.not_null, own.default) = (is_constant, not_null, default.transpose()?);
         Ok(Some(variable))
+    }
+
+    /// Reads this word, if it comes next, with what may be said before it of scrolling.
+    pub(super) fn scrolling(&mut self, word: &str) -> Option<bool> {
+        ["", "scroll ", "no scroll "]
+            .into_iter()
+            .find(|it| self.tokens.eat(&format!("{it}{word}")))
+            .map(|it| it != "no scroll ")
     }
 
     fn bound_cursor(&mut self, name: &str) -> Result<Typing> {
@@ -75,7 +89,9 @@ impl Reader<'_> {
             return Ok(Typing::RowOf(parts));
         } else if !parts.is_empty() && self.tokens.eat("% type") {
             let variable = self.find(&parts).filter(|(_, taken)| *taken == parts.len());
-            return Ok(variable.map_or(Typing::LikeColumn(parts), |(variable, _)| Typing::LikeVariable(variable)));
+            return Ok(
+                variable.map_or(Typing::LikeColumn(parts), |(variable, _)| Typing::LikeVariable(variable))
+            );
         }
         self.tokens = start;
         Ok(match self.until(ends)? {

@@ -13,6 +13,6 @@ mod tree;
 pub use conditions::{Condition, state_named};
 pub use reader::{read, read_sql};
 pub use tree::{
-    Action, Block, Conflict, Cycle, Diagnostic, Fragment, Handler, Into, Motion, Place, Program, Raise, Report,
-    Rows, Sql, Statement, Typing, Var, Variable,
+    Action, Block, Conflict, Cycle, Diagnostic, Fragment, Handler, Into, Motion, Place, Program, Raise,
+    Report, Rows, Sql, Statement, Typing, Var, Variable,
 };

@@ -2,7 +2,9 @@
 
 use values::{Result, SqlError, SqlState, fail};
 
-use super::tree::{Action, Binding, Conflict, Fragment, Place, Program, Sql, Statement, Typing, Var, Variable};
+use super::tree::{
+    Action, Binding, Conflict, Fragment, Place, Program, Sql, Statement, Typing, Var, Variable,
+};
 use crate::{
     cursor::{self, Cursor},
     lexer::{Kind, Lexer, Token},
@@ -60,7 +62,8 @@ impl<'t> Reader<'t> {
         const STEPS_PER_TOKEN: usize = 10;
         account::spend(tokens.len() * STEPS_PER_TOKEN)?;
         let (program, scope, around, depth) = Default::default();
-        let mut reader = Self { tokens: Cursor::new(text, tokens), program, scope, around, depth, counted: (0, 1) };
+        let mut reader =
+            Self { tokens: Cursor::new(text, tokens), program, scope, around, depth, counted: (0, 1) };
         reader.bind(function, None);
         for names in given {
             let variable = reader.declare(names.first().map_or("", String::as_str), Typing::Given);
@@ -76,7 +79,13 @@ impl<'t> Reader<'t> {
 
     pub fn declare(&mut self, name: &str, typing: Typing) -> Var {
         let variables = &mut self.program.variables;
-        variables.push(Variable { name: name.into(), typing, is_constant: false, not_null: false, default: None });
+        variables.push(Variable {
+            name: name.into(),
+            typing,
+            is_constant: false,
+            not_null: false,
+            default: None,
+        });
         let variable = variables.len() - 1;
         self.bind(name, Some(variable));
         variable
@@ -148,7 +157,11 @@ impl<'t> Reader<'t> {
             None if parts.is_empty() => Err(self.tokens.unexpected()),
             None => fail!(SYNTAX_ERROR, "\"{}\" is not a known variable", parts.join(".")),
             Some((variable, _)) if self.program.variables[variable].is_constant => {
-                fail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", self.program.variables[variable].name)
+                fail!(
+                    ERROR_IN_ASSIGNMENT,
+                    "variable \"{}\" is declared CONSTANT",
+                    self.program.variables[variable].name
+                )
             }
             Some((_, taken)) if parts.len() > taken + 1 => refuse("assigning to a field of a field"),
             Some((variable, taken)) => Ok(Place(variable, parts.drain(taken..).next())),
@@ -162,7 +175,9 @@ impl<'t> Reader<'t> {
         while !(self.sees(&[";"]) || depth == 0 && self.sees(ends)) {
             match self.tokens.take(|_, token| Some(token.kind)) {
                 Some(Kind::Open | Kind::OpenBracket) => depth += 1,
-                Some(Kind::Close | Kind::CloseBracket) => depth = depth.checked_sub(1).ok_or_else(mismatched)?,
+                Some(Kind::Close | Kind::CloseBracket) => {
+                    depth = depth.checked_sub(1).ok_or_else(mismatched)?
+                }
                 Some(_) => {}
                 None => return Err(self.tokens.unexpected()),
             }
@@ -175,7 +190,12 @@ impl<'t> Reader<'t> {
     }
 
     pub fn fragment(&mut self, text: String) -> Sql {
-        self.program.fragments.push(Fragment { text, scope: self.scope, variable: None, is_expression: false });
+        self.program.fragments.push(Fragment {
+            text,
+            scope: self.scope,
+            variable: None,
+            is_expression: false,
+        });
         self.program.fragments.len() - 1
     }
 

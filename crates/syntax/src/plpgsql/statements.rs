@@ -89,18 +89,30 @@ impl Reader<'_> {
 
     fn leave(&mut self, goes_on: bool) -> Result<Action> {
         let label = (!self.sees(&["when", ";"])).then(|| self.tokens.name()).transpose()?;
-        let target = self.around.iter().rfind(|(own, is_loop)| if label.is_some() { *own == label } else { *is_loop });
+        let target =
+            self.around.iter().rfind(|(own, is_loop)| if label.is_some() { *own == label } else { *is_loop });
         match (target, &label) {
-            (None, None) => fail!(SYNTAX_ERROR, "{} cannot be used outside a loop", if goes_on { "CONTINUE" } else { "EXIT" }),
-            (None, Some(label)) => fail!(SYNTAX_ERROR, "there is no label \"{label}\" on any block or loop around this statement"),
-            (Some((_, false)), Some(label)) if goes_on => fail!(SYNTAX_ERROR, "block label \"{label}\" cannot be used in CONTINUE"),
+            (None, None) => fail!(
+                SYNTAX_ERROR,
+                "{} cannot be used outside a loop",
+                if goes_on { "CONTINUE" } else { "EXIT" }
+            ),
+            (None, Some(label)) => fail!(
+                SYNTAX_ERROR,
+                "there is no label \"{label}\" on any block or loop around this statement"
+            ),
+            (Some((_, false)), Some(label)) if goes_on => {
+                fail!(SYNTAX_ERROR, "block label \"{label}\" cannot be used in CONTINUE")
+            }
             _ => Ok(Action::Leave { goes_on, label, condition: self.expression_after("when", &[])? }),
         }
     }
 
     fn targets(&mut self) -> Result<Option<Into>> {
         let is_there = self.tokens.eat("into");
-        is_there.then(|| Ok(Into { is_strict: self.tokens.eat("strict"), places: self.list(Self::place)? })).transpose()
+        is_there
+            .then(|| Ok(Into { is_strict: self.tokens.eat("strict"), places: self.list(Self::place)? }))
+            .transpose()
     }
 
     /// Its INTO may stand almost anywhere.
@@ -197,7 +209,8 @@ impl Reader<'_> {
                 }
                 None => Some(in_turn),
             };
-            let Some(parameter) = parameter.filter(|new| arguments.iter().all(|(given, _)| given != new)) else {
+            let Some(parameter) = parameter.filter(|new| arguments.iter().all(|(given, _)| given != new))
+            else {
                 fail!(SYNTAX_ERROR, "each parameter of a cursor must be given one value");
             };
             arguments.push((parameter, self.expression(&[",", ")"])?));
@@ -213,14 +226,16 @@ impl Reader<'_> {
         if let Some((arguments, query)) = self.bound_query(cursor)? {
             return Ok(Action::Open(cursor, arguments, query));
         }
-        self.tokens.expect(&["for", "scroll for", "no scroll for"])?;
+        let scrolls = self.scrolling("for").ok_or_else(|| self.tokens.unexpected())?;
+        self.program.forward_only.extend((!scrolls).then_some(cursor));
         Ok(Action::Open(cursor, Vec::new(), self.rows(&[])?))
     }
 
     fn fetch(&mut self, has_targets: bool) -> Result<Action> {
         const ENDS: &[&str] = &["from", "in"];
         let words = ["next", "prior", "first", "last", "absolute", "relative", "forward", "backward"];
-        let word = words.into_iter().find(|word| !self.sees_cursor() && self.tokens.eat(word)).unwrap_or("forward");
+        let word =
+            words.into_iter().find(|word| !self.sees_cursor() && self.tokens.eat(word)).unwrap_or("forward");
         let sign = if matches!(word, "prior" | "last" | "backward") { -1 } else { 1 };
         let motion = match word {
             "first" | "last" => Motion::To(sign),

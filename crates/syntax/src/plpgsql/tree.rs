@@ -18,6 +18,10 @@ pub struct Program {
     /// `FOUND`, which a function in SQL lacks.
     pub found: Option<Var>,
     pub conflict: Conflict,
+    /// For each RETURN: whether it adds to a set, and unless it takes a query, whether it has a value.
+    pub returns: Vec<(bool, Option<bool>)>,
+    /// The cursors that are NO SCROLL.
+    pub forward_only: Vec<Var>,
     pub(super) bindings: Vec<Binding>,
 }
 
@@ -41,15 +45,27 @@ pub(super) struct Binding {
 impl Program {
     pub(super) fn in_sight(&self, scope: Option<usize>) -> impl Iterator<Item = &Binding> {
         let binding = |at: Option<usize>| at.map(|at| &self.bindings[at]);
-        std::iter::successors(binding(scope), move |inner| binding(inner.outer)).inspect(|_| account::charge(1))
+        std::iter::successors(binding(scope), move |inner| binding(inner.outer))
+            .inspect(|_| account::charge(1))
+    }
+
+    /// Whether a variable or a label has this name.
+    pub fn has_in_sight(&self, scope: Option<usize>, name: &str) -> bool {
+        self.in_sight(scope).any(|binding| binding.name == name)
     }
 
     /// The variable that a dotted name begins with, and how many of its parts that takes. Only one that `has_fields`
     /// may be followed by more.
-    pub fn find(&self, scope: Option<usize>, parts: &[String], has_fields: impl Fn(Var) -> bool) -> Option<(Var, usize)> {
+    pub fn find(
+        &self,
+        scope: Option<usize>,
+        parts: &[String],
+        has_fields: impl Fn(Var) -> bool,
+    ) -> Option<(Var, usize)> {
         let mut under_label = None;
         for Binding { name, variable, outer: _ } in self.in_sight(scope) {
-            let fits = |at: usize, it| parts.get(at) == Some(name) && (parts.len() == at + 1 || has_fields(it));
+            let fits =
+                |at: usize, it| parts.get(at) == Some(name) && (parts.len() == at + 1 || has_fields(it));
             match *variable {
                 Some(variable) if fits(0, variable) => return Some((variable, 1)),
                 Some(variable) if fits(1, variable) => under_label = under_label.or(Some(variable)),
@@ -123,10 +139,22 @@ pub enum Action {
     Assign(Place, Option<Sql>, Sql),
     If(Vec<(Sql, Vec<Statement>)>, Vec<Statement>),
     /// The subject is put in a variable that the tests read.
-    Case { subject: Option<(Var, Sql)>, arms: Vec<(Sql, Vec<Statement>)>, otherwise: Option<Vec<Statement>> },
-    Loop { label: Option<String>, cycle: Cycle, body: Vec<Statement> },
+    Case {
+        subject: Option<(Var, Sql)>,
+        arms: Vec<(Sql, Vec<Statement>)>,
+        otherwise: Option<Vec<Statement>>,
+    },
+    Loop {
+        label: Option<String>,
+        cycle: Cycle,
+        body: Vec<Statement>,
+    },
     /// EXIT, or CONTINUE.
-    Leave { goes_on: bool, label: Option<String>, condition: Option<Sql> },
+    Leave {
+        goes_on: bool,
+        label: Option<String>,
+        condition: Option<Sql>,
+    },
     Return(Option<Sql>),
     ReturnNext(Option<Sql>),
     ReturnQuery(Rows),

@@ -9,6 +9,7 @@ mod alter;
 mod create;
 mod database;
 mod objects;
+mod routine;
 mod schema;
 mod table;
 
@@ -30,18 +31,18 @@ use crate::{
 };
 
 /// PostgreSQL's statements that we lack.
-const OTHER_VERBS: &str = "call, cluster, do, import foreign schema, listen, load, \
+const OTHER_VERBS: &str = "cluster, import foreign schema, listen, load, \
     notify, reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, default privileges, event trigger, foreign data wrapper, \
     foreign table, group, language, large object, operator class, \
-    operator family, operator, owned, policy, procedural language, procedure, publication, recursive view, \
+    operator family, operator, owned, policy, procedural language, publication, recursive view, \
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
     trigger, trusted, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
-const DATA_VERBS: [&str; 9] =
-    ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy"];
+const DATA_VERBS: [&str; 10] =
+    ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy", "call"];
 
 /// Every part that the library has read goes through this, so that all syntax errors are known before anything runs.
 fn checked<T: Walk>(parsed: Result<T, ParserError>) -> Result<T> {
@@ -72,6 +73,8 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
         reader.truncate()?
     } else if reader.eat("comment on") {
         reader.comment()?
+    } else if reader.eat("do") {
+        return reader.anonymous_block().map(|body| Some(Tree::Do(body)));
     } else if reader.eat("set constraints") {
         let names = if reader.eat("all") { Vec::new() } else { reader.list(Reader::relation)? };
         return Ok(Some(Tree::SetConstraints(names, reader.either("deferred", "immediate")?)));

@@ -1,25 +1,25 @@
 //! Statements about enums, domains, functions and extensions.
 
-use sqlparser::ast::DataType;
-use values::{Result, SqlError, fail};
+use values::Result;
 
 use super::Reader;
 use crate::{
     Object,
     catalog::Name,
-    define::tree::{
-        About, DomainRule, NewDomain, NewFunction, NewParameter, NewReturns, ObjectChange, ObjectName,
-    },
-    syntax::{refuse, syntax_error},
+    define::tree::{About, DomainRule, NewDomain, ObjectChange, ObjectName},
+    syntax::refuse,
 };
 
-const KINDS: [Object; 4] = [Object::Type, Object::Domain, Object::Function, Object::Extension];
+const KINDS: [Object; 5] =
+    [Object::Procedure, Object::Type, Object::Domain, Object::Function, Object::Extension];
 
 impl Reader<'_, '_> {
     pub(super) fn about_object(&mut self) -> Result<Option<About>> {
-        let or_replace = self.eat("create or replace function");
-        if or_replace || self.eat("create function") {
-            return Ok(Some(About::CreateFunction(self.create_function(or_replace)?)));
+        for kind in [Object::Function, Object::Procedure] {
+            let or_replace = self.eat(&format!("create or replace {}", kind.keyword()));
+            if or_replace || self.eat(&format!("create {}", kind.keyword())) {
+                return Ok(Some(About::CreateFunction(self.create_function(kind, or_replace)?)));
+            }
         }
         for verb in ["create", "alter", "drop", "comment on"] {
             let Some(kind) = KINDS.into_iter().find(|kind| self.eat(&format!("{verb} {}", kind.keyword())))
@@ -49,18 +49,19 @@ impl Reader<'_, '_> {
         Ok(None)
     }
 
-    fn text(&mut self) -> Result<String> {
+    pub(super) fn text(&mut self) -> Result<String> {
         self.string().ok_or_else(|| self.unexpected())
     }
 
     fn object_name(&mut self, kind: Object) -> Result<ObjectName> {
         let name = self.relation()?;
-        let parameters =
-            (kind == Object::Function && self.sees("(")).then(|| self.function_parameters()).transpose()?;
+        let parameters = (matches!(kind, Object::Function | Object::Procedure) && self.sees("("))
+            .then(|| self.function_parameters())
+            .transpose()?;
         Ok(ObjectName { kind, name, parameters })
     }
 
-    fn list_or_none<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+    pub(super) fn list_or_none<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         if self.eat("( )") { Ok(Vec::new()) } else { self.bracketed(|reader| reader.list(item)) }
     }
 
@@ -153,109 +154,5 @@ impl Reader<'_, '_> {
             }
             _ => return refuse(format_args!("this form of ALTER {}", kind.keyword())),
         })
-    }
-
-    fn function_parameters(&mut self) -> Result<Vec<NewParameter>> {
-        self.list_or_none(|reader| {
-            const MODES: &str = "out, inout, in out, variadic";
-            reader.refuse_any("a parameter that is", MODES)?;
-            reader.eat("in");
-            // It has a name unless a type is all there is.
-            let unnamed = reader.0.maybe_parse(|parser| {
-                let (data_type, reader) = (parser.parse_data_type()?, Reader(parser));
-                let ends = [",", ")", "default", "="].iter().any(|next| reader.sees(next));
-                if ends { Ok(data_type) } else { reader.0.expected("the end", reader.0.peek_token()) }
-            });
-            let (name, data_type) = match unnamed.map_err(syntax_error)? {
-                Some(data_type) => (String::new(), data_type),
-                None => (
-                    reader.name()?,
-                    reader
-                        .refuse_any("a parameter that is", MODES)
-                        .and_then(|()| reader.type_of_routine())?,
-                ),
-            };
-            let default = reader.eat_any("default, =").map(|_| reader.expression()).transpose()?;
-            Ok(NewParameter { name, data_type, default })
-        })
-    }
-
-    fn type_of_routine(&mut self) -> Result<DataType> {
-        let data_type = self.data_type()?;
-        self.refuse_any("", "% type").map(|()| data_type)
-    }
-
-    fn create_function(&mut self, or_replace: bool) -> Result<NewFunction> {
-        let (name, parameters) = (self.relation()?, self.function_parameters()?);
-        let returns = match self.eat_any("returns table, returns setof, returns") {
-            Some("returns table") => NewReturns::Table(self.function_parameters()?),
-            Some("returns setof") => NewReturns::SetOf(self.type_of_routine()?),
-            Some(_) => NewReturns::One(self.type_of_routine()?),
-            None => fail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified"),
-        };
-        let mut function = NewFunction {
-            name,
-            or_replace,
-            parameters,
-            returns,
-            query: None,
-            volatility: 'v',
-            is_strict: false,
-            path: None,
-            is_security_definer: false,
-            parallel: 'u',
-            cost: None,
-            rows: None,
-        };
-        let (mut language, mut seen) = (None, Vec::new());
-        const OPTIONS: &str = "language, as, immutable, stable, volatile, strict, returns null on null input, called on null input, \
-            security definer, security invoker, not leakproof, parallel, cost, rows, set search_path";
-        while let Some(option) = self.eat_any(OPTIONS) {
-            let group = match option {
-                "immutable" | "stable" => "volatile",
-                "returns null on null input" | "called on null input" => "strict",
-                _ => option.split(' ').next().unwrap_or(option),
-            };
-            if seen.contains(&group) {
-                fail!(SYNTAX_ERROR, "conflicting or redundant options");
-            }
-            seen.push(group);
-            let first = |word: &str| word.chars().next().unwrap_or_default();
-            match option {
-                "language" => language = Some(self.value()?.to_lowercase()),
-                "as" => function.query = Some(self.text()?),
-                "immutable" | "stable" | "volatile" => function.volatility = first(option),
-                "strict" | "returns null on null input" => function.is_strict = true,
-                "security definer" => function.is_security_definer = true,
-                "parallel" => {
-                    function.parallel = self
-                        .eat_any("safe, restricted, unsafe")
-                        .map(first)
-                        .ok_or_else(|| self.unexpected())?
-                }
-                "cost" => function.cost = self.value()?.parse().ok(),
-                "rows" => function.rows = self.value()?.parse().ok(),
-                "set search_path" => {
-                    self.either("=", "to")?;
-                    function.path = Some(self.list(Self::value)?);
-                }
-                _ => {}
-            }
-        }
-        match language.as_deref() {
-            Some("plpgsql") => Err(SqlError::unsupported(
-                "PL/pgSQL",
-                "Write the function in LANGUAGE sql, or do its work in the client.",
-            )),
-            Some("sql") | None if self.sees("return") || self.sees("begin") => Err(SqlError::unsupported(
-                "a function body that is not a string",
-                "Write it as AS $$ SELECT ... $$.",
-            )),
-            Some("sql") if self.at_end() => Ok(function),
-            Some("sql") => refuse("this option of a function"),
-            Some(language) => refuse(format_args!("a function in LANGUAGE {language}")),
-            None if self.at_end() => fail!(INVALID_FUNCTION_DEFINITION, "no language specified"),
-            None => refuse("this option of a function"),
-        }
     }
 }

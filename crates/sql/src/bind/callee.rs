@@ -1,0 +1,202 @@
+//! Which of a database's functions a call means, and which argument goes to which parameter.
+
+use catalog::routine::Function;
+use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArgOperator};
+use values::{Coercion, Result, SqlState, Type, fail};
+
+use super::{
+    Binder, Typed, join,
+    scope::{Clause, Scope},
+};
+use crate::{
+    catalog::{Name, Part},
+    objects::{Declared, Defined},
+    syntax::{self, refuse},
+};
+
+/// What a call's name and arguments lead to.
+pub enum Callee<'a> {
+    /// PostgreSQL's own, or an extension's.
+    Builtin,
+    /// With a value for each parameter that it reads, of that parameter's type.
+    Own(&'a Defined, &'a Function, Vec<Typed>),
+}
+
+/// A call's arguments, and the names of the last few.
+pub fn named_arguments(list: &[FunctionArg]) -> Result<(Vec<&Expr>, Vec<String>)> {
+    use FunctionArgOperator::{Assignment, RightArrow};
+    let (mut exprs, mut names) = (Vec::new(), Vec::new());
+    for argument in list {
+        exprs.push(match argument {
+            FunctionArg::Unnamed(_) if !names.is_empty() => {
+                fail!(SYNTAX_ERROR, "positional argument cannot follow named argument")
+            }
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => expr,
+            FunctionArg::Named {
+                name,
+                arg: FunctionArgExpr::Expr(expr),
+                operator: RightArrow | Assignment,
+            }
+            | FunctionArg::ExprNamed {
+                name: Expr::Identifier(name),
+                arg: FunctionArgExpr::Expr(expr),
+                operator: RightArrow | Assignment,
+            } => {
+                account::spend(names.len())?;
+                if names.contains(&syntax::name(name)) {
+                    fail!(SYNTAX_ERROR, "argument name {name} used more than once");
+                }
+                names.push(syntax::name(name));
+                expr
+            }
+            other => return refuse(format_args!("the argument {other}")),
+        });
+    }
+    Ok((exprs, names))
+}
+
+/// Where one argument of a call goes.
+#[derive(Clone, Copy)]
+struct Landing {
+    /// `None` for an OUT parameter of a procedure, which is given a value that is not read.
+    input: Option<usize>,
+    declared: Declared,
+    /// It is one of those that a VARIADIC parameter gathers.
+    is_element: bool,
+}
+
+/// `None` if the function cannot take that many arguments, with those names.
+fn landings(function: &Function, count: usize, names: &[String]) -> Option<Vec<Landing>> {
+    let mut inputs = 0..;
+    let places = function.all_parameters().filter(|(mode, _)| function.is_procedure || !"ot".contains(*mode));
+    let places = Vec::from_iter(places.map(|(mode, own)| {
+        let (input, is_element) = (if mode == 'o' { None } else { inputs.next() }, mode == 'v');
+        let element = own.declared.ty.element().filter(|_| is_element).map(Declared::plain);
+        (own, Landing { input, declared: element.unwrap_or(own.declared), is_element })
+    }));
+    let gathering = places.iter().position(|(_, landing)| landing.is_element);
+    let mut taken = Vec::from_iter((0..count - names.len()).map(|at| at.min(gathering.unwrap_or(at))));
+    for name in names {
+        let at = places.iter().position(|(own, landing)| own.name == *name && !landing.is_element);
+        taken.push(at.filter(|at| !taken.contains(at))?);
+    }
+    let is_served = |at: usize| places[at].0.default.is_some() || taken.contains(&at);
+    (0..places.len()).all(is_served).then(|| taken.iter().map(|&at| Some(places.get(at)?.1)).collect())?
+}
+
+impl<'a> Binder<'a> {
+    /// `None` if the database defines nothing of that name. No function of its own has a name of PostgreSQL's.
+    pub(super) fn callee(
+        &mut self,
+        name: &Name,
+        arguments: &[Typed],
+        names: &[String],
+    ) -> Result<Option<Callee<'a>>> {
+        let is_systems =
+            name.schema.as_deref().map_or(values::is_builtin(&name.name), |schema| schema == "pg_catalog");
+        let found = if is_systems { Vec::new() } else { self.catalog.callables(name, self.path_of_text()) };
+        let extension = found.first().filter(|object| object.as_function().is_none());
+        match (found.first(), name.schema.as_deref()) {
+            _ if !names.is_empty() && (is_systems || extension.is_some()) => {
+                return refuse(format_args!("naming the arguments of {name}"));
+            }
+            _ if let Some(extension) = extension => {
+                self.used.push(Part { relation: extension.id, column: None });
+                return Ok(Some(Callee::Builtin));
+            }
+            (None, None | Some("pg_catalog")) => return Ok(None),
+            (None, Some("information_schema")) if name.name.starts_with("_pg_") => return Ok(None),
+            (None, Some("information_schema")) => return refuse(format_args!("the function {name}")),
+            (None, Some(schema)) => drop(self.catalog.schema(schema)?),
+            _ => {}
+        }
+        let (object, function, landings) = choose(name, found, arguments, names)?;
+        Ok(Some(Callee::Own(object, function, self.pass(function, arguments, &landings)?)))
+    }
+
+    fn pass(&mut self, function: &Function, given: &[Typed], landings: &[Landing]) -> Result<Vec<Typed>> {
+        let mut arguments = Vec::new();
+        for (at, parameter) in function.parameters.iter().enumerate() {
+            let mut own =
+                given.iter().zip(landings).filter(|(_, landing)| landing.input == Some(at)).peekable();
+            let value = match own.peek() {
+                Some((_, landing)) if landing.is_element => {
+                    let elements =
+                        own.map(|(value, to)| self.coerce(value.clone(), to.declared.ty, Coercion::Implicit));
+                    elements.collect::<Result<_>>().and_then(|elements| self.function("array", elements))?
+                }
+                Some(&(value, _)) => value.clone(),
+                None => {
+                    let text = parameter.default.as_ref().expect("the function was picked because it fits");
+                    let scope = Scope::empty(Clause::Plain("DEFAULT expressions"));
+                    self.apart(scope, |binder| binder.expression(&syntax::expression(text)?))?
+                }
+            };
+            arguments.push(self.conform(value, parameter.declared, Coercion::Assignment)?);
+        }
+        Ok(arguments)
+    }
+}
+
+type Candidate<'a> = (&'a Defined, &'a Function, Vec<Landing>);
+
+fn choose<'a>(
+    name: &Name,
+    found: Vec<&'a Defined>,
+    arguments: &[Typed],
+    names: &[String],
+) -> Result<Candidate<'a>> {
+    let oids = |landings: &[Landing]| Vec::from_iter(landings.iter().map(|landing| landing.declared.oid()));
+    let gathers = |candidate: &Candidate| candidate.2.iter().any(|landing| landing.is_element);
+    let mut fitting = Vec::<Candidate>::new();
+    for (object, function) in found.into_iter().filter_map(|object| Some((object, object.as_function()?))) {
+        account::spend((1 + fitting.len()) * arguments.len())?;
+        let Some(new) = landings(function, arguments.len(), names).map(|it| (object, function, it)) else {
+            continue;
+        };
+        // Of two that take the same types, the one in the earlier schema wins, and then the one that is not variadic.
+        match fitting.iter_mut().find(|earlier| oids(&earlier.2) == oids(&new.2)) {
+            Some(earlier) if earlier.0.schema != object.schema || (gathers(&new) && !gathers(earlier)) => {}
+            Some(earlier) if gathers(earlier) && !gathers(&new) => *earlier = new,
+            _ => fitting.push(new),
+        }
+    }
+    let given = Vec::from_iter(arguments.iter().map(|value| value.declared().oid()));
+    if fitting.iter().any(|it| oids(&it.2) == given) {
+        fitting.retain(|it| oids(&it.2) == given);
+    } else if fitting.len() > 1 && fitting.iter().flat_map(|it| &it.2).any(|it| it.declared.domain.is_some())
+    {
+        return refuse(format_args!("choosing among overloads of {name} that take domains, without a cast,"));
+    }
+    let types = Vec::from_iter(arguments.iter().map(|value| value.ty));
+    let overloads = fitting.iter().map(|it| it.2.iter().map(|landing| landing.declared.ty).collect());
+    let call = || format!("{name}({})", join(types.iter().map(Type::to_string), ", "));
+    match values::choose_overload(overloads, &types) {
+        Ok(at) if fitting.iter().filter(|it| oids(&it.2) == oids(&fitting[at].2)).count() == 1 => {
+            Ok(fitting.swap_remove(at))
+        }
+        Ok(_) | Err(SqlState::AMBIGUOUS_FUNCTION) => {
+            fail!(AMBIGUOUS_FUNCTION, "function {} is not unique", call())
+        }
+        Err(_) => fail!(UNDEFINED_FUNCTION, "function {} does not exist", call()),
+    }
+}
+
+/// For each OUT parameter of a procedure, its argument in this call, if that is a plain name.
+pub fn output_arguments(call: &str, procedure: &Function) -> Result<Vec<Option<String>>> {
+    let Expr::Function(sqlparser::ast::Function {
+        args: sqlparser::ast::FunctionArguments::List(list), ..
+    }) = syntax::expression(call)?
+    else {
+        return refuse("this form of CALL");
+    };
+    let (exprs, names) = named_arguments(&list.args)?;
+    let (in_turn, named) = exprs.split_at(exprs.len() - names.len());
+    let outputs = procedure.all_parameters().enumerate().filter(|(_, (mode, _))| "ob".contains(*mode));
+    let arguments = outputs.map(|(at, (_, own))| {
+        in_turn.get(at).or_else(|| named.get(names.iter().position(|it| *it == own.name)?))
+    });
+    Ok(arguments
+        .map(|it| if let Some(Expr::Identifier(name)) = it { Some(syntax::name(name)) } else { None })
+        .collect())
+}

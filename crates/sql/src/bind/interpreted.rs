@@ -1,0 +1,418 @@
+//! Calls of functions that the [interpreter](crate::stored) runs.
+//!
+//! SQLite can make such a call from anywhere in a query, but the function may then not change what that query reads.
+//! So the usual ways of calling one that writes are planned to run when SQLite has finished, or without it.
+
+use catalog::routine::{Function, Returns};
+use sqlparser::ast::{
+    self, BinaryOperator, Expr, FunctionArg, FunctionArguments, Ident, SelectItem, SetExpr,
+};
+use syntax::walk::{Edit, Met, Walk};
+use values::{Result, SqlError, Type, Volatility, fail};
+
+use super::{
+    Binder, Field, Typed,
+    callee::{Callee, named_arguments},
+    clauses::{Call, Clauses, Form, Named, Select},
+    coerce::{call, directs},
+    expression::column_name,
+    finish,
+    scope::{Clause, Kind, Namespace, Scope},
+    volatile::most_volatile,
+};
+use crate::{
+    catalog::{Name, Part},
+    objects::Defined,
+    plan::{Direct, Late, Member, Slot, Step},
+    sqlite::names,
+    syntax::refuse,
+    system::{self, Alias, row_types},
+    variables::Datum,
+};
+
+const RECORD: u32 = 2249;
+
+/// A step with its result's columns.
+type Bound = (Step, Vec<Field>);
+
+impl<'a> Binder<'a> {
+    /// Checks that the function may be called here, and returns how volatile the call is.
+    fn note_interpreted(
+        &mut self,
+        object: &Defined,
+        function: &Function,
+        is_call: bool,
+    ) -> Result<Volatility> {
+        if function.is_procedure != is_call {
+            fail!(WRONG_OBJECT_TYPE, "{} is {}a procedure", object.name, if is_call { "not " } else { "" });
+        } else if function.returns == Returns::Trigger {
+            return refuse("calling a trigger's function from anything but a trigger");
+        } else if function.volatility == 'i' && self.is_stored_value() && !self.is_outline {
+            let what = "a function in PL/pgSQL, or of several statements, in an index or a generated column,";
+            return Err(SqlError::unsupported(what, "Write it as one query, in LANGUAGE sql."));
+        }
+        let own = match function.volatility {
+            'v' => Volatility::Effectful,
+            'i' if self.is_outline => Volatility::Immutable,
+            _ => Volatility::Stable,
+        };
+        self.used.push(Part { relation: object.id, column: None });
+        self.interpreted.push(own);
+        self.note(own);
+        Ok(own)
+    }
+
+    /// A call in an expression.
+    #[inline(never)]
+    pub(super) fn interpreted_value(
+        &mut self,
+        object: &Defined,
+        function: &Function,
+        arguments: Vec<Typed>,
+    ) -> Result<Typed> {
+        let own = self.note_interpreted(object, function, false)?;
+        let Returns::One(result) = function.returns else {
+            let what = format!("calling {}, which returns a row or a set, in this place", object.name);
+            return Err(SqlError::unsupported(what, "Call it in FROM."));
+        };
+        self.catalog.fields_of_value(result.ty)?;
+        Ok(Typed {
+            typmod: result.typmod,
+            domain: result.domain,
+            ..self.value_of_call(object, own, arguments, result.ty)
+        })
+    }
+
+    fn value_of_call(&mut self, object: &Defined, own: Volatility, arguments: Vec<Typed>, ty: Type) -> Typed {
+        self.constants.defer();
+        let callback = if own.is_volatile() { names::STORED_VOLATILE } else { names::STORED };
+        let (sql, volatility) =
+            (call(callback, &object.id.to_string(), &arguments), own.max(most_volatile(&arguments)));
+        Typed {
+            direct: directs(arguments).map(|all| Direct::Stored(object.id, all)),
+            volatility,
+            ..Typed::new(sql, ty)
+        }
+    }
+
+    /// A call in FROM: the handles of its rows, and its columns. `name` is for a lone one that has none.
+    pub(super) fn interpreted_rows(
+        &mut self,
+        object: &Defined,
+        function: &Function,
+        arguments: &[Typed],
+        name: &str,
+        comes_first: bool,
+    ) -> Result<(String, Vec<Field>)> {
+        self.note_interpreted(object, function, false)?;
+        let fields = self.result_fields(function, name)?;
+        if !comes_first {
+            return Ok((call(names::STORED_ROWS, &object.id.to_string(), arguments), fields));
+        }
+        let step = Step::Call(object.id, arguments.iter().cloned().map(Typed::into_scalar).collect());
+        self.first_call =
+            Some(Member { step, types: fields.iter().map(|it| it.value.ty).collect(), needed: true });
+        Ok((format!("{}(0)", names::MEMBER), fields))
+    }
+
+    fn result_fields(&self, function: &Function, name: &str) -> Result<Vec<Field>> {
+        let field = |name: &str, declared| Field::new(name, Typed::declared_as("NULL".into(), declared));
+        match Datum::null_result(self.catalog, function) {
+            Datum::Scalar(declared, _) => {
+                let own = function.results().first().map(|it| &*it.name).filter(|own| !own.is_empty());
+                Ok(vec![field(own.unwrap_or(name), declared)])
+            }
+            Datum::Row(Some(shape), _) => {
+                Ok(shape.fields.iter().map(|(name, declared)| field(name, *declared)).collect())
+            }
+            _ => refuse("taking columns from a function that returns record and has no OUT parameters"),
+        }
+    }
+
+    /// Whether a call of this name may be of an interpreted function that `fits`.
+    fn may_mean(&self, name: &ast::ObjectName, fits: impl Fn(&Function) -> bool) -> bool {
+        let found = syntax::object_name(name)
+            .map(|name| self.catalog.callables(&name, self.path))
+            .unwrap_or_default();
+        found.iter().flat_map(|it| it.as_function()).any(|it| it.is_interpreted() && fits(it))
+    }
+
+    /// `None` unless the function turns out to be interpreted.
+    fn call_step(
+        &mut self,
+        name: &ast::ObjectName,
+        list: &[FunctionArg],
+        is_call: bool,
+    ) -> Result<Option<(Step, &'a Function)>> {
+        let (name, (exprs, names)) = (syntax::object_name(name)?, named_arguments(list)?);
+        let arguments =
+            self.in_clause(Clause::Plain("functions in FROM"), |binder| binder.expressions(exprs))?;
+        match self.callee(&name, &arguments, &names)? {
+            Some(Callee::Own(object, function, arguments)) if is_call || function.is_interpreted() => {
+                self.finished_reads = if self.interpreted.is_empty() { self.reads.len() } else { 0 };
+                self.note_interpreted(object, function, is_call)?;
+                Ok(Some((
+                    Step::Call(object.id, arguments.into_iter().map(Typed::into_scalar).collect()),
+                    function,
+                )))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// CALL. It has a result only if the procedure has OUT parameters.
+    pub(super) fn procedure_call(&mut self, written: &ast::Function) -> Result<(Step, Option<Vec<Field>>)> {
+        let Call {
+            name, form: Form::List(list), distinct: false, order: [], filter: None, over: None, ..
+        } = Call::of(written)?
+        else {
+            return refuse("this form of CALL");
+        };
+        let called = self.call_step(&written.name, list, true)?;
+        syntax::refuse_any(&[(self.constants.has_subquery, "a subquery in an argument of CALL")])?;
+        // The arguments for OUT parameters are never worked out.
+        self.constants.found.clear();
+        match called {
+            Some((step, procedure)) if procedure.outputs.is_empty() => Ok((step, None)),
+            Some((step, procedure)) => Ok((step, Some(self.result_fields(procedure, "")?))),
+            None if values::is_builtin(&name) => fail!(WRONG_OBJECT_TYPE, "{name} is not a procedure"),
+            None => fail!(UNDEFINED_FUNCTION, "procedure {name} does not exist"),
+        }
+    }
+
+    /// A statement's whole query, if its calls can be made while SQLite runs nothing.
+    pub(super) fn called_from_outside(&mut self, query: &ast::Query) -> Result<Option<Bound>> {
+        let (clauses, SetExpr::Select(select)) = (Clauses::of(query)?, &*query.body) else { return Ok(None) };
+        let select = Select::of(select)?;
+        if clauses.is_bare()
+            && select.is_bare()
+            && let Some(bound) = self.lone_call(&select)?
+        {
+            return Ok(Some(bound));
+        }
+        let is_function = |relation| {
+            Named::of(relation).is_ok_and(|it| it.arguments.is_some() && self.may_mean(it.name, |_| true))
+        };
+        self.may_call_first =
+            (clauses.members.is_empty() && clauses.limit.is_none() && select.filter.is_none())
+                && !super::sets::has_sets(select.group_by)
+                && matches!(select.from, [only] if only.joins.is_empty() && is_function(&only.relation));
+        let is_volatile = |part: Met| matches!(part, Met::Expr(Expr::Function(call)) if self.may_mean(&call.name, |it| it.volatility == 'v' || it.returns.is_row()));
+        let late = Vec::from_iter(select.outputs.iter().map(|item| item.has(is_volatile)));
+        let items = || {
+            select
+                .outputs
+                .iter()
+                .zip(&late)
+                .filter(|(_, is_late)| **is_late)
+                .filter_map(|(item, _)| named(item))
+        };
+        let is_key = |key: &Expr| match syntax::unparenthesized(key) {
+            Expr::Identifier(key) => items().any(|(name, _)| name == syntax::name(key)),
+            key => matches!(key, Expr::Value(_)) || key.has(is_volatile),
+        };
+        let is_in_subquery = |part: Met| matches!(part, Met::Query(inner) if inner.has(is_volatile));
+        let must_stay = |expr: &Expr| {
+            system::spans_rows(expr)
+                || expr
+                    .has(|part| keeps_operands(part) && matches!(part, Met::Expr(it) if it.has(is_volatile)))
+                || expr.has(is_in_subquery)
+        };
+        if !late.contains(&true)
+            || clauses.members.iter().any(|member| super::write::writing(&member.query.body).is_some())
+            || (select.distinct || !select.distinct_on.is_empty() || clauses.offset.is_some())
+            || clauses.order.iter().map(|key| &key.expr).chain(select.group_by).any(is_key)
+            || items().any(|(_, expr)| must_stay(expr))
+        {
+            return Ok(None);
+        }
+        let (mut inner, mut outputs, mut operands) = (query.clone(), Vec::new(), Vec::new());
+        let SetExpr::Select(select) = &mut *inner.body else { unreachable!("it was matched above") };
+        for (item, _) in select.projection.iter_mut().zip(late).filter(|(_, is_late)| *is_late) {
+            let Some((name, mut expr)) = named(item).map(|(name, expr)| (name, expr.clone())) else {
+                return Ok(None);
+            };
+            take_operands(&mut expr, &mut operands, |expr| expr.has(is_volatile));
+            *item = aliased(Expr::value(ast::Value::Null), format!("late {}", outputs.len()));
+            outputs.push((name, expr));
+        }
+        let count = operands.len();
+        select
+            .projection
+            .extend(operands.into_iter().enumerate().map(|(at, expr)| aliased(expr, operand(at))));
+        self.late(&inner, count, &outputs).map(Some)
+    }
+
+    /// `SELECT * FROM f(...)`, or `SELECT f(...)` where that means the same.
+    fn lone_call(&mut self, select: &Select) -> Result<Option<Bound>> {
+        let takes_row = self.variables.is_some_and(|it| it.takes_row);
+        let (name, list, label) = match (select.outputs, select.from) {
+            ([SelectItem::Wildcard(_)], [ast::TableWithJoins { relation, joins }]) if joins.is_empty() => {
+                match Named::of(relation) {
+                    Ok(Named { name, alias: None, arguments: Some(list), with_ordinality: false }) => {
+                        (name, list, None)
+                    }
+                    _ => return Ok(None),
+                }
+            }
+            ([item], [])
+                if let Some((label, Expr::Function(call))) = named(item)
+                    && let Some(list) = plain_list(call) =>
+            {
+                (&call.name, list, Some(label))
+            }
+            _ => return Ok(None),
+        };
+        let catalog = self.catalog;
+        let is_row = |function: &Function| matches!(Datum::null_result(catalog, function), Datum::Row(..));
+        let fits =
+            |it: &Function| label.is_none() || if is_row(it) { takes_row } else { it.returns.is_set() };
+        if !self.may_mean(name, fits) {
+            return Ok(None);
+        }
+        let Some((step, function)) = self.call_step(name, list, false)?.filter(|(_, it)| fits(it)) else {
+            self.finished_reads = 0;
+            return Ok(None);
+        };
+        let mut fields = self.result_fields(function, &syntax::qualified(name)?.1)?;
+        if let (Some(label), false) = (&label, is_row(function)) {
+            fields[0].name.clone_from(label);
+        }
+        Ok(Some((step, fields)))
+    }
+
+    /// The last `operands` outputs of `inner` are for the late ones, whose places it holds with NULLs.
+    fn late(&mut self, inner: &ast::Query, operands: usize, late: &[(String, Expr)]) -> Result<Bound> {
+        let mut query = self.query(inner)?;
+        if query.outputs.iter().any(|field| field.value.alias.is_some()) {
+            query = self.open(query);
+        }
+        let (width, is_direct) = (query.outputs.len() - operands, query.is_direct());
+        self.presented(&mut query.outputs[..width])?;
+        self.finished_reads = if self.interpreted.is_empty() { self.reads.len() } else { 0 };
+        let seen = |(at, field): (usize, &Field)| match field.value.ty {
+            ty if is_direct || ty == Type::Unknown => field.clone(),
+            ty => {
+                let slot = Typed::slot(Slot::Input(at, ty), ty);
+                Field {
+                    value: Typed { direct: slot.direct, ..field.value.moved_to(slot.sql) },
+                    behind: None,
+                    ..field.clone()
+                }
+            }
+        };
+        let mut fields = Vec::from_iter(query.outputs.iter().enumerate().map(seen));
+        let scope = Scope::new(
+            Namespace::of(String::new(), Kind::Computed, fields.split_off(width)),
+            Clause::Plain("this place"),
+        );
+        self.within(scope, |binder| {
+            let mut late = late.iter().enumerate().peekable();
+            for field in &mut fields {
+                if let Some((_, (name, expr))) = late.next_if(|(at, _)| field.name == format!("late {at}")) {
+                    *field = binder.late_output(name, expr)?;
+                }
+            }
+            Ok(())
+        })?;
+        let types = query.outputs.iter().map(|field| field.value.ty).collect();
+        let outputs = fields.iter().map(|field| field.value.clone().into_scalar()).collect();
+        Ok((Step::Late(Late { rows: (!is_direct).then(|| (finish(&query.sql()), types)), outputs }), fields))
+    }
+
+    /// Only as a whole output may a call give a row, which is then its text.
+    fn late_output(&mut self, name: &str, expr: &Expr) -> Result<Field> {
+        if let Expr::Function(call) = expr
+            && let Some(list) =
+                plain_list(call).filter(|_| self.may_mean(&call.name, |it| it.returns.is_row()))
+            && let (exprs, names) = named_arguments(list)?
+            && let (called, arguments) = (syntax::object_name(&call.name)?, self.expressions(exprs)?)
+            && let Some(value) = self.row_as_output(&called, &arguments, &names)?
+        {
+            return Ok(Field::new(name, value));
+        }
+        let mut field = [Field::new(name, self.expression(expr)?)];
+        self.presented(&mut field).map(|()| field[0].clone())
+    }
+
+    fn row_as_output(&mut self, name: &Name, arguments: &[Typed], names: &[String]) -> Result<Option<Typed>> {
+        let Some(Callee::Own(object, function, arguments)) = self.callee(name, arguments, names)? else {
+            return Ok(None);
+        };
+        let oid = match function.returns {
+            Returns::Record => RECORD,
+            Returns::RowOf(relation) => row_types::oids(relation)[0],
+            _ => return Ok(None),
+        };
+        let own = self.note_interpreted(object, function, false)?;
+        Ok(Some(Typed {
+            alias: Some(Alias::Row(oid)),
+            ..self.value_of_call(object, own, arguments, Type::Text)
+        }))
+    }
+}
+
+fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {
+    match Call::of(call).ok()? {
+        Call { form: Form::List(list), distinct: false, order: [], filter: None, over: None, .. } => {
+            Some(list)
+        }
+        _ => None,
+    }
+}
+
+fn named(item: &SelectItem) -> Option<(String, &Expr)> {
+    match item {
+        SelectItem::UnnamedExpr(expr) => Some((column_name(expr), expr)),
+        SelectItem::ExprWithAlias { expr, alias } => Some((syntax::name(alias), expr)),
+        _ => None,
+    }
+}
+
+fn aliased(expr: Expr, alias: String) -> SelectItem {
+    SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', alias) }
+}
+
+fn operand(at: usize) -> String {
+    format!("operand {at}")
+}
+
+/// Whether it works out only some of its operands, or has some that are no values.
+fn keeps_operands(part: Met) -> bool {
+    match part {
+        Met::Expr(
+            Expr::Case { .. }
+            | Expr::AnyOp { .. }
+            | Expr::AllOp { .. }
+            | Expr::CompoundFieldAccess { .. }
+            | Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. },
+        ) => true,
+        Met::Expr(Expr::Function(call)) => Call::of(call).is_ok_and(|call| call.is_keyword("coalesce")),
+        _ => false,
+    }
+}
+
+/// Puts names in the places of the largest parts that need not `stay`.
+fn take_operands(expr: &mut Expr, operands: &mut Vec<Expr>, stays: impl Fn(&Expr) -> bool) {
+    expr.edit(|part| match part {
+        // These take their types from their places.
+        Edit::Expr(Expr::Value(_) | Expr::Tuple(_) | Expr::Array(_)) => {}
+        Edit::Expr(expr) if !stays(expr) => {
+            operands.push(std::mem::replace(
+                expr,
+                Expr::Identifier(Ident::with_quote('"', operand(operands.len()))),
+            ));
+        }
+        // The parser takes an argument's name for an expression.
+        Edit::Expr(Expr::Function(ast::Function { args: FunctionArguments::List(list), .. })) => {
+            for argument in &mut list.args {
+                if let FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, operator } =
+                    argument.clone()
+                {
+                    *argument = FunctionArg::Named { name, arg, operator };
+                }
+            }
+        }
+        _ => {}
+    });
+}

@@ -1,0 +1,234 @@
+//! The names that mean variables of stored code. Each becomes an argument of the plan.
+
+use std::cell::RefCell;
+
+use sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SelectItem, SetExpr,
+};
+use syntax::{
+    plpgsql::{Conflict, Var},
+    refuse,
+    walk::{Edit, Met, Walk},
+};
+use values::{Coercion, Result, SqlError, SqlState, Type, Value, fail};
+
+use super::{Binder, Field, Typed, clauses::Call};
+use crate::{
+    catalog::Catalog,
+    objects::Declared,
+    plan::{Scalar, Slot},
+    system::Alias,
+    variables::{Datum, Shape, Use, Uses, Variables, unassigned},
+};
+
+/// The variables in sight, and what has been taken from them so far.
+pub struct Taking<'a> {
+    pub variables: Variables<'a>,
+    pub uses: RefCell<Uses>,
+    /// The statement is an expression, or PERFORM, and so may be the call of a function that gives a row.
+    pub takes_row: bool,
+}
+
+impl<'a> Taking<'a> {
+    pub fn find(&self, parts: &[String]) -> Option<(Var, usize, &'a Datum)> {
+        let (variable, taken) = (self.variables.find)(parts)?;
+        let (datum, types) = (&self.variables.data[variable], &mut self.uses.borrow_mut().types);
+        if types.iter().all(|(own, _)| *own != variable) {
+            types.push((variable, datum.emptied()));
+        }
+        Some((variable, taken, datum))
+    }
+
+    /// Writes `r.*` as the fields of the variable `r` where a list may stand, and as `r` elsewhere.
+    pub fn spell_out_rows(&self, statement: &mut ast::Statement) {
+        let mut relations = Vec::new();
+        statement.has(|part| {
+            match part {
+                Met::Relation(name) => relations.extend(syntax::qualified(name).map(|(_, name)| name)),
+                Met::Factor(
+                    ast::TableFactor::Table { alias, .. } | ast::TableFactor::Derived { alias, .. },
+                ) => relations.extend(alias.iter().map(|alias| syntax::name(&alias.name))),
+                _ => {}
+            }
+            false
+        });
+        let fields_of = |name: String| match self.find(std::slice::from_ref(&name))?.2 {
+            Datum::Row(Some(shape), _) if !relations.contains(&name) => {
+                let field = |own: &str| {
+                    Expr::CompoundIdentifier([&name, own].map(|it| Ident::with_quote('"', it)).into())
+                };
+                account::charge(shape.fields.len());
+                Some(Vec::from_iter(shape.fields.iter().map(|(own, _)| field(own))))
+            }
+            _ => None,
+        };
+        let starred = |name: &ast::ObjectName| fields_of(syntax::local(name).ok()?);
+        let in_list = |expr: &Expr| match syntax::unparenthesized(expr) {
+            Expr::QualifiedWildcard(name, _) => starred(name),
+            _ => None,
+        };
+        let as_tuple = |expr: &mut Expr| {
+            let fields =
+                if let Expr::Identifier(name) = expr { fields_of(syntax::name(name)) } else { in_list(expr) };
+            // The last member makes it a row even if it has one field.
+            if let Some(fields) = fields {
+                *expr = Expr::Tuple([fields, vec![Expr::value(ast::Value::Boolean(true))]].concat());
+            }
+        };
+        statement.edit(|part| match part {
+            Edit::Query(query) => match &mut *query.body {
+                SetExpr::Select(select) => {
+                    splice(&mut select.projection, SelectItem::UnnamedExpr, |item| match item {
+                        SelectItem::QualifiedWildcard(
+                            ast::SelectItemQualifiedWildcardKind::ObjectName(name),
+                            _,
+                        ) => starred(name),
+                        _ => None,
+                    })
+                }
+                SetExpr::Values(values) => {
+                    values.rows.iter_mut().for_each(|row| splice(row, |it| it, in_list))
+                }
+                _ => {}
+            },
+            Edit::Expr(Expr::Tuple(members)) => splice(members, |it| it, in_list),
+            Edit::Expr(Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right))
+                if !matches!((&**left, &**right), (Expr::Value(_), _) | (_, Expr::Value(_))) =>
+            {
+                as_tuple(left);
+                as_tuple(right);
+            }
+            Edit::Expr(Expr::Function(call)) => {
+                if let (true, FunctionArguments::List(list)) =
+                    (Call::of(call).is_ok_and(|it| it.is_keyword("row")), &mut call.args)
+                {
+                    splice(
+                        &mut list.args,
+                        |it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it)),
+                        |argument| match argument {
+                            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) => starred(name),
+                            _ => None,
+                        },
+                    )
+                }
+            }
+            _ => {}
+        });
+    }
+}
+
+fn splice<T>(list: &mut Vec<T>, wrap: fn(Expr) -> T, fields: impl Fn(&T) -> Option<Vec<Expr>>) {
+    for item in std::mem::take(list) {
+        match fields(&item).filter(|_| account::spend(0).is_ok()) {
+            Some(fields) => list.extend(fields.into_iter().map(wrap)),
+            None => list.push(item),
+        }
+    }
+}
+
+impl<'a> Binder<'a> {
+    /// The text of a view or of another function sees none.
+    fn taking(&self) -> Option<&'a Taking<'a>> {
+        self.variables.filter(|_| self.stored.is_none())
+    }
+
+    /// `None` unless the name is a variable's.
+    pub(super) fn variable(&mut self, written: &[Ident]) -> Result<Option<Typed>> {
+        let Some(taking) = self.taking() else { return Ok(None) };
+        let parts = Vec::from_iter(written.iter().map(syntax::name));
+        let Some((variable, taken, datum)) = taking.find(&parts) else { return Ok(None) };
+        if taking.variables.conflict != Conflict::UseVariable {
+            self.variables = None;
+            let column = self.column(written);
+            self.variables = Some(taking);
+            match column {
+                Ok(column) if taking.variables.conflict == Conflict::UseColumn => return Ok(Some(column)),
+                Ok(_) => {
+                    let message = format!("column reference \"{}\" is ambiguous", parts.join("."));
+                    return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)
+                        .with_detail("It could refer to either a PL/pgSQL variable or a table column."));
+                }
+                Err(error) if error.state == SqlState::AMBIGUOUS_COLUMN => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let name = &parts[taken - 1];
+        Ok(Some(match (datum, &parts[taken..]) {
+            (Datum::Scalar(declared, _), _) => {
+                let alias = (name == "tg_argv" && declared.ty.is_array()).then_some(Alias::FromZero);
+                Typed { alias, ..self.take(taking, Use::Value(variable), *declared) }
+            }
+            (Datum::Cursor, _) => return refuse("a cursor as a value"),
+            (Datum::Row(None, _), []) => Typed::constant(Value::Null, Type::Unknown),
+            (Datum::Row(None, _), _) => return Err(unassigned(name)),
+            (Datum::Row(Some(shape), _), [field]) => {
+                let at = shape.position(name, field)?;
+                self.take(taking, Use::Field(variable, at), shape.fields[at].1)
+            }
+            (Datum::Row(Some(shape), _), []) if let Some(ty) = shape.ty => {
+                let (fields, presence) = self.take_row(taking, variable, shape);
+                let row = self.composite(
+                    fields.into_iter().map(|it| it.value).collect(),
+                    ty,
+                    Coercion::Assignment,
+                )?;
+                row.moved_to(format!("iif({presence} IS NULL, NULL, {})", row.sql))
+            }
+            (Datum::Row(..), _) => {
+                let what = format!("this use of the whole row \"{name}\"");
+                return Err(SqlError::unsupported(
+                    what,
+                    "Name its fields, or pass it as to_jsonb() makes it.",
+                ));
+            }
+        }))
+    }
+
+    /// `$1`, which in stored code is a name like any other.
+    pub(super) fn numbered_variable(&mut self, name: &str) -> Result<Option<Typed>> {
+        match self.variable(&[Ident::new(name)])? {
+            None if self.taking().is_some() => fail!(UNDEFINED_PARAMETER, "there is no parameter {name}"),
+            found => Ok(found),
+        }
+    }
+
+    /// The fields of a variable that is a row, and SQL that is NULL only if the row is.
+    pub(super) fn row_variable(&mut self, name: &str) -> Option<(Vec<Field>, String)> {
+        let taking = self.taking()?;
+        let (variable, _, Datum::Row(Some(shape), _)) = taking.find(&[name.into()])? else { return None };
+        Some(self.take_row(taking, variable, shape))
+    }
+
+    fn take_row(&mut self, taking: &Taking, variable: Var, shape: &Shape) -> (Vec<Field>, String) {
+        let field = |(at, (name, declared)): (usize, &(String, _))| {
+            Field::new(name, self.take(taking, Use::Field(variable, at), *declared))
+        };
+        let fields = shape.fields.iter().enumerate().map(field).collect();
+        (fields, self.take(taking, Use::Presence(variable), Declared::plain(Type::Bool)).sql)
+    }
+
+    fn take(&mut self, taking: &Taking, wanted: Use, Declared { ty, typmod, domain }: Declared) -> Typed {
+        let arguments = &mut taking.uses.borrow_mut().arguments;
+        account::charge(arguments.len() / 8);
+        let at = arguments.iter().position(|own| *own == wanted).unwrap_or(arguments.len());
+        if at == arguments.len() {
+            arguments.push(wanted);
+            self.parameters.push(ty);
+        }
+        Typed { typmod, domain, ..Typed::slot(Slot::Argument(at), ty) }
+    }
+}
+
+/// Assigns its one argument. Where SQL has no cast for that, PL/pgSQL goes through the value's text.
+pub fn conversion(catalog: &Catalog, from: Type, to: Declared) -> Result<Scalar> {
+    let (mut binder, mut value) =
+        (Binder::for_definition(catalog, true), Typed::slot(Slot::Argument(0), from));
+    if !values::can_cast(from, to.ty, Coercion::Assignment) {
+        let text = match from {
+            Type::Composite(_) | Type::Void => Typed { ty: Type::Text, ..value },
+            _ => binder.function("output_text", vec![value])?,
+        };
+        value = binder.coerce(text, to.ty, Coercion::Explicit)?;
+    }
+    Ok(binder.conform(value, to, Coercion::Assignment)?.into_scalar())
+}

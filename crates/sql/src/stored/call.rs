@@ -1,0 +1,204 @@
+//! The ways into stored code, each from its arguments to its result.
+
+use std::sync::Arc;
+
+use catalog::{
+    Catalog, Id,
+    objects::Declared,
+    routine::{Function, Language, Returns},
+};
+use values::{Result, SqlState, Type, Value, fail};
+
+use super::{
+    assign::to_scalar,
+    compile::Compiled,
+    frame::{Frame, INLINE},
+    interpret::{Flow, check_final_statement},
+    nested,
+    prepare::Prepared,
+    running::Running,
+};
+use crate::{
+    Answer, Statement, parse,
+    plan::Plan,
+    run::Row,
+    schema::Schema,
+    sqlite::{Connection, context::Context},
+    variables::{Datum, Variables},
+};
+
+scoped_tls_hkt::scoped_thread_local! {
+    /// For SQLite's callbacks, which are not handed their connection.
+    static CONNECTION: Connection
+}
+
+/// Does a client's statement's `work` so that it may call stored code. Also returns the schema, if that defined anything.
+pub fn within(
+    connection: &Connection,
+    schema: Arc<Schema>,
+    plan: &Plan,
+    statement: &Statement,
+    work: impl FnOnce() -> Result<Answer>,
+) -> (Result<Answer>, Option<Arc<Schema>>) {
+    let mut running = Running::new(statement.as_caller(), schema);
+    running.has_locking_cursor = statement.lists_rows;
+    running.overlap.begin(nested::open(plan, &running.schema));
+    connection.context().running = Some(Box::new(running));
+    let mut done = CONNECTION.set(connection, work);
+    let mut context = connection.context();
+    let Running { schema, has_defined, notices, .. } =
+        *context.running.take().expect("it was put there above");
+    match done.as_mut().map_err(|error| context.error.as_mut().unwrap_or(error)) {
+        _ if notices.is_empty() => {}
+        Ok(answer) => answer.notices = [notices, std::mem::take(&mut answer.notices).into()].concat().into(),
+        Err(error) => error.details.get_or_insert_default().notices = notices,
+    }
+    (done, has_defined.then_some(schema))
+}
+
+/// Hands a callback the connection that is running it.
+pub fn from_sqlite<T>(call: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
+    if CONNECTION.is_set() { CONNECTION.with(call) } else { syntax::refuse("stored code in this place") }
+}
+
+/// The result of a call in an expression. A row is its text.
+pub fn value(connection: &Connection, function: Id, arguments: Row) -> Result<Value> {
+    let result = call(connection, function, arguments)?.pop();
+    result.map_or(Ok(Value::Null), |datum| Ok(to_scalar(connection, datum)?.1))
+}
+
+/// The result of a call in FROM.
+pub fn rows(connection: &Connection, function: Id, arguments: Row) -> Result<Vec<Row>> {
+    Ok(call(connection, function, arguments)?
+        .into_iter()
+        .map(|datum| match datum {
+            Datum::Scalar(_, value) => vec![value],
+            Datum::Row(shape, row) => row.or_else(|| Some(shape?.nulls())).unwrap_or_default(),
+            Datum::Cursor => Vec::new(),
+        })
+        .collect())
+}
+
+fn call(connection: &Connection, id: Id, arguments: Row) -> Result<Vec<Datum>> {
+    enter(connection, id, |function, frame| {
+        if function.is_strict && arguments.iter().any(Value::is_null) {
+            return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
+        }
+        for ((&variable, parameter), value) in
+            frame.compiled.inputs.iter().zip(&function.parameters).zip(arguments)
+        {
+            match &mut frame.data[variable] {
+                Datum::Scalar(_, cell) => *cell = value,
+                _ => frame.set(variable, Datum::Scalar(parameter.declared, value))?,
+            }
+        }
+        frame.run_body()
+    })
+}
+
+/// Hands `run` a new frame for a function, under that function's search path.
+pub(super) fn enter<T>(
+    connection: &Connection,
+    id: Id,
+    run: impl FnOnce(&Function, &mut Frame) -> Result<T>,
+) -> Result<T> {
+    const STEPS_PER_CALL: usize = 20;
+    account::spend(STEPS_PER_CALL)?;
+    let mut context = connection.context();
+    context.running().check_depth()?;
+    let schema = context.running().schema.clone();
+    let Some((name, function)) = schema.catalog.object(id).and_then(|it| Some((&it.name, it.as_function()?)))
+    else {
+        return syntax::refuse("calling a function that its own statement has dropped");
+    };
+    let path = function.path.as_deref().unwrap_or(&context.path);
+    let compiled = schema.compiled(id, path, || Compiled::new(&schema.catalog, path, name, function))?;
+    let outer_path = function.path.clone().map(|own| std::mem::replace(&mut context.path, own.into()));
+    context.running().own_paths += usize::from(outer_path.is_some());
+    let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
+    drop(context);
+    let done = run(function, &mut Frame::new(connection, &compiled));
+    let mut context = connection.context();
+    context.running().overlap.snapshot = outer_snapshot;
+    if let Some(path) = outer_path {
+        (context.path, context.running().own_paths) = (path, context.running().own_paths - 1);
+    }
+    done
+}
+
+/// DO.
+pub fn run_block(connection: &Connection, body: &str) -> Result<()> {
+    let mut context = connection.context();
+    context.running().check_depth()?;
+    let function = Function::new(Language::PlPgSql, body.into(), Returns::One(Declared::plain(Type::Void)));
+    let compiled = Compiled::new(&context.catalog, &context.path, INLINE, &function)?;
+    check_fragments(&context, &compiled)?;
+    drop(context);
+    Frame::new(connection, &compiled).run_body().map(drop)
+}
+
+/// For CREATE FUNCTION, which has just put it in the catalog. As in PostgreSQL, only SQL has its names looked up so early.
+pub fn check_body(
+    context: &Context,
+    catalog: &Catalog,
+    name: &str,
+    function: &Function,
+    is_wanted: bool,
+) -> Result<()> {
+    // Whatever `check_function_bodies` says, a qualifier must not mean another database.
+    if !is_wanted && context.naming.is_at_home() {
+        return Ok(());
+    }
+    let path = function.path.as_deref().unwrap_or(&context.path);
+    let compiled = Compiled::new(catalog, path, name, function)?;
+    check_fragments(context, &compiled)?;
+    let (Compiled { program, nulls, is_sql: true, .. }, true) = (&compiled, is_wanted) else { return Ok(()) };
+    let (schema, mut last) = (&Schema::new(catalog.clone(), blake3::hash(&[]), 0, Arc::default()), None);
+    for fragment in &program.fragments {
+        let find =
+            |parts: &[String]| program.find(fragment.scope, parts, |it| matches!(nulls[it], Datum::Row(..)));
+        let variables = Variables { find: &find, data: nulls, conflict: program.conflict };
+        let prepared = Prepared::new(schema, path, &fragment.text, variables, false)?;
+        last = prepared.shape;
+        syntax::refuse_any(&[(
+            prepared.plan.command == crate::Command::Call && last.is_some(),
+            "calling a procedure with output parameters from a function in SQL",
+        )])?;
+    }
+    if function.returns.is_void() {
+        Ok(())
+    } else {
+        check_final_statement(last.as_deref(), &compiled.result).map(drop)
+    }
+}
+
+/// What we would refuse is left until it is reached, since it may never be.
+fn check_fragments(context: &Context, Compiled { program, .. }: &Compiled) -> Result<()> {
+    for fragment in &program.fragments {
+        match parse::statement(&fragment.text).and_then(|tree| parse::check_grammar(&tree)) {
+            Err(error) if error.state != SqlState::NOT_SUPPORTED => return Err(error),
+            _ => {
+                context.check_qualifiers(&fragment.text, |name| program.has_in_sight(fragment.scope, name))?
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Frame<'_> {
+    pub(super) fn run_body(&mut self) -> Result<Vec<Datum>> {
+        let compiled = self.compiled;
+        let may_just_end = !compiled.outputs.is_empty()
+            || matches!(compiled.result, Datum::Scalar(own, _) if own.ty == Type::Void);
+        let done = self.block(&compiled.program.body).and_then(|flow| match flow {
+            _ if compiled.returns_set => Ok(()),
+            Flow::Return => Ok(()),
+            _ if may_just_end => self.give(None),
+            _ => {
+                self.place = Default::default();
+                fail!(NO_RETURN, "control reached end of function without RETURN")
+            }
+        });
+        done.map(|()| std::mem::take(&mut self.returned)).map_err(|error| self.placed(error))
+    }
+}

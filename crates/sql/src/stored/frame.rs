@@ -1,0 +1,205 @@
+//! One call's variables, and how its expressions and queries are run on them.
+
+use std::sync::Arc;
+
+use catalog::objects::Declared;
+use host::Map;
+use syntax::plpgsql::{Conflict, Rows, Sql, Var};
+use values::{Result, SqlError, SqlState, Type, Value, fail};
+
+use super::{
+    assign::{convert, to_scalar},
+    compile::Compiled,
+    nested,
+    prepare::{Meaning, Prepared},
+};
+use crate::{
+    Command,
+    plan::{Late, Scalar, Step, Work},
+    run::{Collected, Inputs, Row, Runner},
+    scan::Placement,
+    sqlite::Connection,
+    variables::{Datum, Shape, Variables},
+};
+
+/// What PostgreSQL calls the function that a DO is.
+pub const INLINE: &str = "inline_code_block";
+
+pub struct Frame<'a> {
+    pub connection: &'a Connection,
+    pub compiled: &'a Compiled,
+    pub data: Vec<Datum>,
+    /// Its result, or the rows of that so far.
+    pub returned: Vec<Datum>,
+    /// Each open cursor's rows, and the number of the one that it is on.
+    pub cursors: Map<Var, (Outcome, usize)>,
+    pub row_count: u64,
+    /// The error that a handler is dealing with.
+    pub handling: Option<SqlError>,
+    /// The line that it is at, and what it does there.
+    pub place: (usize, &'static str),
+}
+
+/// What a statement of SQL gave.
+#[derive(Default)]
+pub struct Outcome {
+    pub shape: Option<Arc<Shape>>,
+    pub rows: Vec<Row>,
+    pub count: u64,
+    /// `None` for an empty statement.
+    pub prepared: Option<Arc<Prepared>>,
+}
+
+impl<'a> Frame<'a> {
+    pub fn new(connection: &'a Connection, compiled: &'a Compiled) -> Self {
+        account::charge(compiled.nulls.len());
+        let (returned, cursors, row_count, handling, place) = Default::default();
+        let mut frame = Self {
+            connection,
+            compiled,
+            data: compiled.nulls.clone(),
+            returned,
+            cursors,
+            row_count,
+            handling,
+            place,
+        };
+        frame.set_found(false);
+        frame
+    }
+
+    pub fn set_found(&mut self, is_found: bool) {
+        if let Some(found) = self.compiled.program.found {
+            self.data[found] = Datum::of(Type::Bool, is_found);
+        }
+    }
+
+    pub fn prepare(&self, sql: Sql) -> Result<Arc<Prepared>> {
+        let (program, mut kept) = (&self.compiled.program, self.compiled.prepared[sql].lock());
+        let context = &mut *self.connection.context();
+        let schema = context.running().schema.clone();
+        if let Some(prepared) = kept.as_ref().filter(|it| it.is_good_for(&schema, &context.path, &self.data))
+        {
+            return Ok(prepared.clone());
+        }
+        let fragment = &program.fragments[sql];
+        check_placement(&fragment.text)?;
+        let find = |parts: &[String]| {
+            program.find(fragment.scope, parts, |it| matches!(self.data[it], Datum::Row(..)))
+        };
+        let variables = Variables { find: &find, data: &self.data, conflict: program.conflict };
+        let prepared =
+            Prepared::new(&schema, &context.path, &fragment.text, variables, fragment.is_expression)?;
+        Ok(kept.insert(Arc::new(prepared)).clone())
+    }
+
+    fn run(&self, prepared: Arc<Prepared>, data: &[Datum], mut rows: Collected) -> Result<Outcome> {
+        let plan = &prepared.plan;
+        let has_write = matches!(&plan.work, Work::Steps(members, _) if members.iter().any(|it| matches!(it.step, Step::Write(_))));
+        if !self.compiled.is_volatile && (plan.command != Command::Select || plan.locks_rows || has_write) {
+            let tag = plan.command.tag(0).to_string();
+            let message = format!(
+                "this {} is not allowed in a non-volatile function",
+                tag.trim_end_matches([' ', '0'])
+            );
+            return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
+        }
+        let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
+        let count = nested::run(self.connection, plan, &arguments, &mut rows)?;
+        Ok(Outcome { shape: prepared.shape.clone(), rows: rows.rows, count, prepared: Some(prepared) })
+    }
+
+    pub fn query(&self, query: &Rows, wanted: Collected) -> Result<Outcome> {
+        let (text, using) = match query {
+            Rows::Written(sql) => return self.run(self.prepare(*sql)?, &self.data, wanted),
+            Rows::Dynamic(text, using) => (self.text(*text)?, using),
+        };
+        let Some(text) = text else { fail!(NULL_NOT_ALLOWED, "query string argument of EXECUTE is null") };
+        let data = using.iter().map(|&sql| self.evaluate(sql)).collect::<Result<Vec<_>>>()?;
+        let find = |parts: &[String]| {
+            let number = parts[0].strip_prefix('$')?.parse::<usize>().ok()?;
+            (1..=data.len()).contains(&number).then(|| (number - 1, 1))
+        };
+        let variables = Variables { find: &find, data: &data, conflict: Conflict::UseVariable };
+        let (mut lexer, mut tokens, mut last) =
+            (syntax::lexer::Lexer::new(&text), Vec::new(), Outcome::default());
+        while lexer.next_statement(&mut tokens)? {
+            let one = &text[tokens[0].start..tokens[tokens.len() - 1].end];
+            let mut context = self.connection.context();
+            check_placement(one)?;
+            if self.compiled.title.ends_with(INLINE) {
+                context.check_qualifiers(one, |_| false)?;
+            }
+            let prepared =
+                Prepared::new(&context.running().schema.clone(), &context.path, one, variables, false)?;
+            drop(context);
+            last = self.run(Arc::new(prepared), &data, wanted.clone())?;
+        }
+        Ok(last)
+    }
+
+    pub fn evaluate(&self, sql: Sql) -> Result<Datum> {
+        let variable = self.compiled.program.fragments[sql].variable.map(|variable| &self.data[variable]);
+        if let Some(datum @ (Datum::Scalar(..) | Datum::Row(..))) = variable {
+            return datum.copy();
+        }
+        let prepared = self.prepare(sql)?;
+        let (plan, Some(shape)) = (&prepared.plan, &prepared.shape) else {
+            fail!(SYNTAX_ERROR, "an expression must give a value")
+        };
+        match (&prepared.meaning, &plan.work) {
+            (Meaning::FirstOf(variables), _) => {
+                let first = variables.iter().map(|&it| &self.data[it]).find(|it| !it.is_null());
+                return first.map_or(Ok(Datum::Row(None, None)), Datum::copy);
+            }
+            (Meaning::Column, _) if shape.fields.len() != 1 => {
+                fail!(SYNTAX_ERROR, "query returned {} columns", shape.fields.len())
+            }
+            // It touches no table, and so needs none of what surrounds a statement.
+            (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
+                if !plan.writes && !plan.calls_stored_code && matches!(outputs[0], Scalar::Direct(_)) =>
+            {
+                let arguments =
+                    prepared.uses.arguments.iter().map(|it| it.read(&self.data)).collect::<Result<Row>>()?;
+                let runner =
+                    Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
+                return Ok(Datum::Scalar(shape.fields[0].1, runner.value(&outputs[0], Inputs::default())?));
+            }
+            _ => {}
+        }
+        let mut rows = self.run(prepared.clone(), &self.data, Collected::first(2))?.rows;
+        if rows.len() > 1 {
+            fail!(CARDINALITY_VIOLATION, "query returned more than one row");
+        }
+        Ok(match (&prepared.meaning, rows.pop()) {
+            (Meaning::Row, row) => Datum::Row(Some(shape.clone()), row),
+            (_, row) => {
+                Datum::Scalar(shape.fields[0].1, row.and_then(|mut row| row.pop()).unwrap_or_default())
+            }
+        })
+    }
+
+    pub fn value(&self, sql: Sql, ty: Type) -> Result<Value> {
+        let (from, value) = to_scalar(self.connection, self.evaluate(sql)?)?;
+        convert(self.connection, from, value, Declared::plain(ty))
+    }
+
+    pub fn holds(&self, sql: Sql) -> Result<bool> {
+        Ok(self.value(sql, Type::Bool)? == Value::Bool(true))
+    }
+
+    /// As its type writes it, which for a boolean is not what a cast gives.
+    pub fn text(&self, sql: Sql) -> Result<Option<String>> {
+        let (from, value) = to_scalar(self.connection, self.evaluate(sql)?)?;
+        Ok((!value.is_null()).then(|| from.ty.to_text(&value, &self.connection.context().env)))
+    }
+}
+
+fn check_placement(text: &str) -> Result<()> {
+    match Placement::of(syntax::cursor::Cursor::new(text, &syntax::lexer::Lexer::new(text).all()?)) {
+        Placement::Alone(command) => {
+            fail!(ACTIVE_TRANSACTION, "{command} cannot be executed from a function")
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,30 @@
+//! The interpreter of stored code: functions and procedures in PL/pgSQL or of several statements of SQL, and DO.
+//!
+//! It runs inside the statement that calls it, on that statement's connection, account, clock and random numbers, and
+//! with its sender's rights. So limits, timeouts and replays need to know nothing of it, and recovery never runs it.
+//!
+//! | File | Does |
+//! |---|---|
+//! | `call` | Takes a call from its arguments to its result |
+//! | `compile`, `prepare` | Read a body once for each schema, and plan each of its statements when it is first reached |
+//! | `frame`, `assign` | Hold a call's variables, and fit values to them |
+//! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
+//! | `nested` | Runs one statement of SQL inside another |
+//! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
+
+mod assign;
+mod call;
+mod compile;
+mod cursor;
+mod exception;
+mod frame;
+mod interpret;
+mod loops;
+mod nested;
+mod overlap;
+mod prepare;
+mod running;
+
+pub use call::{check_body, from_sqlite, rows, run_block, value, within};
+pub use compile::Programs;
+pub use running::Running;

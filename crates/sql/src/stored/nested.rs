@@ -1,0 +1,156 @@
+//! Running one statement of SQL inside another, with the rights of whoever sent the outermost.
+
+use std::sync::Arc;
+
+use values::{Result, SqlError, Value};
+
+use super::overlap::Open;
+use crate::{
+    Answer, Command, IfWrites, Object, Stop, define,
+    plan::{HiddenCatalogs, Plan, Step, Work},
+    run::{self, Carried, Collected, Runner},
+    schema::Schema,
+    sqlite::{Connection, context::Context},
+    syntax::refuse,
+    transaction::check_is_allowed,
+};
+
+/// What a statement that is under way has to be kept from.
+pub fn open(plan: &Plan, schema: &Schema) -> Open {
+    let is_write = |step: &Step| matches!(step, Step::Write(_));
+    match &plan.work {
+        Work::Define(_) => {
+            let all = Vec::from_iter(schema.catalog.tables.iter().map(|table| table.id));
+            // A table that is being altered may be half rebuilt.
+            let unready = if matches!(plan.command, Command::Alter(_)) { all.clone() } else { Vec::new() };
+            Open { reading: all.into(), behind: unready.clone(), changed: unready, is_writing: true }
+        }
+        Work::Explain(explained) => open(&explained.plan, schema),
+        Work::Steps(members, step) => {
+            let is_writing = is_write(step) || members.iter().any(|member| is_write(&member.step));
+            Open { reading: plan.reads_among_calls.clone(), is_writing, ..Open::default() }
+        }
+        _ => Open::default(),
+    }
+}
+
+/// Returns how many rows it gave or changed.
+pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut Collected) -> Result<u64> {
+    const STEPS_PER_STATEMENT: usize = 20;
+    account::spend(STEPS_PER_STATEMENT)?;
+    let mut context = connection.context();
+    admit(&mut context, plan)?;
+    let running = context.running();
+    let (schema, caller) = (running.schema.clone(), running.caller.clone());
+    running.overlap.check_reads(&plan.reads, &schema.catalog)?;
+    let own = open(plan, &schema);
+    if matches!(plan.work, Work::Define(_)) && (!running.overlap.is_clear() || connection.sqlite().is_busy())
+    {
+        let hint = "Call the function alone, as in SELECT f(), or from DO.";
+        return Err(SqlError::unsupported(
+            "a definition in a function that is called in the middle of a statement",
+            hint,
+        ));
+    }
+    let (marked, guarded) = (running.marks.len(), running.guarded);
+    drop(context);
+    // Until then a block with handlers has nothing to undo.
+    if marked < guarded && (own.is_writing || matches!(plan.work, Work::SetConstraints(..))) {
+        let mark = (!connection.sqlite().is_busy()).then(|| connection.mark()).transpose()?;
+        connection.context().running().marks.resize(guarded, mark);
+    }
+
+    let mut context = connection.context();
+    context.running().overlap.begin(own);
+    let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));
+    drop(context);
+    let runner = Runner { connection, arguments, types: &plan.parameters };
+    let done = match &plan.work {
+        Work::Steps(members, step) => {
+            let mut carried = Carried::collecting(std::mem::take(rows));
+            let answer = run::steps(runner, &schema, plan, members, step, &caller, &mut carried);
+            *rows = carried.collected.unwrap_or_default();
+            answer.map(|answer| answer.count)
+        }
+        Work::Define(_) => redefine(runner, &schema, plan).map(|answer| answer.count),
+        Work::SetConstraints(keys, deferred) => keys
+            .iter()
+            .try_for_each(|&key| run::set_deferred(connection, &schema, key, *deferred))
+            .map(|()| 0),
+        Work::Do(body) => super::run_block(connection, body).map(|()| 0),
+        Work::Explain(_) | Work::Scan(_) => refuse("EXPLAIN in stored code"),
+        Work::Nothing => Ok(0),
+    };
+    let done = connection.check_order().and(done);
+    let mut context = connection.context();
+    context.running().overlap.end();
+    (context.shelf, context.writes) = outer;
+    done.map_err(|error| context.error.take().unwrap_or(error))
+}
+
+fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
+    let caller = context.running().caller.clone();
+    if plan.sets_sequence && !caller.sets_sequence() && !caller.read_only {
+        return Err(SqlError::unsupported(
+            "setval in a function",
+            "Call it in the statement itself, or in DO.",
+        ));
+    }
+    check_is_allowed(plan, &caller, &context.catalog)?;
+    if plan.hidden_catalogs == HiddenCatalogs::BySchema {
+        context.check_hidden_catalogs(plan.hidden_catalogs, &caller)?;
+    }
+    if !plan.writes && !matches!(plan.work, Work::SetConstraints(..)) {
+        return Ok(());
+    }
+    let is_of_schema = [Command::Create, Command::Alter, Command::Drop]
+        .iter()
+        .any(|verb| plan.command == verb(Object::Schema));
+    match caller.if_writes {
+        _ if is_of_schema && !caller.naming.sees_schemas => {
+            refuse("creating or dropping a database in stored code")
+        }
+        _ if context.running().has_locking_cursor => {
+            refuse("writing in a function while a cursor FOR UPDATE is open")
+        }
+        _ if caller.may_write() => Ok(()),
+        IfWrites::Ask => {
+            context.stop = Some(Stop::Needs(0, caller.template.clone()));
+            values::fail!(CANCELED, "the run was stopped")
+        }
+
+        IfWrites::Refuse => Err(SqlError::unsupported(
+            "a function that writes, behind a view or in a cursor,",
+            "Call it in the query itself.",
+        )),
+    }
+}
+
+fn redefine(runner: Runner, schema: &Schema, plan: &Plan) -> Result<Answer> {
+    let connection = runner.connection;
+    connection.begin_defining()?;
+    connection.context().running().has_defined = true;
+    connection.context().counters.note_definition();
+    let (mut answer, schema) = define::carry_out(runner, schema, plan, |encoded, catalog| {
+        account::spend(encoded.len() / 8)?;
+        Ok(Arc::new(schema.successor(encoded, catalog)))
+    })?;
+    let context = &mut *connection.context();
+    context.adopt(schema);
+    std::mem::take(&mut answer.notices).into_iter().try_for_each(|notice| context.running().tell(notice))?;
+    Ok(answer)
+}
+
+impl Context {
+    /// Has the rest of the statement go by other definitions.
+    pub(super) fn adopt(&mut self, schema: Arc<Schema>) {
+        let caller = self.running().caller.clone();
+        // Unless a function has set its own, the path may have gained or lost a schema.
+        if self.running().own_paths == 0 {
+            self.path = caller.path(&schema.catalog);
+        }
+        self.counters.forget_dropped(&schema.catalog);
+        self.catalog = schema.catalog.clone();
+        self.running().schema = schema;
+    }
+}

@@ -1,0 +1,122 @@
+//! What a statement may do while others, which have called it, are under way.
+//!
+//! In PostgreSQL each statement reads a snapshot, and changes its rows one by one. SQLite has no snapshots: a scan sees
+//! what is written behind its back. And we work out all of an UPDATE's rows before we change any. Neither shows
+//! unless two statements meet on one table, so that is watched for, and refused.
+
+use std::sync::Arc;
+
+use catalog::{Catalog, Id};
+use values::{Result, SqlError};
+
+/// The statements that are under way. The innermost is last.
+#[derive(Default)]
+pub struct Overlap {
+    open: Vec<Open>,
+    /// In a function that is not VOLATILE, the statement whose snapshot it must see.
+    pub snapshot: Option<usize>,
+}
+
+#[derive(Default)]
+pub struct Open {
+    /// The tables that it may yet read.
+    pub reading: Arc<[Id]>,
+    /// Those whose rows PostgreSQL would have changed by now, and we have not.
+    pub behind: Vec<Id>,
+    /// Those that have changed since it began.
+    pub changed: Vec<Id>,
+    /// Whether it has yet to use what was planned for the tables that it writes.
+    pub is_writing: bool,
+}
+
+fn add(tables: &mut Vec<Id>, table: Id) {
+    if !tables.contains(&table) {
+        tables.push(table);
+    }
+}
+
+fn refuse(what: &str, table: Id, catalog: &Catalog, hint: &str) -> Result<()> {
+    let name = catalog.find_id(table).map_or("", |table| table.name());
+    Err(SqlError::unsupported(what.replace("{}", name), hint))
+}
+
+pub const ONE_AT_A_TIME: &str = "Call it from a FOR loop, or in the select list of the outermost query.";
+
+impl Overlap {
+    pub fn begin(&mut self, open: Open) {
+        self.open.push(open);
+    }
+
+    pub fn end(&mut self) {
+        let inner = self.open.pop().expect("a statement has begun");
+        inner.changed.into_iter().for_each(|table| add(&mut self.innermost().changed, table));
+    }
+
+    pub fn innermost(&mut self) -> &mut Open {
+        self.open.last_mut().expect("the client's statement is under way")
+    }
+
+    /// For a call. Returns the snapshot to go back to.
+    pub fn enter(&mut self, is_volatile: bool) -> Option<usize> {
+        let own = (!is_volatile).then(|| self.snapshot.unwrap_or(self.open.len() - 1));
+        std::mem::replace(&mut self.snapshot, own)
+    }
+
+    /// Comes before the statement that reads them begins.
+    pub fn check_reads(&self, tables: &[Id], catalog: &Catalog) -> Result<()> {
+        account::spend(tables.len() * self.open.len())?;
+        for &table in tables {
+            match self.snapshot {
+                Some(at) if self.open[at..].iter().any(|open| open.changed.contains(&table)) => {
+                    let what = "a STABLE function that reads \"{}\" after its caller has changed that";
+                    return refuse(
+                        what,
+                        table,
+                        catalog,
+                        "Call it in a statement of its own, or declare it VOLATILE.",
+                    );
+                }
+                at if self.open[..at.unwrap_or(self.open.len())]
+                    .iter()
+                    .any(|open| open.behind.contains(&table)) =>
+                {
+                    return refuse(
+                        "a function that reads \"{}\" while its caller changes that",
+                        table,
+                        catalog,
+                        ONE_AT_A_TIME,
+                    );
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The innermost statement has worked out a change, and will make it later.
+    pub fn put_off(&mut self, table: Id) {
+        add(&mut self.innermost().behind, table);
+    }
+
+    /// The innermost statement is about to change a row.
+    pub fn change(&mut self, table: Id, catalog: &Catalog) -> Result<()> {
+        let (own, outer) = self.open.split_last_mut().expect("a statement is under way");
+        account::spend(outer.len())?;
+        own.behind.retain(|other| *other != table);
+        add(&mut own.changed, table);
+        if outer.iter().any(|open| open.reading.contains(&table) || open.behind.contains(&table)) {
+            return refuse(
+                "a function that changes \"{}\" while its caller is reading that",
+                table,
+                catalog,
+                ONE_AT_A_TIME,
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether no plan that is under way has any more use for a table.
+    pub fn is_clear(&self) -> bool {
+        self.open.iter().all(|open| open.reading.is_empty() && !open.is_writing)
+    }
+}

@@ -1,0 +1,83 @@
+//! What all the stored code under one statement shares.
+
+use std::sync::Arc;
+
+use values::{Notice, Result, SqlError, SqlState};
+
+use super::overlap::Overlap;
+use crate::{Statement, schema::Schema, sqlite::savepoint::Mark};
+
+/// An error carries them too, and outlives the account that paid for them.
+const MAX_NOTICE_BYTES: usize = 8 << 20;
+
+pub struct Running {
+    /// The client's statement, without its arguments.
+    pub caller: Arc<Statement>,
+    /// As stored code has left it.
+    pub schema: Arc<Schema>,
+    /// It stays set if the definition is undone, since SQLite has seen it.
+    pub has_defined: bool,
+    pub has_locking_cursor: bool,
+    /// How many of the calls under way have set a search path of their own.
+    pub own_paths: usize,
+    /// The error that is on its way out came from RAISE.
+    pub is_raising: bool,
+    pub overlap: Overlap,
+    /// How many blocks with handlers are being run.
+    pub guarded: usize,
+    /// One for each of those that has written, from the outermost. `None` if a query was open, so that there can be none.
+    pub marks: Vec<Option<Mark>>,
+    /// An address on the stack, from before any stored code ran.
+    pub stack: usize,
+    pub notices: Vec<Notice>,
+    notice_bytes: usize,
+}
+
+impl Running {
+    pub fn new(caller: Statement, schema: Arc<Schema>) -> Self {
+        let (has_locking_cursor, own_paths, is_raising) = Default::default();
+        let (has_defined, overlap, guarded, marks, notices, notice_bytes) = Default::default();
+        let (caller, stack) = (Arc::new(caller), stack_address());
+        Self {
+            caller,
+            schema,
+            has_defined,
+            has_locking_cursor,
+            own_paths,
+            is_raising,
+            overlap,
+            guarded,
+            marks,
+            stack,
+            notices,
+            notice_bytes,
+        }
+    }
+
+    /// Half of the stack is for the highest syntax tree, which the innermost call may yet parse.
+    pub fn check_depth(&self) -> Result<()> {
+        if self.stack.abs_diff(stack_address()) > host::STACK_BYTES / 16 {
+            return Err(SqlError::new(SqlState::TOO_COMPLEX, "stack depth limit exceeded")
+                .with_hint("Recurse less deeply."));
+        }
+        Ok(())
+    }
+
+    pub fn tell(&mut self, notice: Notice) -> Result<()> {
+        self.notice_bytes += notice.size_in_bytes();
+        if self.notice_bytes > MAX_NOTICE_BYTES {
+            let message = format!("a statement's notices may take {} MiB", MAX_NOTICE_BYTES >> 20);
+            return Err(
+                SqlError::new(SqlState::LIMIT_EXCEEDED, message).with_hint("Return the rows instead.")
+            );
+        }
+        self.notices.push(notice);
+        Ok(())
+    }
+}
+
+#[inline(never)]
+fn stack_address() -> usize {
+    let here = 0u8;
+    std::ptr::from_ref(std::hint::black_box(&here)).addr()
+}
