@@ -96,6 +96,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Dumping and restoring a table in slices](dumping-in-slices.md) | current |
 | sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
 | sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
+| sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
 | sessions | [Sessions run ahead, and go back on an error](sessions-run-ahead.md) | current |
 | sessions | [A bounded life for every request](overdue-requests.md) | replaced |
 | security | [A grant is for a database, not for its name](a-grant-is-for-one-database.md) | current |
@@ -140,7 +141,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 |---|---|---|
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
-| committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
@@ -170,8 +170,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A payment backed off just as a stall of the bucket ended](bug-a-payment-backed-off-after-a-stall.md) | fixed |
 | committing | [A log's recovery kept a commit without saying that its decision was stored](bug-a-recovered-log-did-not-speak-of-its-decisions.md) | fixed |
 | committing | [A sealed term stopped large payments for good](bug-a-sealed-term-stops-payments.md) | fixed |
+| committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
@@ -185,6 +187,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
 | failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
+| failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
 | failover | [An owner whose creates all got 409 kept its databases](bug-conflicts-keep-a-stuck-owner.md) | fixed |
 | failover | [A cordoned owner hung in a handover, and was never replaced](bug-cordoned-owner-is-never-replaced.md) | fixed |
 | failover | [On a bucket that fails some requests, a stuck node kept its lease](bug-errors-kept-a-judge-from-its-verdict.md) | fixed |
@@ -200,6 +203,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
+| bucket | [Delete markers stopped recovery](bug-delete-markers-stopped-recovery.md) | fixed |
 | bucket | [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md) | fixed |
 | bucket | [On a narrow link, loads never ended](bug-loads-never-end-on-a-narrow-link.md) | fixed |
 | bucket | [After an outage, lost uploads took turns to probe, five seconds apart](bug-lost-uploads-took-turns-to-probe.md) | fixed |
@@ -243,6 +247,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A subquery gave a row although its HAVING was false](bug-a-false-having-gave-a-row.md) | fixed |
 | sql | [A function in SQL read its times in UTC](bug-a-function-read-times-in-utc.md) | fixed |
 | sql | [A pattern's group was filled where PostgreSQL leaves it out, or from another round](bug-a-group-was-filled-that-postgres-leaves-out.md) | fixed |
+| sql | [A join dropped a sorted subquery's order](bug-a-join-dropped-a-subquerys-order.md) | fixed |
 | sql | [An index or a generated column could hold an enum's label as text](bug-a-label-passed-for-immutable-text.md) | fixed |
 | sql | [An enum's new label could be used before it was committed](bug-a-label-was-used-before-its-commit.md) | fixed |
 | sql | [A large number in a catalog query led it to the last statement's merchant](bug-a-large-number-was-taken-for-an-oid.md) | fixed |
@@ -279,6 +284,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A sequence gave a value twice after a payment aborted](bug-overlay-outlives-its-era.md) | fixed |
 | sql | [A session could not name its own temporary schema, and tripped over those of others](bug-own-temporary-schema-was-a-database.md) | fixed |
 | sql | [Three functions heeded case on citext](bug-patterns-on-citext-heeded-case.md) | fixed |
+| sql | [Results were described wrongly, and the catalogs gave small wrong answers](bug-results-were-described-wrongly.md) | fixed |
 | sql | [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md) | fixed |
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
 | sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
