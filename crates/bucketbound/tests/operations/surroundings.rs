@@ -326,6 +326,7 @@ async fn a_scan_whose_pages_never_come_is_refused_and_logged() -> Result<()> {
     let refused = timeout(45 * SECOND, connection.query(&scan)).await;
     let refused = refused.with_context(|| cluster.node(0).log_tail())?.unwrap_err();
     assert_eq!(refused.code(), Some("40001"), "{refused}");
-    assert!(log_of(&cluster, 0)?.contains("a long statement is waiting for the bucket"));
-    Ok(())
+    // A node does not wait for its log, so the line may come after the answer.
+    let line = "a long statement is waiting for the bucket";
+    eventually("it is logged", async || Ok(log_of(&cluster, 0)?.contains(line))).await
 }

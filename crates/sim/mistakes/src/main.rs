@@ -9,6 +9,7 @@ const USAGE: &str = "usage: cargo run -p mistakes -- COMMAND
 
   list                 Every mistake, and the story or test that catches it
   check                Check that every edit applies, and that the result compiles
+  build                Build the simulator with the mistakes in it
   catch [NAME...]      Check that these mistakes, or all, are caught
   run NAME [ARG...]    Run the simulator with one mistake, and arguments such as --seed 7";
 
@@ -26,6 +27,7 @@ fn run() -> Result<ExitCode> {
     match args[..] {
         ["list"] => all.iter().for_each(|it| println!("{:24}{} ({})", it.name, it.description, it.catcher())),
         ["check"] => Patched::write(&all)?.check()?,
+        ["build"] => drop(Patched::write(&all)?.build()?),
         ["catch", ref names @ ..] => {
             names.iter().try_for_each(|name| named(&all, name).map(drop))?;
             let programs = Patched::write(&all)?.build()?;
