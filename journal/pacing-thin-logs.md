@@ -1,6 +1,6 @@
 # Pacing cannot buy 200 nodes a margin
 
-Kind: decision. Area: speed. Status: current.
+Kind: decision. Area: speed. Status: replaced.
 
 ## The problem
 

@@ -199,6 +199,16 @@ impl Bucket {
         self.scheduler.state().timing.latency()
     }
 
+    /// A small request that takes longer than this has probably stood in a queue.
+    pub fn queueing_after(&self) -> Duration {
+        self.scheduler.state().timing.allowed_for(0)
+    }
+
+    /// Whether the bucket refuses a second write to a key while the first is overdue.
+    pub fn refuses_hedges(&self) -> bool {
+        self.scheduler.state().refuses_hedges()
+    }
+
     /// How long a log, or any other stream of batches, should leave between two of them. One batch
     /// carries any amount, so these streams are the first to give way when requests are scarce.
     pub fn batch_gap(&self) -> Duration {

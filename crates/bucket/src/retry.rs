@@ -113,6 +113,8 @@ impl Bucket {
                     self.scheduler.state().answered(flight, &answer.resize(request), sent, self.host.now());
                     return (answer, attempts);
                 }
+                Err(Fault::Throttled)
+                    if !attempts.is_empty() && self.scheduler.state().is_key_busy(flight, sent) => {}
                 Err(fault) => {
                     flight.retry_at =
                         Some(self.host.now() + self.host.jitter(flow::backoff(flight.failures)));

@@ -18,7 +18,7 @@ use crate::{
     names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version},
     ownership::Lease,
     retention::Record,
-    wal::{Entry, entry::LogObject, segment, truncation::TruncationPoint},
+    wal::{Entry, entry::Parcel, segment, truncation::TruncationPoint},
 };
 
 /// What one incarnation has left in the bucket.
@@ -107,15 +107,13 @@ impl Audit {
             return Ok(true);
         }
         let Some((kind, owner, number)) = keys::parse(key) else { return Ok(false) };
-        let expect =
-            |fits: bool| fits.then_some(()).ok_or_else(|| Corrupt::new(key, "it belongs at another key"));
         let trace = self.traces.entry(owner).or_default();
         match kind {
             "log" => {
-                let object = envelope::unwrap(key, body)?;
-                trace.positions.insert(Position(number), matches!(object, LogObject::Seal));
-                if let LogObject::Batch(batch) = object {
-                    expect((batch.writer, batch.position) == (owner, Position(number)))?;
+                let parcel = Parcel::decode(owner, Position(number), body)?;
+                trace.positions.insert(Position(number), parcel.is_none());
+                if let Some(parcel @ Parcel { batch, .. }) = &parcel {
+                    parcel.carried()?;
                     self.note_entries(owner, &batch.entries);
                     self.terms.extend(batch.terms.clone());
                     self.prepares

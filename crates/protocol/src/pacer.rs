@@ -1,7 +1,7 @@
 //! Decides how long a log waits between batches (group commit).
 //!
-//! A lone request is sent at once. Under load the gap is one batch window if that fills the batches, and a
-//! little over three windows if it does not. Otherwise 200 lightly loaded nodes would pay for a PUT on every
+//! A lone request is sent at once. Under load the gap is one batch window if that fills the batches, and up to six
+//! if it does not, so that the bill follows the load. Otherwise 200 lightly loaded nodes would pay for a PUT on every
 //! other transaction. On a bucket that answers faster than S3 does, the gap shrinks in proportion, so that it
 //! never becomes the larger part of a commit.
 
@@ -10,17 +10,34 @@ use std::time::Duration;
 use bucket::Bucket;
 use host::Instant;
 
-/// We widen the gap until a batch holds about this many items.
-const WORTHWHILE: f64 = 12.0;
-/// The longest gap, in batch windows.
-const WIDEST: f64 = 3.3;
 /// The batch window applies in full to a bucket whose PUTs take this long, or longer.
 const ORDINARY_PUT: Duration = Duration::from_millis(25);
+
+/// `journal/paying-for-the-right-puts.md` has the settings that we tried.
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// We widen the gap until a batch holds about this many items.
+    worthwhile: f64,
+    /// The shortest and the longest gap, in batch windows.
+    narrowest: f64,
+    widest: f64,
+}
+
+impl Pace {
+    pub const OF_A_LOG: Self = Self { worthwhile: 20.0, narrowest: 1.0, widest: 6.0 };
+    /// There is one sequencer to many logs, so its PUTs are the cheapest way to make payments quicker.
+    pub const OF_A_TERM: Self = Self { worthwhile: 3.0, narrowest: 0.35, widest: 2.3 };
+}
 
 #[derive(Default)]
 pub(crate) struct Pacer {
     window: Duration,
+    pace: Pace,
     last: Option<Instant>,
+    last_items: usize,
+    /// Whether the last batch had one item, and a PUT has ended since. Its client may be the only one, and have no
+    /// company to wait for.
+    is_lone: bool,
     /// A moving average of the items that arrive per window.
     load: f64,
     /// A moving average of the time that a PUT takes, as a share of [`ORDINARY_PUT`] and at most 1.
@@ -28,29 +45,34 @@ pub(crate) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(window: Duration) -> Self {
-        Self { window, last: None, load: 0.0, scale: 1.0 }
+    pub fn new(window: Duration, pace: Pace) -> Self {
+        Self { window, pace, scale: 1.0, ..Self::default() }
     }
 
-    /// The shortest gap between batches on this bucket.
+    /// The batch window on this bucket.
     pub fn window(&self) -> Duration {
         self.window.mul_f64(self.scale)
     }
 
     /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
-        let gap = self.window().mul_f64((WORTHWHILE / self.load.max(1.0)).clamp(1.0, WIDEST));
+        let Pace { worthwhile, narrowest, widest } = self.pace;
+        let windows =
+            if self.is_lone { narrowest } else { (worthwhile / self.load).clamp(narrowest, widest) };
+        let gap = self.window().mul_f64(windows);
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 
     pub fn stored(&mut self, after: Duration) {
+        self.is_lone = self.last_items == 1;
         self.scale += (after.div_duration_f64(ORDINARY_PUT).min(1.0) - self.scale) / 8.0;
     }
 
     pub fn sent(&mut self, now: Instant, items: usize) {
+        (self.last_items, self.is_lone) = (items, false);
         if let Some(last) = self.last.replace(now) {
             let windows = (now - last).as_secs_f64() / self.window.as_secs_f64().max(1e-6);
-            self.load += (items as f64 / windows.max(1.0) - self.load) / 8.0;
+            self.load += (items as f64 / windows.max(self.pace.narrowest) - self.load) / 8.0;
         }
     }
 }

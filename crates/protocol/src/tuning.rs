@@ -5,18 +5,21 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The shortest gap between two writes to a log. It trades latency against the cost of requests: a busy
-    /// node makes one PUT per window, and the sequencer ten in seven windows.
+    /// node makes one PUT per window, and the sequencer three.
     pub batch_window: Duration,
-    /// How far the log may run past a position that is not yet stored. The stored format allows at most 16,
+    /// How far the log may run past a batch that is not yet stored. The stored format allows at most 16,
     /// and the simulator also tries fewer.
     pub positions_in_flight: usize,
+    /// A position carries earlier batches that are still in flight, up to this size in all. Zero for none.
+    /// Above 64 KiB, a request is taken for a transfer.
+    pub carried_bytes: usize,
     /// How often the log is compacted. This bounds the tail that recovery must read, to about 200 objects
     /// at the default window.
     pub compact_every: Duration,
     /// The log is compacted early once it holds this many bytes, which bounds the memory that it takes.
     pub compact_bytes: usize,
     /// How often a sequencer deletes its term's older objects. This bounds what a node must list to seal
-    /// the term, to about 100 keys at the default window.
+    /// the term, to about 300 keys at the default window.
     pub trim_every: Duration,
     /// A sequencer starts a new term when aborts have left this many gaps in the set that it lists. Each
     /// gap adds about 7 bytes to every object.
@@ -30,6 +33,7 @@ impl Default for Tuning {
         Self {
             batch_window: Duration::from_millis(10),
             positions_in_flight: 16,
+            carried_bytes: 60 << 10,
             compact_every: Duration::from_secs(2),
             compact_bytes: 64 << 20,
             trim_every: Duration::from_secs(1),

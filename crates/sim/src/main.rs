@@ -123,9 +123,15 @@ fn stamp(line: &mut Writer) -> fmt::Result {
     write!(line, "{:10.6} {}", now.as_secs_f64(), node.map_or("world".into(), |node| format!("node{node}")))
 }
 
+fn log(filter: EnvFilter) {
+    let stamp: fn(&mut Writer) -> fmt::Result = stamp;
+    tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_ansi(false).init();
+}
+
 fn main() -> ExitCode {
     let Args { seeds, seed, threads, story, command } = Args::parse();
     if let Some(Command::Forecast(forecast)) = command {
+        EnvFilter::try_from_default_env().into_iter().for_each(log);
         let shown =
             forecast.run().map(|figures| println!("{figures}")).map_err(|problem| println!("{problem}"));
         return if shown.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
@@ -135,10 +141,7 @@ fn main() -> ExitCode {
     let mut progress = ProgressBar::new(seeds.end.saturating_sub(seeds.start));
     if seed.is_some() {
         progress = ProgressBar::hidden();
-        let filter =
-            EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("debug,sqlparser=off"));
-        let stamp: fn(&mut Writer) -> fmt::Result = stamp;
-        tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_ansi(false).init();
+        log(EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("debug,sqlparser=off")));
     }
 
     let (began, mut totals) = (Instant::now(), Totals::default());

@@ -65,14 +65,25 @@ fn size_class(request: &Request) -> usize {
     if request.is_transfer() { ((request.bytes >> 12).ilog2() as usize).min(SIZES - 1) } else { 0 }
 }
 
+const UPLOAD_SIZES: usize = SMALL_BYTES.ilog2() as usize + 1;
+
+/// Whether a copy of each batch in a log's window, once a second, would take half of the narrowest link.
+fn is_bulky(request: &Request) -> bool {
+    request.verb.has_body() && request.bytes > 2 << 10 && !request.is_transfer()
+}
+
+fn upload_size(request: &Request) -> Option<usize> {
+    request.verb.has_body().then(|| request.bytes.max(1).ilog2() as usize)
+}
+
 /// What we have heard about requests of one size and direction.
 #[derive(Clone, Copy, Default)]
-struct Evidence {
+pub struct Evidence {
     /// When the newest of the attempts that have been answered was sent, and when the last answer came.
     newest_sent: Instant,
     answered_at: Instant,
     /// The same, of those that were answered in the time allowed.
-    newest_prompt: Instant,
+    pub newest_prompt: Instant,
     prompt_at: Instant,
 }
 
@@ -84,7 +95,11 @@ pub struct Repeats {
     probes: [u32; 2],
     /// When each class sent its last probe.
     probed_at: BTreeMap<(Class, Kind), Instant>,
+    /// Whether the last probe of a [bulky](is_bulky) upload was sent after smaller requests had overtaken it.
+    probed_among_answers: bool,
     debt: usize,
+    /// The same for small uploads, whose sizes differ a thousandfold. By the power of two.
+    uploads: [Evidence; UPLOAD_SIZES],
     /// When the newest of the listings that have been answered was sent.
     listing_sent: Instant,
 }
@@ -92,9 +107,10 @@ pub struct Repeats {
 impl Repeats {
     pub fn note_answer(&mut self, request: &Request, sent: Instant, is_prompt: bool, now: Instant) {
         let (direction, is_transfer) = (request.kind().direction as usize, request.is_transfer());
-        for evidence in
-            self.evidence[direction].iter_mut().take(size_class(request) + 1 + usize::from(is_transfer))
-        {
+        let alike =
+            self.evidence[direction].iter_mut().take(size_class(request) + 1 + usize::from(is_transfer));
+        let uploads = self.uploads.iter_mut().take(upload_size(request).map_or(0, |size| size + 1));
+        for evidence in alike.chain(uploads) {
             (evidence.newest_sent, evidence.answered_at) = (evidence.newest_sent.max(sent), now);
             if is_prompt {
                 (evidence.newest_prompt, evidence.prompt_at) = (evidence.newest_prompt.max(sent), now);
@@ -109,6 +125,11 @@ impl Repeats {
 
     pub fn note_repeat(&self, flight: &mut Flight) {
         flight.was_repeated_among_answers = self.listing_sent > flight.first_sent;
+    }
+
+    /// The evidence from uploads of about this small one's size, or more.
+    pub fn uploads_as_large(&self, request: &Request) -> Option<&Evidence> {
+        upload_size(request).and_then(|size| self.uploads.get(size))
     }
 
     /// The evidence from all requests, and from those of this one's size. A small request overtakes a
@@ -160,13 +181,23 @@ impl Repeats {
         } else if flight.retry_at.is_some() {
             // A retry stays in its slot, so while others are answered the windows are enough to pace it.
             is_overtaken || self.buy(flight) || is_silent && self.may_probe(request, gap, now)
+        } else if is_bulky(request)
+            && self.uploads_as_large(request).is_some_and(|it| it.newest_prompt <= flight.last_sent)
+        {
+            // A heartbeat overtakes a full batch on any narrow link, and copies of a whole window of those would close it.
+            // So there are only probes, each of which still crosses the link once it is given up. If the last was sent among
+            // answers, there is no outage whose end the next would find.
+            let crossing = Duration::from_secs_f64(request.bytes as f64 / NARROWEST_LINK);
+            let gap =
+                gap.max(if self.probed_among_answers { (8 * crossing).min(LONGEST_WAIT) } else { crossing });
+            let may = (is_lost || may_hedge && pending < 2) && self.may_probe(request, gap, now);
+            if may {
+                self.probed_among_answers = is_lost && is_overtaken;
+            }
+            may
         } else if may_hedge && pending < most_hedged && any.prompt_at > flight.last_sent && self.buy(flight) {
             true
         } else if !request.is_transfer() {
-            // A probe is a whole copy, which still crosses the link once it is given up. So an upload's probes
-            // take no more than the narrowest link carries.
-            let uploaded = if request.verb.has_body() { request.bytes } else { 0 };
-            let gap = gap.max(Duration::from_secs_f64(uploaded as f64 / NARROWEST_LINK));
             is_lost && is_overtaken
                 || (is_lost || may_hedge) && is_silent && self.may_probe(request, gap, now)
         } else if alike.newest_prompt > flight.last_sent || self.is_outrun(flight) {
@@ -207,7 +238,7 @@ impl Repeats {
     /// says nothing of larger ones that were lost with it.
     pub fn refund(&mut self, Flight { request, paid, .. }: &Flight) {
         self.debt = self.debt.saturating_sub(*paid);
-        if request.is_transfer() {
+        if request.is_transfer() || is_bulky(request) {
             self.probed_at.remove(&(request.class, request.kind()));
         }
     }

@@ -20,6 +20,10 @@ const BATCH_SHARE: u32 = 8;
 /// A request that lists or deletes more keys than this says little about latency.
 const FEW_KEYS: usize = 128;
 
+/// After so many refusals in a row, we take it that the bucket allows a key one write a second. We then seldom try.
+const REFUSED_HEDGES: u32 = 3;
+const HEDGE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct State {
     pub admission: Admission,
@@ -33,6 +37,8 @@ pub struct State {
     retried_at: Option<Instant>,
     /// By direction: until when bulk stragglers are taken to be slow and not lost, because one has ended late.
     are_slow_until: [Instant; 2],
+    /// How many hedges of writes have been refused since one was answered, and when the last was sent.
+    refused_hedges: (u32, Instant),
     pub never_hedges: bool,
     pub counts: Counts,
 }
@@ -130,6 +136,9 @@ impl State {
                 prefix.remove();
             }
         }
+        if request.verb.has_body() && sent > flight.first_sent && sent - flight.first_sent < SLOWEST / 2 {
+            self.refused_hedges.0 = 0;
+        }
         if is_prompt && sent > flight.first_sent {
             self.repeats.refund(flight);
         }
@@ -139,7 +148,11 @@ impl State {
             self.timing.note_latency(flight.path, took, now);
         }
         // A straggler that has changed paths says nothing about either.
-        if flight.is_suspect == (flight.path == Path::Slow) {
+        // Commits never change paths, but nor is the link to blame if a later one of that size was prompt.
+        let is_bad_luck = !is_prompt
+            && request.class.is_urgent()
+            && self.repeats.uploads_as_large(request).is_some_and(|it| it.newest_prompt > sent);
+        if !is_bad_luck && flight.is_suspect == (flight.path == Path::Slow) {
             self.adapt(flight, request, took);
         }
     }
@@ -157,6 +170,22 @@ impl State {
         if took <= allowed || !kind.is_transfer {
             requests.adapt(1.0, took, allowed);
         }
+    }
+
+    /// An attempt that was `sent` beside another has been told to slow down. Returns whether that is said of its key
+    /// alone. It is then no reason to send less, nor to try again before the first attempt seems lost.
+    pub fn is_key_busy(&mut self, flight: &Flight, sent: Instant) -> bool {
+        if !flight.request.verb.has_body() || sent - flight.first_sent >= SLOWEST {
+            return false;
+        }
+        self.refused_hedges = (self.refused_hedges.0.saturating_add(1), sent);
+        let is_busy = self.refuses_hedges();
+        self.counts.throttled += u64::from(is_busy);
+        is_busy
+    }
+
+    pub fn refuses_hedges(&self) -> bool {
+        self.refused_hedges.0 >= REFUSED_HEDGES
     }
 
     /// Only a request's first failure moves a limit, or one sick key would close it for all the others.
@@ -197,7 +226,10 @@ impl State {
         }
         // Errors that come quickly look like refusals too, and votes are late unless writes are hedged through them.
         let must_spare = self.admission.connections.are_scarce() && !request.verb.has_body();
-        let may_hedge = self.may_hedge(flight) && !must_spare;
+        let is_in_vain = request.verb.has_body()
+            && self.refuses_hedges()
+            && now - self.refused_hedges.1 < HEDGE_AGAIN_AFTER;
+        let may_hedge = self.may_hedge(flight) && !must_spare && !is_in_vain;
         let may = self.repeats.may_repeat(flight, pending, may_hedge, &self.timing, now);
         if may && flight.retry_at.is_none() {
             self.counts.resent += 1;

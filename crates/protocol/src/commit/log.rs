@@ -32,8 +32,8 @@ use crate::{
 };
 
 /// How many positions a sequencer may have in flight. This is part of the stored format, because all nodes
-/// must agree on it. A PUT of 80 ms with a gap of 10 ms needs 8, and each position costs a sealer one PUT.
-pub(super) const WINDOW: u64 = 8;
+/// must agree on it. With a gap of 3.5 ms, the quickest of 16 PUTs is stored in time, and each position costs a sealer one PUT.
+pub(super) const WINDOW: u64 = 16;
 /// A live sequencer moves on while we list, so each attempt to seal covers one more window, up to this
 /// many.
 const FURTHEST_REACH: u64 = 4;

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     keys,
     names::{Decision, IncarnationId, Position, Term, TxnId},
-    pacer::Pacer,
+    pacer::{Pace, Pacer},
     signpost,
     stored::Stored,
     tuning::Tuning,
@@ -221,8 +221,7 @@ struct TermWriter {
 impl TermWriter {
     fn start(context: &Arc<Context>, term: Term) -> Arc<Self> {
         let (work, grew) = (Notify::new(), Notify::new());
-        // There is one sequencer to many logs, so its window is the cheapest place to make payments quicker.
-        let pacer = Pacer::new(context.tuning.batch_window * 7 / 10);
+        let pacer = Pacer::new(context.tuning.batch_window, Pace::OF_A_TERM);
         let state = Mutex::new(State { pacer, ..State::default() });
         let writer = Arc::new(Self { context: context.clone(), term, state, work, grew });
         context.host.duty(writer.clone().write());
@@ -324,8 +323,7 @@ impl TermWriter {
             }
         });
         let new = state.unstored.iter().rev().take_while(|it| it.first_position == position).count();
-        // Payments are a tenth of the load and wait twice for the bucket, so each counts threefold.
-        state.pacer.sent(now, 3 * new);
+        state.pacer.sent(now, new);
     }
 
     /// The commit rule. The bucket has stored `position`, which committed every transaction that was listed by

@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
-use bucket::{Bucket, envelope};
+use bucket::Bucket;
 
 use crate::{
     keys,
     names::{IncarnationId, Position},
     stored::Terms,
     wal::{
-        entry::{Batch, LogObject, seal_body},
+        entry::{Batch, Parcel, seal_body},
         truncation,
     },
 };
@@ -40,10 +40,8 @@ async fn last_batch(bucket: &Bucket, writer: IncarnationId, from: Position) -> O
     let (folder, seal_size) = (keys::log(writer), seal_body().len() as u64);
     let mut listed = bucket.list(&folder, keys::before(&folder, from.0).as_deref()).await.into_iter();
     let last = listed.rfind(|it| it.size != seal_size && keys::number_in(&folder, &it.key).is_some())?;
-    match envelope::unwrap(&last.key, &bucket.get_sized(&last.key, last.size).await?).ok()? {
-        LogObject::Batch(batch) => Some(batch),
-        LogObject::Seal => None,
-    }
+    let position = Position(keys::number_in(&folder, &last.key)?);
+    Some(Parcel::decode(writer, position, &bucket.get_sized(&last.key, last.size).await?).ok()??.batch)
 }
 
 /// The most that any of these says of each term.

@@ -1,12 +1,13 @@
 //! Sealing another node's log, which fences that node.
 //!
-//! A log ends one [`WINDOW`] after its lowest seal at or above its truncation point, because the writer can
-//! never send a position that far past one that is not its own. A missing object proves nothing, since a PUT
-//! may still land there. So at each position up to the end we either read a batch or create a seal.
+//! A log's *first seal* is the lowest, at or above its truncation point, whose batch no later position carries. The log
+//! ends one [`WINDOW`] after that, because the writer can never send a position so far past a batch that is stored nowhere.
+//! A missing object proves nothing, since a PUT may still land there. So at each position up to the end we either read
+//! a batch or create a seal.
 //!
-//! The same rule shows a loss: a batch that lies beyond the end was sent when the first seal's position held a batch.
+//! The same rule shows a loss: a batch that lies beyond the end was sent when some position held the first seal's batch.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bucket::{Bucket, Created, envelope::Corrupt};
 use futures::{StreamExt, future::join_all, stream};
@@ -18,8 +19,8 @@ use crate::{
     names::{IncarnationId, Position},
     stored::Stored,
     wal::{
-        WINDOW,
-        entry::{Batch, Contents, seal_body},
+        MOST_FLIGHTS, WINDOW,
+        entry::{Batch, Contents, Parcel, seal_body},
         truncation::MILESTONE_EVERY,
     },
 };
@@ -28,8 +29,11 @@ const READS_AT_ONCE: usize = 256;
 
 /// A log from some position on, once it has been sealed.
 pub(super) struct Tail {
+    /// In order. Some of them may have a seal in their own position, and have been carried by a later one.
     pub batches: Vec<Arc<Batch>>,
     pub first_seal: Position,
+    /// From that one on.
+    pub seals: Vec<Position>,
     /// The batches that cannot be read, with what the next says of each.
     pub damaged: Vec<(Position, Contents)>,
 }
@@ -46,7 +50,10 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
     }
 
     let (mut batches, mut damaged, mut first_seal) = (Vec::new(), Vec::new(), None);
-    let mut reach = start.0..first_free + WINDOW;
+    let (mut seals, mut carried) = (Vec::new(), BTreeMap::new());
+    let last_flight = last_batch.filter(|last| (first_free..first_free + MOST_FLIGHTS).contains(last));
+    let likely_end = last_flight.map_or(first_free, |last| last + 1);
+    let mut reach = start.0..likely_end + WINDOW;
     loop {
         let mut occupants = stream::iter(reach.clone())
             .map(|position| occupy(bucket, writer, Position(position), sizes.get(&position).copied()))
@@ -54,15 +61,25 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
             .zip(stream::iter(reach.clone()));
         while let Some((occupant, position)) = occupants.next().await {
             match occupant {
-                Ok(Some(batch)) => batches.push(batch),
-                Ok(None) => first_seal = first_seal.or(Some(position)),
+                Ok(Some(parcel)) => {
+                    if !seals.is_empty() {
+                        let needed = parcel.carried()?.into_iter().filter(|it| seals.contains(&it.position));
+                        carried.extend(needed.map(|batch| (batch.position, batch)));
+                    }
+                    batches.push(parcel.batch)
+                }
+                Ok(None) => seals.push(Position(position)),
                 Err(corrupt) => damaged.push((Position(position), corrupt)),
             }
+            first_seal = seals.iter().find(|seal| !carried.contains_key(*seal)).map(|seal| seal.0);
             if let Some(seal) = first_seal.filter(|seal| position + 1 == seal + WINDOW) {
-                let damaged =
-                    damaged.into_iter().map(|it| account_for(it, &batches)).collect::<Result<_, _>>()?;
+                seals.retain(|later| later.0 >= seal);
+                batches.extend(carried.into_values());
+                batches.sort_by_key(|batch| batch.position);
+                let damaged = damaged.into_iter().map(|it| account_for(it, &batches, Position(seal)));
+                let damaged = damaged.collect::<Result<_, _>>()?;
                 return match last_batch.filter(|last| *last >= seal + WINDOW) {
-                    None => Ok(Tail { batches, first_seal: Position(seal), damaged }),
+                    None => Ok(Tail { batches, first_seal: Position(seal), seals, damaged }),
                     Some(_) if batches.is_empty() => Err(Damage::Missing(keys::truncation_points(writer))),
                     Some(_) => Err(lost(writer, start, &batches, Position(seal))),
                 };
@@ -74,11 +91,15 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
 }
 
 /// Fails unless later batches say that a damaged position held a batch, and whose entries were in it. So a damaged seal,
-/// which has only made us seal further, never passes for one.
+/// which has only made us seal further, never passes for one. Nor does an object that may have carried the first seal's batch.
 fn account_for(
     (position, corrupt): (Position, Corrupt),
     batches: &[Arc<Batch>],
+    first_seal: Position,
 ) -> Result<(Position, Contents), Corrupt> {
+    if first_seal < position {
+        return Err(corrupt);
+    }
     let was_stored = batches.iter().any(|batch| batch.stored.contains(position));
     let next = batches.iter().find(|batch| batch.position == position.next()).filter(|_| was_stored);
     Ok((position, next.and_then(|next| next.previous.clone()).ok_or(corrupt)?))
@@ -118,15 +139,11 @@ fn last_batch(sizes: &Map<u64, u64>) -> Option<u64> {
 pub(super) fn expect_stored(
     writer: IncarnationId,
     start: Position,
-    Tail { batches, first_seal, damaged }: &Tail,
+    Tail { batches, seals, .. }: &Tail,
     stored: Stored,
 ) -> Result<(), Damage> {
     let stored = batches.iter().map(|batch| batch.stored).fold(stored, Ord::max);
-    let is_sealed = |position: &Position| {
-        batches.binary_search_by_key(position, |it| it.position).is_err()
-            && damaged.iter().all(|(at, _)| at != position)
-    };
-    let mut seals = (first_seal.0..first_seal.0 + WINDOW).map(Position).filter(is_sealed);
+    let mut seals = seals.iter().copied();
     seals.find(|&seal| stored.contains(seal)).map_or(Ok(()), |gap| Err(lost(writer, start, batches, gap)))
 }
 
@@ -151,7 +168,7 @@ async fn occupy(
     writer: IncarnationId,
     position: Position,
     listed_size: Option<u64>,
-) -> Result<Option<Arc<Batch>>, Corrupt> {
+) -> Result<Option<Parcel>, Corrupt> {
     let key = keys::position(writer, position);
     let read = if let Some(size) = listed_size { bucket.get_sized(&key, size).await } else { None };
     let found = match read {
@@ -161,5 +178,5 @@ async fn occupy(
             Created::Taken(found) => found,
         },
     };
-    Batch::decode(writer, position, &found)
+    Parcel::decode(writer, position, &found)
 }

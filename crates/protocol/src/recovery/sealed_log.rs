@@ -11,7 +11,7 @@ use crate::{
     stored::Terms,
     wal::{
         Entry,
-        entry::{Batch, Contents},
+        entry::{Contents, Parcel},
         segment::{self, Chunk},
         truncation::{Holding, Holdings, Unread},
     },
@@ -99,8 +99,8 @@ impl SealedLog {
                 Unread::Batch(position) => {
                     let key = keys::position(self.writer, position);
                     let found =
-                        bucket.get(&key).await.map(|body| Batch::decode(self.writer, position, &body));
-                    let batch = found.transpose()?.flatten().ok_or(Damage::Missing(key))?;
+                        bucket.get(&key).await.map(|body| Parcel::decode(self.writer, position, &body));
+                    let batch = found.transpose()?.flatten().ok_or(Damage::Missing(key))?.batch;
                     entries.extend(
                         batch
                             .entries

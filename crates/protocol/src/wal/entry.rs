@@ -64,21 +64,43 @@ pub(crate) struct Batch {
     pub previous: Option<Contents>,
 }
 
-impl Batch {
+/// What a position holds, unless it is a seal.
+pub(crate) struct Parcel {
+    pub batch: Arc<Batch>,
+    /// Earlier batches, each as it was encoded for its own position.
+    carried: Vec<Bytes>,
+}
+
+impl Parcel {
+    /// `own` is an encoded batch.
+    pub fn encode(own: Bytes, carried: Vec<Bytes>) -> Bytes {
+        if carried.is_empty() { own } else { envelope::wrap(&LogObject::Parcel { own, carried }) }
+    }
+
     /// `None` if a seal is there.
-    pub fn decode(
-        writer: IncarnationId,
-        position: Position,
-        body: &[u8],
-    ) -> Result<Option<Arc<Self>>, Corrupt> {
+    pub fn decode(writer: IncarnationId, position: Position, body: &[u8]) -> Result<Option<Self>, Corrupt> {
         let key = keys::position(writer, position);
-        match envelope::unwrap(&key, body)? {
-            LogObject::Seal => Ok(None),
+        let (own, carried) = match envelope::unwrap(&key, body)? {
+            LogObject::Seal => return Ok(None),
+            LogObject::Parcel { own, carried } => (envelope::unwrap(&key, &own)?, carried),
+            own => (own, Vec::new()),
+        };
+        match own {
             LogObject::Batch(batch) if (batch.writer, batch.position) == (writer, position) => {
-                Ok(Some(batch))
+                Ok(Some(Self { batch, carried }))
             }
-            LogObject::Batch(_) => Err(Corrupt::new(&key, "it belongs at another position")),
+            _ => Err(Corrupt::new(&key, "it belongs at another position")),
         }
+    }
+
+    pub fn carried(&self) -> Result<Vec<Arc<Batch>>, Corrupt> {
+        let Batch { writer, position, .. } = *self.batch;
+        let key = keys::position(writer, position);
+        let decode = |body: &Bytes| match envelope::unwrap(&key, body)? {
+            LogObject::Batch(batch) if batch.writer == writer && batch.position < position => Ok(batch),
+            _ => Err(Corrupt::new(&key, "what it carries is no earlier batch of its log")),
+        };
+        self.carried.iter().map(decode).collect()
     }
 }
 
@@ -87,6 +109,10 @@ pub(crate) enum LogObject {
     Batch(Arc<Batch>),
     /// It is shorter than any batch, so a listing shows which is which.
     Seal,
+    Parcel {
+        own: Bytes,
+        carried: Vec<Bytes>,
+    },
 }
 
 pub(crate) fn seal_body() -> Bytes {

@@ -29,7 +29,7 @@ impl Positions {
     }
 
     pub fn without(self, position: Position) -> Self {
-        Self(self.0 & !Self::default().with(position).0)
+        self.except(Self::default().with(position))
     }
 
     pub fn contains(self, position: Position) -> bool {
@@ -38,6 +38,10 @@ impl Positions {
 
     pub fn among(self, others: Self) -> Self {
         Self(self.0 & others.0)
+    }
+
+    pub fn except(self, others: Self) -> Self {
+        Self(self.0 & !others.0)
     }
 
     pub fn is_empty(self) -> bool {

@@ -1,29 +1,32 @@
 //! The log writer: one pipelined stream of create-if-absent writes for all of an incarnation's shards.
 //!
 //! A position counts as soon as it is stored, so a slow PUT holds up only the shards that have an entry in
-//! it. An entry is durable once its own position is stored and the entry that it builds on is durable. A read
-//! is confirmed by *any* position that was first sent after it ran.
+//! it. An entry is durable once its own position is stored, or one that [carries](super::carrying) it, and the entry
+//! that it builds on is durable. A read is confirmed by *any* position that was first sent after it ran.
 //!
-//! The writer never sends a position [`WINDOW`] or more past one that it does not know to be its own. That is
-//! what lets a successor fence it with a bounded number of seals. `models/wal.py` checks these rules.
+//! A batch is *exposed* until we know of a stored position that holds it. The writer never sends a position [`WINDOW`] or
+//! more past an exposed batch. That is what lets a successor fence it with a bounded number of seals.
+//! `models/wal.py` checks these rules.
 
 use std::{
     collections::{BTreeSet, VecDeque},
     mem,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bucket::{Bucket, Class, Created, envelope};
+use bytes::Bytes;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
-    entry::{Batch, Contents, Entry, LogObject},
+    carrying::{Carrier, Exposed},
+    entry::{Batch, Contents, Entry, LogObject, Parcel},
     gate::{Durability, Fate, Gate, Positions},
     read_lease::{ReadLease, Validity},
 };
@@ -32,14 +35,16 @@ use crate::{
     commit::{Decisions, Outcome},
     keys,
     names::{Decision, IncarnationId, Position, Term, Timestamp, TxnId},
-    pacer::Pacer,
+    pacer::{Pace, Pacer},
     stored::{Stored, Terms},
     tuning::Tuning,
 };
 
-/// Part of the stored format. It lets the log run for 160 ms past a slow PUT, which is time for a hedged
-/// request to overtake that. Each position costs a successor one PUT, and leaves one seal for ever.
+/// Part of the stored format. It lets the log run for 160 ms past an exposed batch, which is time for another
+/// request to store that. Each position costs a successor one PUT, and leaves one seal for ever.
 pub(crate) const WINDOW: u64 = 16;
+/// How far the log runs past a slow PUT whose batch has been carried. It is as many as [`Stored`] can describe.
+pub(crate) const MOST_FLIGHTS: u64 = 64;
 /// A batch this large is sent without waiting for its window, and encoded on another thread.
 const LARGE_BATCH: usize = 1 << 20;
 /// How many terms a batch names. Recovery reads the last decision of each.
@@ -68,6 +73,10 @@ struct Waiting {
 }
 
 impl Waiting {
+    fn is_anyone(&self) -> bool {
+        !self.entries.is_empty() || self.reads.is_some()
+    }
+
     fn fail(self, durability: Durability) {
         self.entries.iter().chain(&self.reads).for_each(|fate| fate.wake(durability));
     }
@@ -94,6 +103,9 @@ struct Flight {
     written: Written,
     waiting: Waiting,
     sent_at: Instant,
+    /// The encoded batch, for later positions to carry.
+    body: Arc<OnceLock<Bytes>>,
+    carries: Positions,
 }
 
 /// A term that our batches name.
@@ -115,6 +127,9 @@ struct State {
     flights: VecDeque<Flight>,
     /// Which of those are not known to be stored.
     unstored: Positions,
+    /// Which of those have not been carried by a stored position either.
+    exposed: Positions,
+    carrier: Carrier,
     /// The batches of the stored prefix that the compactor has not taken yet, oldest first.
     durable: VecDeque<Written>,
     /// The terms of our latest prepares, oldest first.
@@ -131,6 +146,49 @@ impl State {
     fn stored(&self) -> Stored {
         let sent = self.flights.iter().map(|flight| flight.written.batch.position);
         Stored::new(self.durable_below(), sent.filter(|&position| !self.unstored.contains(position)))
+    }
+
+    fn exposed(&self) -> impl DoubleEndedIterator<Item = &Flight> {
+        self.flights.iter().filter(|flight| self.exposed.contains(flight.written.batch.position))
+    }
+
+    /// What the next position is to carry.
+    fn choose_carried(&mut self, own_bytes: usize, bucket: &Bucket, now: Instant) -> (Positions, Vec<Bytes>) {
+        // Databases that are being opened need the link more.
+        if bucket.are_takeovers_queueing() {
+            return Default::default();
+        }
+        let flights = self.flights.iter().map(|Flight { written, sent_at, body, .. }| Exposed {
+            position: written.batch.position,
+            sent_at: *sent_at,
+            body: body.get(),
+        });
+        let exposed = Vec::from_iter(flights.filter(|batch| self.exposed.contains(batch.position)));
+        self.carrier.choose(&exposed, (self.next, own_bytes), bucket.queueing_after(), now)
+    }
+
+    fn has_room(&self, window: u64) -> bool {
+        let first_exposed = self.exposed().next().map_or(self.next, |flight| flight.written.batch.position);
+        self.next.0 < first_exposed.0 + window && (self.flights.len() as u64) < MOST_FLIGHTS
+    }
+
+    /// When to send the open batch, if there is any need and the `window` has room.
+    fn due(&self, window: u64, bucket: &Bucket, now: Instant) -> Option<Instant> {
+        if self.ended || !self.has_room(window) {
+            return None;
+        } else if self.open.bytes >= LARGE_BATCH || self.open.follows_at_once {
+            return Some(Instant::default());
+        }
+        let paced = self.pacer.next_send(bucket);
+        if self.open.demand > 0 {
+            return Some(paced);
+        }
+        // Nothing else will carry an overdue batch, so a position is sent just for that.
+        let fits = |flight: &&Flight| flight.written.bytes < self.carrier.room(0, now);
+        let last = self.exposed().next_back().filter(fits).filter(|it| it.waiting.is_anyone())?;
+        bucket
+            .refuses_hedges()
+            .then(|| paced.max(last.sent_at + bucket.round_trip().min(bucket.queueing_after())))
     }
 
     fn prepare_in(&mut self, term: Term) {
@@ -159,11 +217,11 @@ impl State {
 
     /// A gate that opens when the open position is stored, and all that `earlier` is waiting for.
     fn gate_after(&mut self, earlier: &Gate) -> Gate {
-        let needs = earlier.needs().among(self.unstored).with(self.next);
+        let needs = earlier.needs().among(self.exposed).with(self.next);
         let fates = &mut self.open.waiting.entries;
         // Fates are marked durable in order, so we take the last that fits. An earlier one would let another
         // thread see this entry durable while its base is not.
-        match fates.iter().rfind(|fate| fate.needs().among(self.unstored).with(self.next) == needs) {
+        match fates.iter().rfind(|fate| fate.needs().among(self.exposed).with(self.next) == needs) {
             Some(fate) => fate.gate(),
             None => fates.push_mut(Fate::needing(needs)).gate(),
         }
@@ -174,6 +232,7 @@ pub struct Log {
     host: Host,
     bucket: Bucket,
     writer: IncarnationId,
+    window: u64,
     clock: Arc<Clock>,
     decisions: Arc<Decisions>,
     /// The highest clock in a batch that is stored.
@@ -204,10 +263,15 @@ impl Log {
             host: host.clone(),
             bucket: bucket.for_class(Class::Commit),
             writer,
+            window: WINDOW.min(tuning.positions_in_flight as u64),
             clock: clock.clone(),
             decisions: decisions.clone(),
             stored_clock: AtomicU64::new(0),
-            state: Mutex::new(State { pacer: Pacer::new(tuning.batch_window), ..State::default() }),
+            state: Mutex::new(State {
+                pacer: Pacer::new(tuning.batch_window, Pace::OF_A_LOG),
+                carrier: Carrier::new(tuning.carried_bytes),
+                ..State::default()
+            }),
             durable_bytes: AtomicUsize::new(0),
             pending_bytes: AtomicUsize::new(0),
             pending_large_bytes: AtomicUsize::new(0),
@@ -216,7 +280,7 @@ impl Log {
             grew: Notify::new(),
             ended: SetOnce::new(),
         });
-        host.duty(log.clone().write(tuning.positions_in_flight.min(WINDOW as usize)));
+        host.duty(log.clone().write());
         log
     }
 
@@ -333,9 +397,11 @@ impl Log {
         self.state.lock().pacer.window()
     }
 
-    /// How long the oldest position has been in flight.
+    /// How long the oldest batch has waited to be stored, or else the open one for room in the window.
     pub fn lag(&self) -> Duration {
-        self.state.lock().flights.front().map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)
+        let state = self.state.lock();
+        let blocking = state.flights.back().filter(|_| !state.has_room(self.window));
+        state.exposed().next().or(blocking).map_or(Duration::ZERO, |flight| self.host.now() - flight.sent_at)
     }
 
     /// Stops writing for good. Whatever is in flight has an unknown outcome.
@@ -383,9 +449,13 @@ impl Log {
         self.pending_bytes.load(Relaxed)
     }
 
-    /// How many of the pending bytes are in the batch that has yet to be sent.
+    /// How many of the pending bytes are in the batch that has yet to be sent, or were sent when the log was already late.
     pub fn unsent_bytes(&self) -> usize {
-        self.state.lock().open.bytes
+        let (allowed, state) = (self.bucket.queueing_after(), self.state.lock());
+        let mut exposed = state.exposed();
+        let late_at = exposed.next().map(|oldest| oldest.sent_at + allowed);
+        state.open.bytes
+            + exposed.filter(|it| Some(it.sent_at) > late_at).map(|it| it.written.bytes).sum::<usize>()
     }
 
     /// How many of the pending bytes are in entries far larger than a payment's.
@@ -407,15 +477,9 @@ impl Log {
         }
     }
 
-    async fn write(self: Arc<Self>, window: usize) {
+    async fn write(self: Arc<Self>) {
         loop {
-            let due = {
-                let state = self.state.lock();
-                let is_ready = !state.ended && state.open.demand > 0 && state.flights.len() < window;
-                let is_due = state.open.bytes >= LARGE_BATCH || state.open.follows_at_once;
-                is_ready
-                    .then(|| if is_due { Instant::default() } else { state.pacer.next_send(&self.bucket) })
-            };
+            let due = self.state.lock().due(self.window, &self.bucket, self.host.now());
             match (due, self.host.now()) {
                 (None, _) => self.work.notified().await,
                 (Some(due), now) if now < due => {
@@ -432,11 +496,16 @@ impl Log {
         if state.ended {
             return;
         }
-        let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, .. } =
+        let Open { entries, prepares, decisions, bytes, demand, waiting, new_terms, follows_at_once } =
             mem::take(&mut state.open);
         let (position, stored, terms) = (state.next, state.stored(), state.terms(&self.decisions));
-        assert!(position.0 < state.durable_below().0 + WINDOW, "a successor would not seal {position:?}");
+        assert!(state.has_room(WINDOW), "a successor would not seal {position:?}");
+        let (carries, carried) = state.choose_carried(bytes, &self.bucket, now);
         (state.next, state.unstored) = (position.next(), state.unstored.with(position));
+        state.exposed = state.exposed.with(position);
+        // The first two batches to name a term must be two objects.
+        let (may_be_carried, body) =
+            (new_terms.is_empty() && !follows_at_once, Arc::<OnceLock<_>>::default());
         state.pacer.sent(now, demand);
         let has_read_lease = self.has_read_lease();
         let lease_from = has_read_lease.then(|| self.host.uptime());
@@ -459,15 +528,19 @@ impl Log {
             previous,
         });
         let written = Written { batch: batch.clone(), prepares, bytes };
-        state.flights.push_back(Flight { written, waiting, sent_at: now });
+        state.flights.push_back(Flight { written, waiting, sent_at: now, body: body.clone(), carries });
         new_terms.into_iter().for_each(|term| state.name_again(term));
         drop(state);
 
         let log = self.clone();
         self.host.duty(async move {
             let encode = move || envelope::wrap(&LogObject::Batch(batch));
-            let body = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
-            match log.bucket.create(&keys::position(log.writer, position), body).await {
+            let own = if bytes >= LARGE_BATCH { log.host.offload(encode).await } else { encode() };
+            if may_be_carried {
+                body.get_or_init(|| own.clone());
+            }
+            match log.bucket.create(&keys::position(log.writer, position), Parcel::encode(own, carried)).await
+            {
                 Created::Ours => {
                     lease_from.inspect(|&sent_at| log.read_lease.extend(sent_at));
                     log.stored_clock.fetch_max(clock.0, Relaxed);
@@ -480,19 +553,21 @@ impl Log {
     }
 
     /// The durability rule. `position` holds our batch, so it confirms every read that was waiting when it
-    /// was sent, and makes durable every entry that needs no other position.
+    /// was sent, and makes durable every entry that needs no batch but those that it holds.
     fn stored(&self, position: Position) {
         let (now, mut guard, mut ready) = (self.host.now(), self.state.lock(), Vec::new());
         let state = &mut *guard;
         assert!(state.unstored.contains(position), "{position:?} was written twice");
         let unstored = state.unstored.without(position);
         state.unstored = unstored;
-        for Flight { written, waiting, sent_at } in &mut state.flights {
+        let Flight { sent_at, carries, .. } = state.flights[(position.0 - state.durable_below().0) as usize];
+        let exposed = state.exposed.without(position).except(carries);
+        state.exposed = exposed;
+        state.pacer.stored(now - sent_at);
+        state.carrier.note_stored(position);
+        for Flight { written, waiting, .. } in &mut state.flights {
             ready.extend(waiting.reads.take_if(|_| written.batch.position <= position));
-            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(unstored).is_empty()));
-            if written.batch.position == position {
-                state.pacer.stored(now - *sent_at);
-            }
+            ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(exposed).is_empty()));
         }
         ready.iter().for_each(Fate::mark_durable);
 
@@ -520,12 +595,12 @@ mod tests {
     fn an_entry_is_never_marked_durable_before_its_base() {
         let (mut state, settled) = (State::default(), Gate::decided(Durability::Durable));
         let in_flight = state.gate_after(&settled);
-        (state.open, state.unstored) = (Open::default(), state.unstored.with(state.next));
+        (state.open, state.exposed) = (Open::default(), state.exposed.with(state.next));
         state.next = state.next.next();
 
         let _of_another_shard = state.gate_after(&settled);
         let base = state.gate_after(&in_flight);
-        state.unstored = Positions::default();
+        state.exposed = Positions::default();
         let entry = state.gate_after(&base);
         for fate in &state.open.waiting.entries {
             fate.mark_durable();

@@ -4,13 +4,13 @@
 //! gathers entries into batches, and stores each batch at the next numbered *position* with a
 //! create-if-absent write. Many positions are in flight at once, so the rule is:
 //!
-//! > **An entry is durable when its position is known to hold our own batch, and the entry that it builds
-//! > on is durable.**
+//! > **An entry is durable when a position is known to hold its batch, and the entry that it builds on is
+//! > durable.** That is its own position, or a later one that [carries](carrying) the batch too.
 //!
 //! The same rule fences a zombie, which is a node that was given up for dead and is still running. The
-//! writer stays within a fixed *window* of the first position that it does not know to be its own. Before
-//! serving anything, its successor puts a *seal* in the first free position, and in every free one within a
-//! window of that. Each position that the zombie may ever send is then taken: either by a batch that the
+//! writer stays within a fixed *window* of the first batch that it does not know to be stored. Before
+//! serving anything, its successor puts a *seal* in every free position, up to a window past the first whose
+//! batch is nowhere. Each position that the zombie may ever send is then taken: either by a batch that the
 //! successor has read, or by a seal, where the zombie's create fails and no client is told of it. No clock is
 //! involved.
 //!
@@ -25,6 +25,7 @@
 //! successor can therefore put its seal in a deleted position, where it fences nobody. It finds that
 //! out from the newer truncation point.
 
+mod carrying;
 mod compactor;
 pub(crate) mod entry;
 mod gate;
@@ -39,5 +40,5 @@ pub use entry::Entry;
 pub use gate::{Durability, Gate};
 pub use history::{Cut, Frontier, History, Rewound, Settlement, Ticket, Tip};
 pub use log::Log;
-pub(crate) use log::WINDOW;
+pub(crate) use log::{MOST_FLIGHTS, WINDOW};
 pub use truncation::{Holding, expect_snapshots, key_before_log};

@@ -7,6 +7,7 @@
 mod audits;
 pub mod backups;
 mod births;
+mod carrying;
 mod chains;
 mod collection;
 mod conversations;
@@ -132,6 +133,8 @@ pub const STORIES: &[Story] = &stories![
     losses::the_bucket_loses_one_object in losses::prepare,
     markers::every_node_restarts_among_delete_markers in markers::prepare,
     markers::the_time_is_told_among_delete_markers in watched_trio,
+    carrying::a_carried_batch_outlives_its_owner in trio,
+    carrying::a_lone_write_is_hedged_on_a_new_key in watched_trio,
     markers::signposts_point_past_the_end in trio,
     strays::strangers_leave_keys_in_every_folder in trio,
     crowding::a_busy_nodes_link_is_cut_to_a_trickle in gray::alone_with_room_for_megabytes,
@@ -165,8 +168,8 @@ pub const STORIES: &[Story] = &stories![
     verdicts::an_overload_moves_from_node_to_node in gray::nine,
     verdicts::a_server_of_the_bucket_runs_out_of_connections in verdicts::four_busy_owners,
     verdicts::an_owner_stays_stuck_after_an_outage in verdicts::five,
-    sealing::the_owner_dies_with_a_gap_in_its_log in trio,
-    sealing::a_duplicate_is_found_in_a_gap in trio,
+    sealing::the_owner_dies_with_a_gap_in_its_log in carrying::without_room,
+    sealing::a_duplicate_is_found_in_a_gap in carrying::without_room,
     sealing::a_deposed_owner_goes_on_serving in trio,
     sealing::a_deposed_owner_writes_past_a_slow_position in trio,
     sealing::writes_land_after_their_log_is_collected in trio,

@@ -1,0 +1,92 @@
+//! Which earlier batches a position carries beside its own.
+//!
+//! An entry waits for every earlier entry of its shard, so on a busy shard it would wait for the slowest of all the PUTs
+//! in flight. If each position repeats the batches that are not yet known to be stored, the quickest counts instead.
+//! That is also a hedge that needs no request of its own, and no second write to any key.
+//!
+//! A batch is carried as it was encoded, so it costs little but bytes. On a full link those would make more batches
+//! late, and so cause more of themselves. We therefore stop at the first sign of a queue.
+
+use std::time::Duration;
+
+use bucket::LONGEST_WAIT;
+use bytes::Bytes;
+use host::Instant;
+
+use super::gate::Positions;
+use crate::names::Position;
+
+/// One or two overdue positions are bad luck. This many, with none stored after them, are a queue.
+const QUEUE: usize = 3;
+
+const LONGEST_REST: Duration = Duration::from_secs(300);
+/// If the link is cut to a trickle, this much more must cross it before the log can go on.
+const MOST_IN_FLIGHT: usize = 256 << 10;
+
+/// A batch that no stored object is known to hold.
+pub(super) struct Exposed<'a> {
+    pub position: Position,
+    pub sent_at: Instant,
+    /// `None` if it must be stored by itself, or has yet to be encoded.
+    pub body: Option<&'a Bytes>,
+}
+
+#[derive(Default)]
+pub(super) struct Carrier {
+    most_bytes: usize,
+    rest: Duration,
+    rests_until: Instant,
+    /// The position after the highest that is stored.
+    stored_below: Position,
+    /// How many bytes each position in flight carries.
+    loads: Vec<(Position, usize)>,
+}
+
+impl Carrier {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { most_bytes, ..Self::default() }
+    }
+
+    /// Chooses among the `exposed` batches, oldest first, for a `position` that has `own_bytes`.
+    pub fn choose(
+        &mut self,
+        exposed: &[Exposed],
+        (position, own_bytes): (Position, usize),
+        overdue_after: Duration,
+        now: Instant,
+    ) -> (Positions, Vec<Bytes>) {
+        let mut queued = exposed.iter().filter(|batch| batch.position >= self.stored_below);
+        if queued.nth(QUEUE - 1).is_some_and(|batch| now - batch.sent_at > overdue_after) {
+            self.rest(now);
+        }
+        let (mut room, mut positions, mut bodies) =
+            (self.room(own_bytes, now), Positions::default(), Vec::new());
+        for batch in exposed {
+            if let Some(body) = batch.body.filter(|body| body.len() <= room) {
+                (room, positions) = (room - body.len(), positions.with(batch.position));
+                bodies.push(body.clone());
+            }
+        }
+        self.loads.push((position, bodies.iter().map(Bytes::len).sum()));
+        (positions, bodies)
+    }
+
+    pub fn note_stored(&mut self, position: Position) {
+        self.stored_below = self.stored_below.max(position.next());
+        self.loads.retain(|&(other, _)| other != position);
+    }
+
+    /// If the queue is back soon after a rest, we are probably its cause.
+    fn rest(&mut self, now: Instant) {
+        if now >= self.rests_until {
+            let is_back = now - self.rests_until < 2 * LONGEST_WAIT;
+            self.rest = (2 * self.rest * u32::from(is_back)).clamp(LONGEST_WAIT, LONGEST_REST);
+        }
+        self.rests_until = now + self.rest;
+    }
+
+    pub fn room(&self, own_bytes: usize, now: Instant) -> usize {
+        let spare = MOST_IN_FLIGHT - self.loads.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        if now < self.rests_until { 0 } else { self.most_bytes.saturating_sub(own_bytes).min(spare) }
+    }
+}

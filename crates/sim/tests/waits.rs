@@ -1,0 +1,33 @@
+//! What the protocol makes each kind of transaction wait, and what it pays for that, on buckets like real ones.
+
+use clap::Parser;
+use sim::{Figures, Forecast};
+
+/// Fails unless the p99 of writes and of payments are within these milliseconds.
+fn forecast(flags: &str, writes: u128, payments: u128) -> Figures {
+    let figures = Forecast::parse_from(["forecast"].into_iter().chain(flags.split(' '))).run().unwrap();
+    let [_, write, payment] = figures.waits(0.99).map(|wait| wait.as_millis());
+    assert!(write <= writes && payment <= payments, "{figures}");
+    figures
+}
+
+#[test]
+fn a_busy_database_does_not_wait_for_the_slowest_put() {
+    forecast("--rate 5000 --seconds 5", 135, 155);
+}
+
+#[test]
+fn payments_are_prompt_on_a_bucket_like_s3() {
+    forecast("--rate 5000 --seconds 5 --latency s3", 200, 230);
+}
+
+#[test]
+fn and_on_one_with_a_long_tail_that_takes_one_write_a_second_to_a_key() {
+    forecast("--rate 5000 --seconds 12 --latency long-tail --writes-per-key 1", 200, 230);
+}
+
+#[test]
+fn a_quiet_cluster_pays_for_few_requests() {
+    let figures = forecast("--rate 200 --seconds 100", 250, 250);
+    assert!(figures.dollars_an_hour() * 730.0 <= 1250.0, "{figures}");
+}

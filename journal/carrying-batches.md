@@ -1,0 +1,57 @@
+# A position carries the batches that are still in flight
+
+Kind: decision. Area: committing. Status: current.
+
+## The problem
+
+An entry is durable only when every earlier entry of its database is. A busy database has an entry in every batch, so each of its writes waited
+for the slowest of five to ten PUTs. On a curve like S3's, payments' p99 was 259 ms. The only cure for a slow PUT was a second write to its key,
+and on a bucket that answers that with 429 the p99 was 902 ms.
+
+## What we built
+
+Each position repeats, as they were encoded, the batches that no stored position is known to hold. A batch is durable when the first object that holds it lands.
+Recovery uses a carried batch only where the batch's own position has a seal. The writer's memory has each batch once, so compaction is unchanged,
+and a repeated prepare cannot lose its outcome.
+
+**The window counts from the first batch that is stored nowhere.** We had expected that it must count from the first free position, and built that first.
+It need not, if the sealer counts in the same way: a log ends 16 positions after the lowest seal whose batch no later position carries.
+`models/wal.py` holds with that rule, and catches `end-at-carried-seal`, where only the writer has changed. The log runs up to 64 positions past a slow PUT, and a successor still needs about 16 seals.
+
+## Each change by itself
+
+`cargo run -p sim -- forecast --rate 5000 --seconds 15 --latency CURVE`: three nodes on the simulated clock, one seed. The figures are the p99 of writes and payments, in ms.
+"One write" is `long-tail` with `--writes-per-key 1`. Each row adds to the one before.
+
+| | 20-80 ms | `s3` | `long-tail` | One write |
+|---|---|---|---|---|
+| Before | 144, 163 | 229, 279 | 277, 321 | 878, 1157 |
+| A refused hedge is not taken for throttling, and three stop the hedging | 143, 164 | 218, 262 | 272, 335 | 611, 728 |
+| Carrying, with the window counted from the first free position | 130, 151 | 177, 203 | 123, 156 | 651, 715 |
+| [A quicker sequencer](paying-for-the-right-puts.md) | 118, 140 | 163, 186 | | |
+| The window counted from the first batch that is stored nowhere, and wider gaps | 121, 143 | 163, 187 | 154, 193 | 574, 625 |
+| Three late PUTs mean a queue only if none was stored after them | | | 97, 123 | 400, 437 |
+| One late PUT neither narrows the window of uploads nor stops the carrying; the sequencer's final pace | 126, 146 | 169, 193 | 103, 132 | 102, 128 |
+
+The second row changes nothing in the first three columns, so they show how much runs differ. Two more seeds of the last cell gave 110, 135 and 105, 134.
+
+## What it costs
+
+| | Before | After |
+|---|---|---|
+| Uploads at 20-80 ms, segments included | 1.6 to 1.9 MB/s | 4.4 |
+| On `s3` | 1.9 | 5.8 |
+| Two nodes at 7,500 tx/s each | 7.0 | 14.0 |
+| Twenty nodes at 300 tx/s each | 2.4 | 2.9 |
+
+S3 does not charge for those bytes, and the objects are deleted within seconds. A position with what it carries is at most 60 KiB, so a node near its ceiling, whose batches are that large, carries nothing.
+A damaged batch keeps only its own databases out, as before, unless it lies after the first seal: it may have carried that batch, so the log then waits for it.
+
+## What failed
+
+- **Carrying only batches that are 25 ms old** saved a quarter of the bytes at 20-80 ms, and lost three quarters of the gain: 140, 160.
+- **Stretching the gaps behind a slow PUT,** to make 16 or 32 positions last, left "one write" at 532 to 715 ms.
+- **Stopping when the window of uploads was full and narrow.** One segment did that now and then, and five seconds without carrying took one seed of four to 798 ms.
+- **A link that is cut to 80 KB/s never recovered** (`a_busy_nodes_link_is_cut_to_a_trickle`, every seed). Each batch in flight was copied three times, because a heartbeat had overtaken it.
+  That had been true before, and batches of 12 KB had hidden it. Now an upload of over 2 KiB is copied freely only once a later one of its size was prompt, and at most 256 KiB are carried at a time.
+  That gave 18 to 22 s. The rest came from the wider gaps, which let writers in for longer, so batches that are sent while the log is late now count as unsent. The log is held up for 12 to 14 s, as it was.
