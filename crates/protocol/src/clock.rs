@@ -77,6 +77,12 @@ impl Clock {
         moment > self.now() && moment <= self.wall().plus(MOST_SKEW)
     }
 
+    /// Whether `moment` is well beyond every time that we know of.
+    pub(crate) fn is_far_ahead(&self, moment: Timestamp) -> bool {
+        let wall = Timestamp::from_micros(self.host.wall_micros());
+        moment > wall.max(self.latest()).max(self.bucket_time()).plus(MOST_SKEW)
+    }
+
     /// A time that the bucket's clock has passed. No node's clock can move it, so retention goes by this.
     pub fn bucket_time(&self) -> Timestamp {
         Timestamp(self.bucket_time.load(Relaxed))

@@ -23,6 +23,12 @@ fn ticks(moment: Timestamp) -> u64 {
     moment.micros().max(0) as u64 / TICK.as_micros() as u64
 }
 
+/// A time mark's moment, or the date of a node's mark.
+fn time_told_by(mark: &Listed) -> Option<Timestamp> {
+    let date = || keys::parse_mark(&mark.key).and(mark.modified).map(Timestamp::from_micros);
+    keys::parse_time_mark(&mark.key).or_else(date)
+}
+
 pub struct TimeMarks {
     bucket: Bucket,
     /// All but the latest of those in our last listing.
@@ -59,7 +65,11 @@ impl TimeMarks {
         loop {
             let known = Some(*self.latest.lock()).filter(|&moment| moment > Timestamp::default());
             let after = known.map(|moment| keys::time_mark(moment.minus(LOOK_BACK)));
-            let listed = self.bucket.list(keys::NODES, after.as_deref()).await;
+            let mut listed = self.bucket.list(keys::NODES, after.as_deref()).await;
+            // No checksum covers a listing, and the clock never goes back.
+            if listed.iter().filter_map(time_told_by).any(|moment| clock.is_far_ahead(moment)) {
+                listed = self.bucket.list(keys::NODES, after.as_deref()).await;
+            }
             let mut marks = Vec::from_iter(
                 listed.iter().filter_map(|it| Some((keys::parse_time_mark(&it.key)?, it.key.clone()))),
             );
@@ -79,5 +89,32 @@ impl TimeMarks {
         let (Some(&oldest), latest) = (moments.first(), *self.latest.lock()) else { return };
         self.bucket.delete(marks).await;
         signpost::advance(&self.bucket, keys::TIME, ticks(oldest), ticks(latest)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use host::Host;
+    use stores::{Latency, MemoryStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leap_in_time_is_believed_only_if_a_second_listing_shows_it() {
+        for is_real in [false, true] {
+            let host = Host::paused(|| u64::MAX / 2);
+            let (store, clock) = (MemoryStore::new(host.clone(), Latency::millis(40, 40)), Clock::new(&host));
+            let marks = TimeMarks::new(&Bucket::new(host.clone(), Arc::new(store.clone())));
+            let tomorrow = clock.now().plus(Duration::from_secs(86_400));
+            marks.store(tomorrow).await;
+            let after_one_listing = async {
+                host.sleep(Duration::from_millis(40)).await;
+                store.objects().retain(|_, _| is_real);
+            };
+            tokio::join!(biased; marks.list_nodes(&clock), after_one_listing);
+            assert_eq!(clock.latest() >= tomorrow, is_real);
+        }
     }
 }
