@@ -10,9 +10,13 @@ use crate::roles::{ask, log_in, platform};
 const REFUSED: &str = "0A000";
 
 async fn check(client: &Client, steps: &[(&str, &str)]) {
-    // Every database lists the system's own tables.
-    let is_systems = |row: &str| row.starts_with("pg_catalog") || row.starts_with("information_schema");
     for (query, expected) in steps {
+        // Every database lists the system's own tables. They count only if the query names their schema.
+        let is_systems = |row: &str| {
+            ["pg_catalog", "information_schema"]
+                .iter()
+                .any(|it| row.starts_with(it) && !query.contains(&format!("'{it}'")))
+        };
         let answer = ask(client, query).await;
         let rows = answer.split(',').filter(|row| !is_systems(row) || expected.contains(row));
         assert_eq!(Vec::from_iter(rows).join(","), *expected, "{query}");
