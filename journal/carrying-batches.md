@@ -55,3 +55,5 @@ A damaged batch keeps only its own databases out, as before, unless it lies afte
 - **A link that is cut to 80 KB/s never recovered** (`a_busy_nodes_link_is_cut_to_a_trickle`, every seed). Each batch in flight was copied three times, because a heartbeat had overtaken it.
   That had been true before, and batches of 12 KB had hidden it. Now an upload of over 2 KiB is copied freely only once a later one of its size was prompt, and at most 256 KiB are carried at a time.
   That gave 18 to 22 s. The rest came from the wider gaps, which let writers in for longer, so batches that are sent while the log is late now count as unsent. The log is held up for 12 to 14 s, as it was.
+- **Sets of positions were 64 bits,** which was enough for 16 in flight. With 64, the answer to a very late PUT could mark as stored a batch in flight that lay 64 past one that it carried.
+  That batch was then acknowledged, and lost if the node died. No storm had found it; reading the change again did. The sets now have 128 bits, and `a_carrier_is_answered_late` steers into it.

@@ -7,6 +7,7 @@ use std::sync::{
 
 use tokio::sync::SetOnce;
 
+use super::{MOST_FLIGHTS, WINDOW};
 use crate::names::Position;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,14 +19,16 @@ pub enum Durability {
     NeverSent,
 }
 
-/// A set of positions near the end of the log. They are told apart modulo 64, which is enough because a set
-/// never reaches back more than two windows.
+/// A set of positions near the end of the log. They are told apart modulo 128. The oldest that matters is one that
+/// the oldest flight carries, and so up to a window before that flight.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Positions(u64);
+pub(super) struct Positions(u128);
+
+const _: () = assert!(MOST_FLIGHTS + WINDOW < u128::BITS as u64);
 
 impl Positions {
     pub fn with(self, position: Position) -> Self {
-        Self(self.0 | 1 << (position.0 % 64))
+        Self(self.0 | 1 << (position.0 % u64::from(u128::BITS)))
     }
 
     pub fn without(self, position: Position) -> Self {

@@ -28,6 +28,27 @@ pub async fn a_carried_batch_outlives_its_owner(cluster: &Cluster) -> Step {
     join!(cluster.serves(owner, 0), replace).1
 }
 
+/// The answer comes when the log has run as far past it as it may. It says nothing of the batches that are in flight by then.
+pub async fn a_carrier_is_answered_late(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    let log = format!("/log/{}/", cluster.incarnation(owner)?);
+    let end = || {
+        let keys = cluster.bucket.keys(&log).into_iter().filter(|key| !key.contains("/probe/"));
+        keys.filter_map(|key| key.rsplit('/').next()?.parse::<usize>().ok()).max().unwrap_or(0)
+    };
+    cluster.warm_up().await;
+    let answer = cluster.traps.stall_one_key(Point::after(Verb::Create, &log));
+    cluster.reach(&answer).await?;
+    let nearly_full = end() + cluster.dice.within(58..63);
+    cluster.expect(async || end() >= nearly_full).await?;
+    let _lost = cluster.traps.stall(Point::before(Verb::Create, &log).by(owner));
+    cluster.sleep(millis(250)).await;
+    drop(answer);
+    cluster.sleep(millis(150)).await;
+    cluster.kill(owner);
+    cluster.commit(other).await
+}
+
 /// The bucket takes one write a second to each key, and no other transaction comes whose position would carry ours.
 pub async fn a_lone_write_is_hedged_on_a_new_key(cluster: &Cluster) -> Step {
     let [owner, ..] = cluster.cast()?;

@@ -134,6 +134,7 @@ pub const STORIES: &[Story] = &stories![
     markers::every_node_restarts_among_delete_markers in markers::prepare,
     markers::the_time_is_told_among_delete_markers in watched_trio,
     carrying::a_carried_batch_outlives_its_owner in trio,
+    carrying::a_carrier_is_answered_late in trio,
     carrying::a_lone_write_is_hedged_on_a_new_key in watched_trio,
     markers::signposts_point_past_the_end in trio,
     strays::strangers_leave_keys_in_every_folder in trio,
