@@ -319,19 +319,19 @@ impl Statement {
 
     /// What it takes beyond its own struct. A few words of a catalog query bring a copy of the search path.
     pub fn size_in_bytes(&self) -> usize {
-        let session = self.naming.session.as_deref();
-        let path = session.iter().flat_map(|session| &session.path).chain(&self.naming.schemas);
-        let settings = session.iter().flat_map(|session| &session.settings);
-        let databases = self.databases.iter().flat_map(|all| all.iter().map(|(name, _)| name));
-        let roles = self.roles.iter().flat_map(|all| all.iter().map(|(name, ..)| name));
-        let names =
-            path.chain(settings.flat_map(|(name, value)| [name, value])).chain(databases).chain(roles);
+        let of_session = |session: &crate::SessionNames| {
+            size_of_strings(
+                session.path.iter().chain(session.settings.iter().flat_map(|(name, value)| [name, value])),
+            ) + size_of_val(&session.oids[..])
+                + session.drew.as_ref().map_or(0, CurrentValues::size_in_bytes)
+        };
         self.template.len()
             + self.arguments.size_in_bytes()
-            + size_of_strings(names)
+            + size_of_strings(self.naming.schemas.iter())
             + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
-            + session.map_or(0, |session| size_of_val(&session.oids[..]))
-            + session.and_then(|session| session.drew.as_ref()).map_or(0, CurrentValues::size_in_bytes)
+            + self.naming.session.as_deref().map_or(0, of_session)
+            + self.databases.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, _)| name)))
+            + self.roles.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, ..)| name)))
     }
 
     /// Asks whether the database exists, and counts 1 if it does.

@@ -17,6 +17,7 @@ mod names;
 mod placement;
 mod prepare;
 mod role;
+mod shapes;
 mod subject;
 mod template;
 
@@ -178,7 +179,8 @@ impl Query {
 pub struct Scanner {
     tokens: Vec<Token>,
     walk: names::Walk,
-    template: String,
+    template: template::Draft,
+    shapes: shapes::Shapes,
 }
 
 /// Each takes some 200 bytes, however short its text.
@@ -186,6 +188,7 @@ const MAX_STATEMENTS: usize = 250_000;
 /// Asking PostgreSQL's grammar takes tens of microseconds, even of two words.
 const STEPS_TO_BLAME: usize = 2500;
 const STEPS_TO_BLAME_A_TOKEN: usize = 20;
+const BYTES_OF_A_TOKEN: usize = 3;
 /// Buffers that a huge statement grew are given back.
 const KEPT_TOKENS: usize = 256;
 
@@ -201,25 +204,46 @@ impl Scanner {
     ///
     /// Fails if the text cannot even be split, in which case none of it should run.
     pub fn scan(&mut self, text: &str, declared: usize, statements: &mut Vec<Result<Scanned>>) -> Result<()> {
-        let mut lexer = Lexer::new(text);
+        let mut rest = text;
         let outcome = loop {
-            match lexer.next_statement(&mut self.tokens) {
-                Ok(true) if statements.len() == MAX_STATEMENTS => {
+            match self.next(&mut rest, declared) {
+                Ok(Some(_)) if statements.len() == MAX_STATEMENTS => {
                     let message = format!("a query may hold at most {MAX_STATEMENTS} statements");
                     break Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message));
                 }
-                Ok(true) if let Err(refusal) = account::spend(self.tokens.len()) => break Err(refusal.into()),
-                Ok(true) => {
-                    statements.push(self.statement(text, declared).map_err(|error| self.blame(text, error)))
-                }
+                Ok(Some(statement)) => statements.push(statement),
                 finished => break finished.map(drop),
             }
         };
-        if self.tokens.capacity() > KEPT_TOKENS || self.template.capacity() > 16 * KEPT_TOKENS {
-            let sees_schemas = std::mem::take(self).walk.sees_schemas;
-            self.seeing_schemas(sees_schemas);
+        if self.tokens.capacity() > KEPT_TOKENS || self.template.text.capacity() > 16 * KEPT_TOKENS {
+            let Self { walk, shapes, .. } = std::mem::take(self);
+            self.seeing_schemas(walk.sees_schemas).shapes = shapes;
         }
         outcome
+    }
+
+    /// Takes the first statement off `rest`.
+    fn next(&mut self, rest: &mut &str, declared: usize) -> Result<Option<Result<Scanned>>> {
+        let text =
+            &rest[rest.bytes().take_while(|byte| byte.is_ascii_whitespace() || *byte == b';').count()..];
+        let setting = (self.walk.sees_schemas, declared);
+        if text.is_empty() {
+            return Ok(None);
+        } else if let Some((scanned, length)) = self.shapes.find(setting, text) {
+            account::spend(length.min(shapes::LONGEST_BYTES) / BYTES_OF_A_TOKEN)?;
+            *rest = &text[length..];
+            return Ok(Some(Ok(scanned)));
+        } else if !Lexer::new(text).next_statement(&mut self.tokens)? {
+            return Ok(None);
+        }
+        account::spend(self.tokens.len())?;
+        let span = self.tokens[0].start..self.tokens[self.tokens.len() - 1].end;
+        *rest = &text[span.end..];
+        self.template.holes.clear();
+        let scanned = self.statement(text, declared).map_err(|error| self.blame(text, error));
+        Ok(Some(
+            scanned.inspect(|scanned| self.shapes.learn(setting, text, span, &self.template.holes, scanned)),
+        ))
     }
 
     /// What the scanner cannot read of the statements that it parses itself may be valid all the same.

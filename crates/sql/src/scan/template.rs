@@ -1,5 +1,7 @@
 //! Writing a statement's template: its text without comments, literals and the database's name.
 
+use std::ops::Range;
+
 use values::{Result, Type, fail};
 
 use super::{
@@ -8,11 +10,19 @@ use super::{
     keyword::{Keyword, is_type_word},
     lexer::{Kind, Token, continues_word},
     names::{Names, Walk, is_system_table},
+    shapes::{Hole, LONGEST_BYTES, UNLIFTED_NUMBERS},
 };
 use crate::{Arguments, Effect, database::BLANK_TEMPLATES, statement::MAX_PARAMETERS};
 
 /// Literals beyond this many stay in the text, because SQLite takes 32,766 variables at most.
 const MAX_ARGUMENTS: usize = 30_000;
+
+/// A template as it is written, and the places in the text that it leaves out.
+#[derive(Default)]
+pub struct Draft {
+    pub text: String,
+    pub holes: Vec<(Hole, Range<usize>)>,
+}
 
 /// Copies the text in runs, between the places where it changes.
 struct Writer<'a> {
@@ -39,7 +49,7 @@ pub fn query(
     tokens: &[Token],
     declared: usize,
     walk: &mut Walk,
-    template: &mut String,
+    Draft { text: template, holes }: &mut Draft,
 ) -> Result<Query> {
     use Keyword::{Delete, Insert, Merge, Select, Table, Update, Values, With};
     let first = tokens[0].kind;
@@ -63,6 +73,8 @@ pub fn query(
     template.clear();
     let mut writer = Writer { text, copied_to: tokens[0].start, template };
 
+    let is_short = tokens[tokens.len() - 1].end - tokens[0].start <= LONGEST_BYTES;
+    let mut note_hole = |hole, at| holes.extend(is_short.then_some((hole, at)));
     let mut index = 0;
     while let Some(token) = tokens.get(index) {
         let before = index.checked_sub(1).map(|before| tokens[before]);
@@ -76,6 +88,10 @@ pub fn query(
                 (length, replacement) = walk.name(text, tokens, index)?;
                 if let Some(replacement) = replacement {
                     writer.skip(token.start, tokens[index + 2].start).push_str(replacement);
+                    if walk.names.qualifier.as_deref() == Some(&cursor::name(text, token)) {
+                        let quote = usize::from(token.kind == Kind::QuotedName);
+                        note_hole(Hole::Database, token.start + quote..token.end - quote);
+                    }
                 }
             }
             Kind::Open | Kind::OpenBracket => walk.open(before.map(|before| before.kind))?,
@@ -94,6 +110,10 @@ pub fn query(
                 }
                 if lift(text, token, &mut literals) {
                     arguments += 1;
+                    note_hole(
+                        if token.kind == Kind::Number { Hole::Number } else { Hole::String },
+                        token.start..token.end,
+                    );
                     let template = writer.skip(token.start, token.end);
                     template.push('$');
                     template.push_str(itoa::Buffer::new().format(arguments));
@@ -188,7 +208,7 @@ fn locks_to_read(mut cursor: Cursor) -> bool {
 /// False for a string that only the parser can read, and for the two numbers whose type a minus changes.
 fn lift(text: &str, token: &Token, literals: &mut Arguments) -> bool {
     match (token.kind, cursor::string(text, token)) {
-        (Kind::Number, _) if matches!(token.text(text), "2147483648" | "9223372036854775808") => {
+        (Kind::Number, _) if UNLIFTED_NUMBERS.contains(&token.text(text)) => {
             return false;
         }
         (Kind::Number, _) => literals.push_number(token.text(text)),
