@@ -102,14 +102,14 @@ impl<B: Backend> Session<'_, B> {
             if is_tracked && let Some(sent) = self.pending.tracked.take() {
                 self.record_usage(*sent, &answers);
             }
-            let has_grown = self.follow(&mut script, answers)?;
+            let is_resized = self.follow(&mut script, answers)?;
             link.consume(bytes);
             if !link.try_send(&mut self.replies)? {
                 self.count_replies();
                 return Ok(Left::Replies);
             }
             self.show_idle();
-            if has_grown {
+            if is_resized {
                 Box::pin(self.count_the_rest()).await?;
             }
         }
@@ -117,7 +117,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// `None` also if the role has to wait, for its turn or for its rights.
-    fn read_in_turn(&self, input: &[u8], script: &mut Script, began: host::Instant) -> Option<Plain> {
+    fn read_in_turn(&mut self, input: &[u8], script: &mut Script, began: host::Instant) -> Option<Plain> {
         let (merchant, debts) = (self.access.tenant(), &self.front.debts);
         if !self.access.is_fresh() || merchant.as_ref().is_some_and(|it| debts.is_in_debt(it, began)) {
             return None;
@@ -132,7 +132,7 @@ impl<B: Backend> Session<'_, B> {
         plain
     }
 
-    /// Returns whether the session may now hold more memory than before.
+    /// Returns whether the session may now hold more or less memory than before.
     fn follow(&mut self, script: &mut Script, answers: Vec<Answer>) -> Result<bool> {
         if answers.len() != script.gaps.len() {
             fail!(OUTCOME_UNKNOWN, "a database's owner left a statement unanswered");
@@ -149,12 +149,13 @@ impl<B: Backend> Session<'_, B> {
         if script.ends_unnamed {
             self.statements.remove("");
         }
-        let has_grown = has_drawn || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
+        let is_resized =
+            has_drawn || script.has_closed || script.parsed.iter().any(|prepared| !prepared.name.is_empty());
         script
             .parsed
             .drain(..)
             .try_for_each(|prepared| self.statements.add(&prepared.name, prepared.clone()))?;
-        Ok(has_grown)
+        Ok(is_resized)
     }
 
     /// The call that the second reading arrives at.

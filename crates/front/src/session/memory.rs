@@ -51,7 +51,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok(self.memory.counts_prepared.then(|| self.memory.tally.weigh(bytes)));
         }
         // One statement is bounded by its message, and a node that keeps next to none must not refuse it.
-        if of_platform.bytes() >= *most_bytes {
+        if of_platform.bytes() >= *most_bytes && self.launched.is_none() {
             let megabytes = most_bytes >> 20;
             let message =
                 format!("out of memory: the node's {megabytes} MiB for prepared statements are taken");

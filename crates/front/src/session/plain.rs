@@ -1,7 +1,7 @@
 //! Reading a *plain* request: one whole transaction that only reads and writes rows.
 //!
-//! It is a query, or a pipeline of unnamed portals, perhaps between BEGIN and COMMIT. Reading it changes nothing in the
-//! session, so anything else, a mistake included, is simply left to the session's usual way of reading.
+//! It is a query, or a pipeline of unnamed portals, perhaps between BEGIN and COMMIT. Reading it does nothing that
+//! may not be done twice, so anything else, a mistake included, is simply left to the session's usual way of reading.
 
 use std::sync::Arc;
 
@@ -32,6 +32,7 @@ pub struct Script {
     /// All the replies but the statements' answers.
     pub replies: Replies,
     pub gaps: Vec<Gap>,
+    pub has_closed: bool,
     /// It has a simple query, which ends the unnamed statement.
     pub ends_unnamed: bool,
     pub parsed: Vec<Arc<Prepared>>,
@@ -88,13 +89,21 @@ fn is_plain(query: &Query) -> bool {
 
 impl<B: Backend> Session<'_, B> {
     /// The first transaction of the input, if it is plain. The session must be at rest.
-    pub(super) fn read_plain(&self, input: &[u8], script: &mut Script) -> Option<Plain> {
+    pub(super) fn read_plain(&mut self, input: &[u8], script: &mut Script) -> Option<Plain> {
         script.replies.bytes.clear();
         script.gaps.clear();
         script.parsed.clear();
-        script.ends_unnamed = false;
-        let plain = Plain { statements: Vec::with_capacity(4), time: Allowance::default(), bytes: 0 };
+        (script.has_closed, script.ends_unnamed) = (false, false);
+        let mut plain = Plain { statements: Vec::with_capacity(4), time: Allowance::default(), bytes: 0 };
         let (input, now) = (&input[..input.len().min(MOST_BYTES)], self.now());
+        // Drivers make room in their caches first. That cannot fail, and a second reading finds nothing left to do.
+        while let Some(close) = Frame::first(&input[plain.bytes..]).filter(|frame| frame.tag == b'C')
+            && let Ok(Object::Statement(name)) = close.body.object()
+        {
+            self.statements.remove(name);
+            script.replies.close_complete();
+            (plain.bytes, script.has_closed) = (plain.bytes + close.size(), true);
+        }
         let mut reader = Reader {
             session: self,
             input,

@@ -38,6 +38,7 @@ struct Shared {
     images: Mutex<Images>,
     calls: Mutex<Vec<String>>,
     calls_of_duties: Mutex<usize>,
+    launches: Mutex<usize>,
     /// With how many calls are to pass first.
     fault: Mutex<Option<(usize, Fault)>>,
 }
@@ -88,6 +89,10 @@ impl Databases {
     /// Each would cost a bucket round trip. Hints are not among them.
     pub fn calls_of_duties(&self) -> usize {
         *self.0.calls_of_duties.lock()
+    }
+
+    pub fn launches(&self) -> usize {
+        *self.0.launches.lock()
     }
 
     pub fn fail_next(&self, fault: Fault) {
@@ -199,6 +204,7 @@ impl Backend for Databases {
     type Flight = (BoxFuture<'static, Outcome>, Cancel);
 
     async fn launch(&mut self, statements: Vec<Routed>, _: Option<Duration>) -> Option<Self::Flight> {
+        *self.0.launches.lock() += 1;
         let (mut this, cancel) = (self.clone(), Cancel::default());
         let own = cancel.clone();
         Some((async move { this.whole(statements, Ending::Commit, &own).await }.boxed(), cancel))

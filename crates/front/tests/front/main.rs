@@ -12,6 +12,7 @@ mod limits;
 mod locks;
 mod model;
 mod names;
+mod plain;
 mod privileges;
 mod reruns;
 mod reused_names;
