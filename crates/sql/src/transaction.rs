@@ -83,12 +83,16 @@ impl<'a> Transaction<'a> {
         self
     }
 
+    /// For a statement that will not run. Its arguments may be stand-ins, so only a value that cannot be read counts.
+    fn check_arguments(&mut self, cached: &Cached, statement: &Statement) -> Result<()> {
+        self.begin(cached, statement).err().filter(|it| it.phase() != Phase::Execute).map_or(Ok(()), Err)
+    }
+
     pub fn describe(&mut self, statement: &Statement) -> Result<Description> {
         let cached = self.plan(statement).map_err(|error| self.explain(error, statement))?;
         let plan = &cached.plan;
         check_types(plan, statement)?;
-        // Its arguments may be stand-ins, so only a value that cannot be read counts.
-        self.begin(&cached, statement).err().filter(|it| it.phase() != Phase::Execute).map_or(Ok(()), Err)?;
+        self.check_arguments(&cached, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
         let fills_heap = matches!(&plan.work, Work::Steps(_, Step::Write(write))
             if plan.copied.is_some() && self.schema.catalog.table(write.table.id).indexes.is_empty());
@@ -193,6 +197,8 @@ impl<'a> Transaction<'a> {
         let plan = &cached.plan;
         if statement.only_checks_types {
             return check_types(plan, statement).map(|()| Answer::counted(Command::Select, 0));
+        } else if plan.writes && statement.read_only {
+            self.check_arguments(&cached, statement)?;
         }
         check(plan, statement, &self.schema.catalog)?;
         self.check_locking(plan, statement)?;
