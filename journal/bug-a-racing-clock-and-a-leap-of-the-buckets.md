@@ -1,6 +1,6 @@
 # A racing clock is believed when the bucket's clock leaps
 
-Kind: bug. Area: failover. Status: open.
+Kind: bug. Area: failover. Status: fixed.
 
 **This is open.**
 
@@ -13,3 +13,7 @@ With that rule taken out, they are given up all the same, for heartbeats that se
 **What we did not build.** A node could distrust the bucket's dates for a while after a leap. But a node that has itself been frozen sees the same leap, and both rules would have to wait that long for a peer that really is sick.
 
 **The test.** `known_bug_a_racing_clock_is_believed_when_the_buckets_leaps`.
+
+**The fix,** later. [The judge](one-judge.md) compares no clocks. An answer is late only if it takes four of the observer's own round trips to the bucket, which a racing clock lengthens alike.
+And a heartbeat expires only once the dates of the watcher's own have moved by 6 s, not counting their longest step.
+The test is now `a_racing_clock_is_not_believed_when_the_buckets_leaps`.

@@ -192,7 +192,9 @@ async fn an_owner_paused_20_seconds_past_its_lease_serves_nothing_of_its_own() -
     sleep(3 * SECOND).await;
 
     conclude(rig, |history| {
-        let outage = outages(&history.transactions, LEASE_TERM / 2).into_iter().find(|it| it.database == 0);
+        let outage = outages(&history.transactions, SECOND)
+            .into_iter()
+            .find(|it| it.database == 0 && it.until > paused_at);
         let replaced_at = outage.expect("the pause should have stopped the busiest database").until;
         assert!(paused_at < replaced_at && replaced_at < woke_at);
         let waiting: Vec<_> = (history.transactions.iter())

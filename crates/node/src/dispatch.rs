@@ -1,6 +1,6 @@
 //! Hands each request and notice to the part of the incarnation that serves it.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::BoxFuture;
@@ -60,7 +60,6 @@ impl Handler for Incarnation {
             Request::Heard(term) => {
                 Box::pin(async move { plain(Ok(Reply::Heard(self.decisions.stored_below(term)))) })
             }
-            Request::Echo => Box::pin(std::future::ready(plain(Ok(Reply::Done)))),
             Request::Time => {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
@@ -109,11 +108,8 @@ impl Handler for Incarnation {
                 self.decisions.learn(txn, decision);
             }
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
-            Notice::Stalled(stall) => self.host.duty(self.watchdog.clone().judge(*stall)),
-            Notice::AlsoStalled(node) => self.watchdog.hear_of_stall(node),
-            Notice::Paused { node, lost } => self.absence.hear_of_pause(node, lost),
-            Notice::Frozen(lost) => self.peers.pauses.admit(lost),
-            Notice::Absent { node, witness } => self.absence.hear(node, witness),
+            Notice::Testimony(testimony) => self.court.hear(&testimony),
+            Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
                 self.host.duty(async move { drop(retention.newest().await) });
@@ -122,8 +118,14 @@ impl Handler for Incarnation {
     }
 
     fn load(&self) -> Load {
-        let takeover_wait = self.bucket.takeover_wait().as_millis().try_into().unwrap_or(u16::MAX);
-        Load { rate: self.placement.load(), takeover_wait }
+        let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u16::MAX);
+        Load {
+            rate: self.placement.load(),
+            takeover_wait: millis(self.bucket.takeover_wait()),
+            decision_lag: millis(self.sequencing.sequencer.lag()),
+            is_sequencer: self.sequencing.is_sequencer(),
+            holds_shards: !self.shards.is_empty(),
+        }
     }
 }
 

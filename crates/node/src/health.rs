@@ -50,7 +50,7 @@ impl Health {
     /// Fails if new work would be in vain, because we have lost our lease or our log is so far behind that
     /// no answer would be in time. A log that is merely slow serves slowly.
     pub fn check(&self) -> Result<(), Cause> {
-        if self.host.is_stopped() || !self.members.lease_is_running() {
+        if self.host.is_stopped() || !self.members.is_member() {
             Err(Cause::Fenced)
         } else if self.log.lag() > LONGEST_WAIT {
             Err(Cause::BucketSlow)

@@ -3,7 +3,10 @@
 //! This file only builds the parts and starts their background tasks. Each part owns its state and is
 //! handed the parts that it uses, so none of them knows the whole.
 
-use std::sync::{Arc, Weak};
+use std::{
+    pin::pin,
+    sync::{Arc, Weak},
+};
 
 use bucket::Bucket;
 use host::{Admission, Host, Lanes, POLL_EVERY, TICK};
@@ -13,21 +16,21 @@ use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, R
 use crate::{
     admin::views::Views,
     cluster::{
-        absence::Absence,
         cleanup::Cleanup,
-        isolation::{CUT_OFF, Isolation},
+        court::Court,
+        judge::{SILENT_FOR, subjects_of},
+        observer::Observer,
+        probation::Probation,
         recovery::Recovery,
         routes::Router,
         time::Timekeeper,
-        watchdog::Watchdog,
     },
     gateway::pacing::Pacing,
     health::Health,
     proof::Prover,
     rpc::{
         call::Caller,
-        message::Request,
-        message::{Notice, Stall},
+        message::{Notice, Request},
         peers::Peers,
         server::Server,
     },
@@ -66,8 +69,7 @@ pub struct Incarnation {
     pub health: Arc<Health>,
     pub prover: Arc<Prover>,
     pub peers: Arc<Peers>,
-    pub watchdog: Arc<Watchdog>,
-    pub absence: Arc<Absence>,
+    pub court: Arc<Court>,
     pub router: Arc<Router>,
     pub recovery: Arc<Recovery>,
     pub timekeeper: Arc<Timekeeper>,
@@ -94,30 +96,31 @@ pub struct Incarnation {
     pub views: Arc<Views>,
 }
 
-/// Why the last incarnation ended. The next one stays cordoned until that trouble is over.
-#[derive(Default)]
-struct Handicap {
-    is_cut_off: bool,
-    stall: Option<Stall>,
-}
-
 impl Incarnation {
-    async fn begin(shared: &Arc<Shared>, handicap: Handicap) -> Arc<Self> {
+    async fn begin(shared: &Arc<Shared>, probation: Option<Probation>) -> Arc<Self> {
         let (host, bucket) = (shared.host.scope(), shared.bucket.clone());
         let me = IncarnationId(host.random());
         let decisions = Decisions::new(&host, &bucket);
         let log = Log::start(&host, &bucket, &shared.clock, &decisions, me, &shared.config.tuning.protocol);
-        let cordoned = handicap.is_cut_off || handicap.stall.is_some();
-        let began = host.now();
-        let members = Members::join(&host, &bucket, &log, shared.config.location(), cordoned).await;
-        let joined_in = host.now() - began;
+        let members = {
+            let mut joining =
+                pin!(Members::join(&host, &bucket, &log, shared.config.location(), probation.is_some()));
+            match host.timeout(SILENT_FOR, &mut joining).await {
+                Some(members) => members,
+                None => {
+                    // We could only refuse our clients, and a pool keeps any connection that answers.
+                    shared.front.turn_away();
+                    joining.await
+                }
+            }
+        };
+        if probation.as_ref().is_none_or(|it| !it.is_cut_off) {
+            shared.front.reopen();
+        }
         let cx = Context { shared: shared.clone(), host, bucket, me, log, members, decisions };
         let incarnation = Arc::new_cyclic(|this| Self::assemble(&cx, this));
-        incarnation.start_tasks(cx, handicap);
+        incarnation.start_tasks(cx, probation);
         incarnation.peers.greet_peers().await;
-        if !cordoned {
-            incarnation.host.duty(incarnation.watchdog.clone().report_slow_start(joined_in));
-        }
         tracing::info!(incarnation = %me, address = shared.config.advertise, "joined the cluster");
         incarnation
     }
@@ -128,15 +131,19 @@ impl Incarnation {
         let health = Health::new(cx);
         let prover = Prover::new(cx, &health);
         let peers = Peers::new(cx, this.clone());
-        let absence = Arc::new(Absence::new(cx, &peers));
-        let watchdog = Watchdog::new(cx, &peers, &absence);
+        let court = Court::new(cx, &peers);
         let router = Router::new(cx, &peers);
         let announcer = peers.clone();
         let announce = Box::new(move |txn: TxnId, decision, stored_below| {
             announcer.tell(txn.coordinator, Notice::Decided(txn, decision, stored_below))
         });
-        let sequencing =
-            Sequencing::new(cx, &health, &peers, Sequencer::new(host, bucket, cx.me, tuning, announce));
+        let sequencing = Sequencing::new(
+            cx,
+            &health,
+            &peers,
+            &court,
+            Sequencer::new(host, bucket, cx.me, tuning, announce),
+        );
         let recovery = Recovery::new(
             cx,
             &health,
@@ -195,8 +202,7 @@ impl Incarnation {
             health,
             prover,
             peers,
-            watchdog,
-            absence,
+            court,
             router,
             recovery,
             timekeeper,
@@ -222,24 +228,56 @@ impl Incarnation {
         }
     }
 
-    fn start_tasks(self: &Arc<Self>, cx: Context, handicap: Handicap) {
+    fn start_tasks(self: &Arc<Self>, cx: Context, probation: Option<Probation>) {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
-        let shards = self.shards.clone();
-        host.duty(self.watchdog.clone().run(handicap.stall, move || !shards.is_empty()));
+        host.duty(self.court.clone().testify(Observer::new(&cx, &self.peers, &self.court.watchdog)));
+        host.duty(self.court.clone().sit());
+        host.duty(self.clone().watch_ourselves(probation));
         host.duty(self.timekeeper.clone().keep_marking());
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedShards::new(&cx, &self.recovery, &self.shards).keep_opening());
         host.duty(self.backpressure.clone().serve_writers());
-        host.duty(self.clone().tick(cx, handicap.is_cut_off));
+        host.duty(self.clone().tick());
         host.duty(self.clone().balance_memory());
         host.duty(self.pins.clone().end_unclaimed(self.peers.clone()));
         host.duty(self.placement.clone().balance());
         host.duty(self.placement.clone().flee_slow_log());
         host.duty(self.admission.clone().serve_queues(host.clone()));
+    }
+
+    fn context(&self) -> Context {
+        Context {
+            shared: self.shared.clone(),
+            host: self.host.clone(),
+            bucket: self.bucket.clone(),
+            me: self.me,
+            log: self.log.clone(),
+            members: self.members.clone(),
+            decisions: self.decisions.clone(),
+        }
+    }
+
+    async fn watch_ourselves(self: Arc<Self>, probation: Option<Probation>) {
+        if let Some(probation) = probation {
+            // A cordoned node claims shards when no other can, and must be replaced again once one could.
+            let watch_if_needed = async {
+                while self.shards.is_empty() {
+                    self.host.sleep(TICK).await;
+                }
+                self.court.watchdog.watch().await
+            };
+            let cx = self.context();
+            tokio::select! {
+                biased;
+                () = probation.serve(&cx, &self.peers, &self.court) => {}
+                () = watch_if_needed => {}
+            }
+        }
+        self.court.watchdog.watch().await
     }
 
     /// Passes each change of membership on to the parts that act on it.
@@ -258,22 +296,19 @@ impl Incarnation {
     }
 
     /// The one periodic check. It finds the peers that have gone quiet, and releases what we keep for them.
-    async fn tick(self: Arc<Self>, cx: Context, is_cut_off: bool) {
-        let mut isolation = Isolation::new(&cx, &self.peers, &self.absence, is_cut_off);
+    async fn tick(self: Arc<Self>) {
         for round in 1.. {
             let due = self.host.now() + TICK;
             self.host.sleep_until(due).await;
             let now = self.host.now();
-            self.peers.check_links(round, now, now - due);
-            self.absence.count(now, now - due);
+            let observed = Vec::from_iter(subjects_of(&self.members.roster(), self.me));
+            self.peers.check_links(round, now, now - due, &observed);
             self.participant.holds.lapse(now, &self.peers);
             self.turns.lapse(now);
             self.bucket.note_peers_wait(self.peers.takeover_wait(now));
             self.pacing.review(&self.members.roster(), &self.bucket, now);
             // These are in no hurry, and take longer.
             if round % 5 == 0 {
-                isolation.check(now);
-                self.absence.tell();
                 self.past.lapse(now);
             }
             if round % 10 == 0 {
@@ -325,7 +360,7 @@ pub struct Incarnations {
 
 impl Incarnations {
     pub async fn start(shared: &Arc<Shared>) -> Arc<Self> {
-        let current = RwLock::new(Incarnation::begin(shared, Handicap::default()).await);
+        let current = RwLock::new(Incarnation::begin(shared, None).await);
         let incarnations = Arc::new(Self { shared: shared.clone(), current });
         shared.host.duty(incarnations.clone().reincarnate());
         incarnations
@@ -342,21 +377,19 @@ impl Incarnations {
     /// A fenced node starts again under a new id without exiting, so that a brief fault costs neither its
     /// caches nor its clients' connections.
     async fn reincarnate(self: Arc<Self>) {
+        let mut probation = None;
         loop {
             let old = self.current();
             let cause = old.log.ended().await;
             tracing::warn!(incarnation = %old.me, cause, "fenced; starting a new incarnation");
             self.shared.metrics.fences.get_or_create(&[("cause", cause)]).inc();
+            self.shared.metrics.all_fences.inc();
+            probation = Probation::after(&old.context(), &old.peers, &old.court, cause, probation.as_ref());
             old.stop();
-            // A node that is cut off could only refuse its clients, and a pool keeps any connection that answers.
-            let is_cut_off = cause == CUT_OFF;
-            if is_cut_off {
-                self.shared.front.turn_away()
-            } else {
-                self.shared.front.reopen()
+            if probation.as_ref().is_some_and(|it| it.is_cut_off) {
+                self.shared.front.turn_away();
             }
-            let handicap = Handicap { is_cut_off, stall: old.watchdog.stall().filter(|_| !is_cut_off) };
-            let (next, ()) = tokio::join!(biased; Incarnation::begin(&self.shared, handicap), old.members.announce_gone(old.me));
+            let (next, ()) = tokio::join!(biased; Incarnation::begin(&self.shared, probation.clone()), old.members.announce_gone(old.me));
             *self.current.write() = next;
         }
     }

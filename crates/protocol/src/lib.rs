@@ -38,8 +38,8 @@ mod wal;
 pub use audit::Audit;
 pub use clock::Clock;
 pub use commit::{
-    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, NoAnswer, Outcome, Proposal, Resolver,
-    Sequencer, Sequencers, dependency,
+    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
+    Sequencers, dependency,
 };
 pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{

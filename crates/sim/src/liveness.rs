@@ -35,6 +35,7 @@ pub enum Harm {
 #[derive(Default)]
 pub struct Harms {
     current: Mutex<Vec<Harm>>,
+    ever: Mutex<Vec<Harm>>,
     /// A new fault may strike the successor in mid-takeover, so every wait is counted again from it.
     last_began_at: Mutex<Instant>,
     relapsed_at: Mutex<Instant>,
@@ -55,8 +56,18 @@ impl Cluster {
     /// Tells the liveness check of a fault. Doing the harm is up to the caller.
     pub fn harm(&self, harm: Harm) -> Harming<'_> {
         self.harms.current.lock().push(harm);
+        self.harms.ever.lock().push(harm);
         *self.harms.last_began_at.lock() = self.world.now();
         Harming(&self.harms, harm)
+    }
+
+    /// How many of the running nodes have been replaced, though no fault was aimed at them.
+    pub(crate) fn wrongly_replaced(&self) -> usize {
+        let ever = self.harms.ever.lock();
+        let was_spared = |node| !ever.contains(&Harm::Node(node)) && !ever.contains(&Harm::Links(node));
+        self.machines()
+            .filter(|&node| was_spared(node) && self.status(node).is_some_and(|it| it.fences > 0))
+            .count()
     }
 
     /// A sick node that was killed is back, as sick as before. That is two faults, so a wait may have 30 s from the kill.

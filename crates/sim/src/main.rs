@@ -52,6 +52,8 @@ struct Totals {
     runs: u64,
     failed: Vec<u64>,
     astray: u64,
+    /// A seed for each healthy node that was replaced.
+    wrongly_replaced: Vec<u64>,
     simulated: Duration,
     committed: usize,
     refused: usize,
@@ -66,6 +68,7 @@ impl Totals {
     fn add(&mut self, report: Report) {
         self.runs += 1;
         self.astray += u64::from(report.went_astray);
+        self.wrongly_replaced.extend(std::iter::repeat_n(report.seed, report.wrongly_replaced));
         self.simulated += report.simulated;
         report.census.iter().for_each(|(&kind, count)| *self.census.entry(kind).or_default() += count);
         match report.result {
@@ -88,6 +91,7 @@ impl fmt::Display for Totals {
             runs,
             failed,
             astray,
+            wrongly_replaced,
             simulated,
             committed,
             refused,
@@ -103,6 +107,10 @@ impl fmt::Display for Totals {
             .collect();
         writeln!(f, "Bucket requests: {}", requests.join(", "))?;
         writeln!(f, "Transactions: {committed} committed, {refused} refused, {unknown} unknown")?;
+        if !wrongly_replaced.is_empty() {
+            let first = &wrongly_replaced[..wrongly_replaced.len().min(20)];
+            writeln!(f, "Healthy nodes replaced: {}, first in {first:?}", wrongly_replaced.len())?;
+        }
         if past_reads + copies + out_of_range > 0 {
             writeln!(
                 f,

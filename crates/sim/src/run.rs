@@ -43,6 +43,8 @@ pub struct Report {
     pub result: Result<Findings, Failure>,
     /// The run was judged, but did not reach the race that its story is for.
     pub went_astray: bool,
+    /// In a storm, how many nodes lost their lease though no fault was aimed at them.
+    pub wrongly_replaced: usize,
     pub trace: u64,
     pub simulated: Duration,
     pub census: Census,
@@ -83,22 +85,29 @@ impl Story {
             executor.make_work_free();
         }
         let (cluster, earlier_panics) = (Cluster::new(&executor, setup), account::all_panics());
-        let mut went_astray = false;
-        let result =
-            match (executor.block_on(self.unfold(&cluster, &mut went_astray)), executor.first_panic()) {
-                (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
-                (_, Some(message)) => Err(Failure::Panic(message)),
-                _ if account::all_panics() > earlier_panics && cluster.setup.node.planted_bug.is_none() => {
-                    Err(Failure::Panic("in a statement".into()))
-                }
-                (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
-            };
+        let (mut went_astray, mut wrongly_replaced) = (false, 0);
+        let result = match (
+            executor.block_on(self.unfold(&cluster, &mut went_astray, &mut wrongly_replaced)),
+            executor.first_panic(),
+        ) {
+            (Some(Err(violation @ Failure::Violation(_))), _) => Err(violation),
+            (_, Some(message)) => Err(Failure::Panic(message)),
+            _ if account::all_panics() > earlier_panics && cluster.setup.node.planted_bug.is_none() => {
+                Err(Failure::Panic("in a statement".into()))
+            }
+            (result, None) => result.unwrap_or_else(|| Err(Failure::Stuck("the run never ends".into()))),
+        };
         let (trace, simulated, census) = (executor.trace(), executor.now(), cluster.bucket.census());
         executor.clear();
-        Report { seed, result, went_astray, trace, simulated, census }
+        Report { seed, result, went_astray, wrongly_replaced, trace, simulated, census }
     }
 
-    async fn unfold(&self, cluster: &Cluster, went_astray: &mut bool) -> Result<Findings, Failure> {
+    async fn unfold(
+        &self,
+        cluster: &Cluster,
+        went_astray: &mut bool,
+        wrongly_replaced: &mut usize,
+    ) -> Result<Findings, Failure> {
         tracing::info!(setup = ?cluster.setup);
         let start = async |node| {
             if !cluster.setup.stagger.is_zero() {
@@ -119,6 +128,9 @@ impl Story {
 
         let faults_ended = cluster.workload.now();
         let recovered = calm(cluster).await;
+        if self.name.contains("storm") {
+            *wrongly_replaced = cluster.wrongly_replaced();
+        }
         // Most storms are over before a client could wait too long, so some end with a fault that lasts.
         if self.name.contains("storm") && recovered.is_ok() && cluster.dice.chance(0.03) {
             outlast_a_fault(cluster).await?;

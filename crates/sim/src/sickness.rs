@@ -82,6 +82,8 @@ impl Sickness {
             }
             Self::HealedSplit => {
                 let (_harm, split) = (cluster.harm(Harm::Links(node)), cluster.harm(Harm::Everyone));
+                // None that gives way meanwhile is wrongly replaced.
+                cluster.machines().for_each(|node| drop(cluster.harm(Harm::Links(node))));
                 let splits_for = dice.up_to(lasts / 2);
                 cluster.machines().for_each(|node| cluster.set_isolated(node, true));
                 cluster.sleep(splits_for).await;

@@ -1,4 +1,4 @@
-//! Open bugs in how nodes keep and compare time. Each test is expected to fail.
+//! How nodes keep and compare time. Each `known_bug_` test is expected to fail.
 
 use std::time::Duration;
 
@@ -36,8 +36,7 @@ fn known_bug_time_marks_pile_up_while_nothing_can_be_deleted() {
 
 /// The bucket's clock stands still and then catches up, which seems to bear the racing clock out.
 #[test]
-#[should_panic(expected = "a healthy node was replaced")]
-fn known_bug_a_racing_clock_is_believed_when_the_buckets_leaps() {
+fn a_racing_clock_is_not_believed_when_the_buckets_leaps() {
     holds("a_racing_clock_takes_no_slow_link_for_a_freeze", |cluster| {
         Box::pin(async move {
             cluster.bucket.stop_clock();

@@ -1,7 +1,7 @@
 //! Open bugs in which clients wait for longer than promise 5 allows, most of them on a host that is short of processors.
 //! Each `known_bug_` test is expected to fail.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use lab::bucket::Capacity;
@@ -117,10 +117,9 @@ fn known_bug_a_stall_follows_a_pause_of_the_sequencer_on_a_busy_host() {
     });
 }
 
-/// The owner gives the bucket 4.25 s from its last answer, however long the write had waited before that.
+/// The owner would give the bucket 4.25 s from its last answer, but is replaced before that.
 #[test]
-#[should_panic(expected = "an answer took over 5s")]
-fn known_bug_a_stall_before_a_cut_from_the_bucket_adds_to_the_wait_for_an_answer() {
+fn a_stall_before_a_cut_from_the_bucket_does_not_make_an_answer_late() {
     holds(prepare, 10, |cluster| {
         Box::pin(async move {
             let owner = cluster.owner(0).ok_or(Halt::Astray)?;
@@ -244,29 +243,27 @@ fn known_bug_a_stall_follows_a_squeeze_if_an_upload_fails_and_is_then_lost() {
     });
 }
 
-fn replay(story: &str, seed: u64) {
-    Story::named(story).unwrap().run(seed).result.unwrap_or_else(|failure| panic!("{failure}"));
+fn replay(story: &str, seeds: Range<u64>) {
+    for seed in seeds {
+        Story::named(story)
+            .unwrap()
+            .run(seed)
+            .result
+            .unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
 }
 
-/// The slow nodes choose each other as sequencers, and a prompt one seals each term. Few seeds show it.
+/// The slow nodes once chose each other as sequencers, and a prompt one sealed each term.
 #[test]
-#[should_panic(expected = "INSERT INTO d1.pulse VALUES (1); waited 30")]
-fn known_bug_a_stall_among_slow_sequencers() {
-    replay("most_nodes_buckets_are_slow", 187);
+fn no_stall_among_slow_sequencers() {
+    replay("most_nodes_buckets_are_slow", 180..200);
 }
 
-/// A node's creates go on failing after an outage of the whole bucket, and it is not replaced in time.
+/// A node's creates go on failing after an outage of the whole bucket.
 #[test]
-#[should_panic(expected = "INSERT INTO d0.pulse VALUES (1); waited 20")]
-fn known_bug_a_stall_outlasts_an_outage() {
-    replay("storm_of_sick_nodes", 6111);
-}
-
-/// One of two nodes vanishes, and its last heartbeat lands seven seconds later.
-#[test]
-#[should_panic(expected = "LongOutage (promise 5): d0 did not serve")]
-fn known_bug_a_stall_follows_a_late_heartbeat() {
-    replay("storm", 2003091);
+fn no_stall_outlasts_an_outage() {
+    replay("storm_of_sick_nodes", 6111..6112);
+    replay("an_owner_stays_stuck_after_an_outage", 180..200);
 }
 
 fn seven_nodes(setup: &mut Setup) {

@@ -96,9 +96,11 @@ async fn status_and_the_views_agree_on_who_owns_what_and_only_the_administrator_
     assert_eq!(code(&mut platform, "SELECT * FROM pg_cluster.nodes").await, "42501");
 
     cluster.node(2).pause().await;
-    let silent = rows(&mut admin, "SELECT node FROM pg_cluster.nodes WHERE trouble IS NOT NULL").await?;
+    // Both at once, since it is replaced within seconds.
+    let troubled = rows(&mut admin, "SELECT node FROM pg_cluster.nodes WHERE trouble IS NOT NULL");
+    let (silent, status) = tokio::try_join!(troubled, printed(&cluster, &["status"]))?;
     assert_eq!(silent, format!("[[\"{}\"]]", cluster.node(2).peer));
-    assert!(printed(&cluster, &["status"]).await?.contains("does not answer"));
+    assert!(status.contains("does not answer"));
     Ok(())
 }
 
@@ -143,7 +145,7 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     cluster.set_faults(Some(1), silence).await?;
     eventually("it is not ready", async || Ok(get(http[1], "/ready").await?.0 == 503)).await?;
     assert_eq!((get(http[1], "/health").await?.0, get(http[0], "/ready").await?.0), (200, 200));
-    assert!(metric(http[1], "log_lag_seconds").await? >= 2.0);
+    eventually("its log lags", async || Ok(metric(http[1], "log_lag_seconds").await? >= 2.0)).await?;
     let orphans = "takeovers_total{cause=\"its owner is gone\"}";
     // Takeovers are counted and logged once a second, and the first such count may hold only one.
     eventually("the other has them all", async || Ok(metric(http[0], "takeovers_total").await? >= 24.0))
@@ -154,7 +156,7 @@ async fn a_node_cut_from_the_bucket_shows_in_readiness_doubts_metrics_and_logs()
     eventually("it is ready again", async || Ok(get(http[1], "/ready").await?.0 == 200)).await?;
     let (fence, gone) = (&events(cluster, 1, "fenced")?[0], &events(cluster, 0, "a node is gone")?[0]);
     assert!(
-        fence["cause"].is_string() && gone["cause"] == "its work has stalled, and ours has not",
+        fence["cause"].is_string() && gone["cause"] == "it does not reach the bucket, and its observers do",
         "{fence} {gone}"
     );
     let mut takeovers = events(cluster, 0, "took databases over")?;

@@ -31,6 +31,8 @@ pub struct Episode {
     pub span: Range<Duration>,
     /// The node that owned each database at the start, if any did. `None` if `status` failed.
     pub owners: Option<Vec<Option<usize>>>,
+    /// The nodes that were replaced, though every fault was aimed at others.
+    pub wrongly_replaced: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -57,6 +59,8 @@ pub struct Timing {
 impl Episode {
     pub async fn run(rig: &Rig, faults: &[Fault], random: &mut StdRng) -> anyhow::Result<Self> {
         sleep(CALM).await;
+        let lives = async || rig.cluster.manifest().incarnations().await.unwrap_or_default();
+        let before = lives().await;
         // Only the timing needs them, and giving up here would waste the whole history.
         let mut owners =
             rig.owners().await.inspect_err(|error| eprintln!("this episode is not timed: {error:#}")).ok();
@@ -91,7 +95,10 @@ impl Episode {
         }
         rig.revive_all(Cache::Kept).await?;
         rig.await_service().await;
-        Ok(Self { blows, span: from..rig.workload.now(), owners })
+        let (span, mut after) = (from..rig.workload.now(), lives().await);
+        let was_spared = |node| blows.iter().all(|blow| blow.victim.is_some_and(|victim| victim != node));
+        after.retain(|&node, life| was_spared(node) && before.get(&node).is_some_and(|first| first != life));
+        Ok(Self { blows, span, owners, wrongly_replaced: after.into_keys().collect() })
     }
 
     /// `None` unless there was one fault, of a kind that has bars.

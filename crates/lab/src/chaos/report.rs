@@ -125,6 +125,10 @@ impl fmt::Display for Report {
             }
             writeln!(f)?;
         }
+        if !self.episodes.is_empty() {
+            let count: usize = self.episodes.iter().map(|(episode, _)| episode.wrongly_replaced.len()).sum();
+            writeln!(f, "Healthy nodes replaced: {count}")?;
+        }
         for Spell { span: Range { start, end }, databases, longest } in &self.spells {
             let count = databases.len();
             writeln!(

@@ -55,6 +55,16 @@ impl Manifest {
         Ok(owners)
     }
 
+    /// The incarnation of each node that answers.
+    pub async fn incarnations(&self) -> anyhow::Result<BTreeMap<usize, String>> {
+        Ok(self
+            .statuses()
+            .await?
+            .into_iter()
+            .map(|(index, it)| (index, it["incarnation"].to_string()))
+            .collect())
+    }
+
     /// Which of these nodes writes the highest term that any of them has heard of.
     pub async fn sequencer(&self) -> anyhow::Result<usize> {
         let statuses = self.statuses().await?;

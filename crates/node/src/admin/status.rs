@@ -49,6 +49,7 @@ impl Incarnation {
             address: self.shared.config.advertise.clone(),
             trouble: self.trouble(),
             uptime_seconds: (now - self.shared.started_at).as_secs(),
+            fences: self.shared.metrics.all_fences.get(),
             live_nodes: self.members.roster().live.len(),
             transactions_per_second: self.placement.load(),
             log_lag_ms: self.log.lag().as_millis() as u64,

@@ -3,10 +3,11 @@
 //! Every choice made here is only a guess about who should act. A wrong guess costs a redirect or repeated
 //! work, because the bucket decides who owns a shard.
 
-pub mod absence;
 pub mod cleanup;
-mod freezes;
-pub mod isolation;
+pub mod court;
+pub mod judge;
+pub mod observer;
+pub mod probation;
 pub mod recovery;
 pub mod routes;
 pub mod time;

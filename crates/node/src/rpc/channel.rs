@@ -50,9 +50,9 @@ pub struct Card {
 pub enum Frame {
     /// From the caller, naming whom it expects. Sent again when its card changes.
     Hello(Card, IncarnationId),
-    /// From the callee, first and in answer to each ping. It says how busy it is, whether it has a
-    /// connection of its own to the caller, and what its monotonic clock reads.
-    Here(IncarnationId, Load, bool, Duration),
+    /// From the callee, first and in answer to each ping. It says how busy it is, and whether it has a
+    /// connection of its own to the caller.
+    Here(IncarnationId, Load, bool),
     Ping,
     /// With the time that the caller has left for it.
     Call(u64, Request, Option<Duration>),

@@ -74,8 +74,6 @@ struct State {
     /// See [`Peers::is_rejoining`].
     rejoining_until: Instant,
     load: Load,
-    /// What its monotonic clock read when it last answered a ping or greeted us.
-    clock: Option<Instant>,
     /// How many connections there have been.
     connections: u64,
     /// Since when its port has refused, with nothing to show whether it is dead.
@@ -111,7 +109,6 @@ impl Link {
             patience: LEAST_PATIENCE,
             rejoining_until: Instant::default(),
             load: Load::default(),
-            clock: None,
             connections: 0,
             doubted_since: None,
         };
@@ -120,6 +117,16 @@ impl Link {
 
     pub fn silent_for(&self, now: Instant) -> Duration {
         self.state.lock().silent_for(now)
+    }
+
+    /// How long our ping has gone unanswered, whatever else has arrived meanwhile.
+    pub fn ping_wait(&self, now: Instant) -> Duration {
+        let state = self.state.lock();
+        state.pinged_at.map_or(state.silent_for(now), |at| now - at)
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.state.lock().connections > 0
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
@@ -145,10 +152,6 @@ impl Link {
 
     pub fn load(&self) -> Load {
         self.state.lock().load
-    }
-
-    pub fn clock(&self) -> Option<Instant> {
-        self.state.lock().clock
     }
 
     pub fn is_connected(&self) -> bool {
@@ -359,8 +362,8 @@ impl Link {
         let _closing = Closing { link: self, peers, for_good: false };
         let listen = async {
             let greeting = peers.host.timeout(HANG_UP_AFTER, inbox.next(|| {})).await;
-            let clock = match greeting.ok_or(io::ErrorKind::TimedOut)?? {
-                Frame::Here(node, .., clock) if node == peer => clock,
+            let load = match greeting.ok_or(io::ErrorKind::TimedOut)?? {
+                Frame::Here(node, load, _) if node == peer => load,
                 Frame::Here(..) => return Ok(()),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             };
@@ -371,7 +374,7 @@ impl Link {
                 let mut state = self.state.lock();
                 state.connection = Some(Connection { outbox: outbox.clone(), calls: Map::default(), path });
                 (state.pinged_at, state.awaited_since) = (None, None);
-                (state.clock, state.doubted_since) = (Some(Instant(clock)), None);
+                (state.load, state.doubted_since) = (load, None);
                 state.connections += 1;
             }
             self.connected.notify_waiters();
@@ -385,8 +388,8 @@ impl Link {
                             self.respond(large.heading.call, Returned::InPieces(Box::new(large)))?;
                         }
                     }
-                    Frame::Here(_, load, reaches_us, clock) => {
-                        self.ping_answered(peers.host.now(), load, reaches_us, Instant(clock))
+                    Frame::Here(_, load, reaches_us) => {
+                        self.ping_answered(peers.host.now(), load, reaches_us)
                     }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -406,13 +409,13 @@ impl Link {
     }
 
     /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
-    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool, clock: Instant) {
+    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool) {
         let state = &mut *self.state.lock();
         let Some(pinged_at) = state.pinged_at.take() else { return };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
         let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
-        (state.awaited_since, state.load, state.clock) = (None, load, Some(clock));
+        (state.awaited_since, state.load) = (None, load);
         // A peer that cannot dial us cannot use our shards, so this link is no better than one that is too slow.
         if !reaches_us {
             state.round_trip = HANG_UP_AFTER;

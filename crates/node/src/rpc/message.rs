@@ -17,6 +17,7 @@ use super::{
     plan::{Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
+    testimony::{Symptom, Testimony},
 };
 use crate::proof::{Counts, Proven};
 
@@ -225,8 +226,6 @@ pub enum Request {
         shards: usize,
     },
     Sessions(front::Inquiry),
-    /// Show that we reach each other.
-    Echo,
     /// Bring your clock up to date. The reply carries it, as every frame does.
     Time,
     /// Name a moment that holds every commit so far, and fix which names had a history then.
@@ -271,53 +270,13 @@ pub enum Notice {
     /// With the position after the last that its term is known to have stored.
     Decided(TxnId, Decision, Position),
     Propose(Proposal),
-    Stalled(Box<Stall>),
-    /// This node is reporting a stall of its requests to the bucket, to other judges.
-    AlsoStalled(IncarnationId),
-    /// This node has just been paused for long. It has lately `lost` this much more time than it has run.
-    Paused {
-        node: IncarnationId,
-        lost: Duration,
-    },
-    /// The node has hardly answered the witness for a long time.
-    Absent {
-        node: IncarnationId,
-        witness: IncarnationId,
-    },
+    Testimony(Arc<Testimony>),
+    /// The judge has given this node up.
+    Replaced(IncarnationId, Symptom),
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
-    /// The receiver has lately lost this much time, though its own clock does not show it.
-    Frozen(Duration),
     /// Answers a renewal of precedence, while a statement of that transaction is running at length.
     AtWork(Token),
-}
-
-/// A node's report that `trial` has been taking `delay` for a while.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Stall {
-    pub node: IncarnationId,
-    pub trial: Trial,
-    pub delay: Duration,
-}
-
-/// Something that any node can time for itself, to compare with a peer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Trial {
-    Bucket(bucket::Likeness),
-    /// A round trip to most of its peers.
-    Links,
-    /// Running without pauses. Peers [hear of those](Notice::Paused) in another way.
-    Running,
-}
-
-impl std::fmt::Display for Trial {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str(match self {
-            Self::Bucket(request) => &request.key,
-            Self::Links => "peer links",
-            Self::Running => "running",
-        })
-    }
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.
@@ -387,8 +346,7 @@ pub enum Reply {
     /// A hint, which no client is told.
     Revision(u128),
     Sessions(front::Report),
-    /// With the sequencer's lag.
-    Term(Term, Duration),
+    Term(Term),
     /// The term that the request names, or would be given, can commit nothing more.
     Sealed(Term),
     Report(DecisionReport),
@@ -436,4 +394,14 @@ pub struct Load {
     pub rate: u32,
     /// The milliseconds for which its takeovers are queueing for the bucket.
     pub takeover_wait: u16,
+    /// The milliseconds that it would take, at least, to store a decision.
+    pub decision_lag: u16,
+    pub holds_shards: bool,
+    pub is_sequencer: bool,
+}
+
+impl Load {
+    pub fn lag(self) -> Duration {
+        Duration::from_millis(self.decision_lag.into())
+    }
 }

@@ -20,8 +20,7 @@ use super::{
     channel::{Card, Frame},
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
-    message::{Notice, Reply, Request, Response},
-    pauses::Pauses,
+    message::{Load, Notice, Reply, Request, Response},
     witness::CALLS_WITHIN,
 };
 use crate::shared::{Context, Shared};
@@ -41,7 +40,6 @@ pub struct Peers {
     pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
     /// The connections that peers have made to us.
     callers: Mutex<Vec<Weak<Incoming>>>,
-    pub pauses: Pauses,
 }
 
 impl Peers {
@@ -56,7 +54,6 @@ impl Peers {
             handler,
             links: RwLock::default(),
             callers: Mutex::default(),
-            pauses: Pauses::default(),
         })
     }
 
@@ -142,14 +139,23 @@ impl Peers {
         self.links.read().get(&node).map_or(Duration::ZERO, |link| link.silent_for(now))
     }
 
-    /// What a peer's monotonic clock read, when it last said.
-    pub fn clock_of(&self, node: IncarnationId) -> Option<Instant> {
-        self.links.read().get(&node)?.clock()
+    pub fn ping_wait(&self, node: IncarnationId, now: Instant) -> Duration {
+        self.links.read().get(&node).map_or(Duration::ZERO, |link| link.ping_wait(now))
+    }
+
+    /// Whether we have ever reached a peer.
+    pub fn has_answered(&self, node: IncarnationId) -> bool {
+        self.links.read().get(&node).is_some_and(|link| link.has_answered())
+    }
+
+    /// What a peer last said of itself.
+    pub fn last_load(&self, node: IncarnationId) -> Load {
+        self.links.read().get(&node).map(|link| link.load()).unwrap_or_default()
     }
 
     /// A peer's transactions per second, when it last said.
     pub fn load(&self, node: IncarnationId) -> u32 {
-        self.links.read().get(&node).map_or(0, |link| link.load().rate)
+        self.last_load(node).rate
     }
 
     /// For how long our peers' takeovers are queueing for the bucket, on average.
@@ -196,26 +202,16 @@ impl Peers {
 
     /// Our patience with most of the cluster, which a few slow peers cannot lengthen.
     pub fn usual_patience(&self) -> Duration {
-        self.median(Link::patience, |_| true).max(LEAST_PATIENCE)
+        // We count as one of the nodes.
+        let mut times =
+            Vec::from_iter(self.links.read().values().map(|link| link.patience()).chain([Duration::ZERO]));
+        let middle = times.len() / 2;
+        LEAST_PATIENCE.max(*times.select_nth_unstable(middle).1)
     }
 
     /// What a peer's last ping took. It is [`HANG_UP_AFTER`] until one has been answered.
     pub fn round_trip(&self, node: IncarnationId) -> Duration {
         self.links.read().get(&node).map_or(HANG_UP_AFTER, |link| link.round_trip())
-    }
-
-    /// The round trip to most of the peers that `count`.
-    pub fn usual_round_trip(&self, count: impl Fn(IncarnationId) -> bool) -> Duration {
-        self.median(Link::round_trip, count)
-    }
-
-    /// We count as one of the nodes, and take no time.
-    fn median(&self, measure: fn(&Link) -> Duration, count: impl Fn(IncarnationId) -> bool) -> Duration {
-        let times = Vec::from_iter(self.links.read().iter().map(|(&peer, link)| (peer, measure(link))));
-        let mut times = Vec::from_iter(times.into_iter().filter(|it| count(it.0)).map(|it| it.1));
-        times.push(Duration::ZERO);
-        let middle = times.len() / 2;
-        *times.select_nth_unstable(middle).1
     }
 
     /// The calls of a new connection, which are checked for as long as the result is kept.
@@ -329,21 +325,29 @@ impl Peers {
     }
 
     /// The one liveness check, of our links to peers and of theirs to us. It also enforces their calls' deadlines.
-    /// `lost_time` is how late this tick is.
-    pub fn check_links(&self, round: usize, now: Instant, lost_time: Duration) {
-        self.pauses.count(lost_time);
+    /// `lost_time` is how late this tick is. The `observed` are pinged even when we have no calls for them.
+    pub fn check_links(&self, round: usize, now: Instant, lost_time: Duration, observed: &[IncarnationId]) {
         self.callers.lock().retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
 
         let (roster, links) = (self.members.roster(), self.links.read());
         // If one peer is out of reach, we need to know whether the trouble is ours.
         let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
         let is_worried = !silent.is_empty() || links.values().any(|link| link.round_trip() >= HANG_UP_AFTER);
+        let is_one_overdue = observed
+            .iter()
+            .filter_map(|it| links.get(it))
+            .any(|it| (POLL_EVERY..HANG_UP_AFTER).contains(&it.silent_for(now)));
         for (index, (peer, link)) in links.iter().enumerate() {
             // One that has been given up may still answer pings, and never its calls.
             if !roster.live.contains_key(peer) {
                 link.hang_up();
             }
             let ping = match round % TICKS_PER_PING {
+                turn if observed.contains(peer)
+                    && (turn == 0 || is_one_overdue || link.load().is_sequencer) =>
+                {
+                    Ping::Always
+                }
                 0 if is_worried || round / TICKS_PER_PING % links.len() == index => Ping::Always,
                 0 => Ping::IfAwaited,
                 _ => Ping::IfQuiet,

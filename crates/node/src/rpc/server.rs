@@ -65,9 +65,7 @@ impl Server {
     async fn answer(self: &Arc<Self>, stream: Box<dyn Stream>) -> io::Result<()> {
         let ((mut reader, mut writer), outbox) =
             (tokio::io::split(stream), Arc::new(Outbox::new(&self.shared.clock)));
-        let here = |reaches_caller| {
-            outbox.send(&Frame::Here(self.me, self.handler.load(), reaches_caller, self.host.now().0))
-        };
+        let here = |reaches_caller| outbox.send(&Frame::Here(self.me, self.handler.load(), reaches_caller));
         here(false);
         let incoming = self.peers.add_caller();
         let _closing = Closing(&incoming);

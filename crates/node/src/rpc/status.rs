@@ -10,6 +10,8 @@ pub struct NodeStatus {
     /// Why it is refusing work, if it is.
     pub trouble: Option<String>,
     pub uptime_seconds: u64,
+    /// How often it has lost its lease in that time.
+    pub fences: u64,
     pub live_nodes: usize,
     pub transactions_per_second: u32,
     pub log_lag_ms: u64,

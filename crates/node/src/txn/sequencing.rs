@@ -5,26 +5,23 @@
 //! between terms. So every node uses the highest term that it has heard of, for as long as that term's
 //! sequencer is well. When it is not, all ask the same first in line for a higher one.
 //!
-//! A sequencer is never its own judge. It must answer about as promptly as most of our peers do, and the lag
-//! that it reports must not be much more than our own. So one slow node is replaced, and if all are slow, none is.
-//! Before we blame a sequencer for silence, we check that other peers do answer. Otherwise a node that has been
-//! cut off would seal a healthy term, and come back with a higher one.
+//! Whether it is well is for [the judge](crate::cluster::judge) to say, on the word of its observers. If each node went
+//! by its own waits, the unluckiest of hundreds would depose a healthy sequencer every second.
 
 use std::{sync::Arc, time::Duration};
 
-use bucket::Bucket;
-use futures::{StreamExt, stream::FuturesUnordered};
 use host::{Host, Instant, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
-    Decision, DecisionQuery, DecisionReport, Decisions, IncarnationId, Log, Members, NoAnswer, Outcome,
-    Sequencer, Sequencers, ShardId, Stored, Term,
+    Decision, DecisionQuery, DecisionReport, Decisions, IncarnationId, Members, Outcome, Sequencer,
+    Sequencers, ShardId, Stored, Term,
 };
-use tokio::sync::Notify;
 
 use crate::{
+    cluster::court::Court,
     health::Health,
     rpc::{
+        link::HANG_UP_AFTER,
         message::{Notice, Reply, Request},
         peers::Peers,
         refusal::{Cause, Refusal},
@@ -34,17 +31,14 @@ use crate::{
 
 /// How many nodes we ask to be sequencer before we give up. The last of them is ourselves.
 const CANDIDATES: usize = 4;
-/// How many other peers we call to find out whether a silent sequencer is to blame, or our own network.
-const WITNESSES: usize = 2;
 /// How long we pass over a sequencer whose term was sealed, so that two slow nodes do not take turns.
 const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
     host: Host,
-    bucket: Bucket,
     me: IncarnationId,
-    log: Arc<Log>,
+    court: Arc<Court>,
     members: Arc<Members>,
     decisions: Arc<Decisions>,
     health: Arc<Health>,
@@ -55,18 +49,22 @@ pub struct Sequencing {
     /// The terms that we have lately found sealed, and when.
     sealed: Mutex<Map<Term, Instant>>,
     renewing: Arc<tokio::sync::Mutex<()>>,
-    /// The last sequencer that we gave up waiting for, and until when we will not ask it again.
-    unanswered: Mutex<Option<(IncarnationId, Instant)>>,
-    gave_up: Notify,
+    /// When we were last asked for a term.
+    offered_at: Mutex<Option<Instant>>,
 }
 
 impl Sequencing {
-    pub fn new(cx: &Context, health: &Arc<Health>, peers: &Arc<Peers>, sequencer: Sequencer) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        peers: &Arc<Peers>,
+        court: &Arc<Court>,
+        sequencer: Sequencer,
+    ) -> Arc<Self> {
         Arc::new(Self {
             host: cx.host.clone(),
-            bucket: cx.bucket.clone(),
             me: cx.me,
-            log: cx.log.clone(),
+            court: court.clone(),
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             health: health.clone(),
@@ -75,8 +73,7 @@ impl Sequencing {
             highest: Mutex::default(),
             sealed: Mutex::default(),
             renewing: Arc::default(),
-            unanswered: Mutex::default(),
-            gave_up: Notify::new(),
+            offered_at: Mutex::default(),
         })
     }
 
@@ -88,7 +85,8 @@ impl Sequencing {
     pub fn hear_of(&self, term: Term, now: Instant) {
         let mut highest = self.highest.lock();
         if highest.is_none_or(|(highest, _)| term > highest) {
-            *highest = Some((term, now));
+            let last = highest.replace((term, now)).map(|(last, _)| last.sequencer);
+            last.filter(|&last| last != term.sequencer).inspect(|&last| self.court.note_deposed(last));
         }
     }
 
@@ -158,20 +156,18 @@ impl Sequencing {
             // A slow node is content with itself as sequencer. If it went on after its peers had sealed its term,
             // they would seal the next one too, and no payment through it would ever commit.
             let deposed = self.deposed();
-            let (now, patience, roster) =
-                (self.host.now(), self.patience_with_sequencer(), self.members.roster());
+            let roster = self.members.roster();
+            let is_fit = |node| !passed_over.contains(&node) && !self.is_avoided(node);
             let is_eligible = |node| {
-                !passed_over.contains(&node)
+                is_fit(node)
                     && !deposed.contains(&node)
-                    && self.peers.silent_for(node, now) < patience
+                    && self.peers.silent_for(node, self.host.now()) < HANG_UP_AFTER
             };
             let current = self.term();
-            let incumbent =
-                current.filter(|&term| !self.is_sealed(term)).map(|term| term.sequencer).filter(|&node| {
-                    !passed_over.contains(&node)
-                        && roster.live.contains_key(&node)
-                        && !roster.is_cordoned(node)
-                });
+            let incumbent = current
+                .filter(|&term| !self.is_sealed(term))
+                .map(|term| term.sequencer)
+                .filter(|&node| is_fit(node) && !roster.is_cordoned(node));
             // The first in line is where a shard without a name would be.
             let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible));
             let node = node.filter(|_| candidate < CANDIDATES).unwrap_or(self.me);
@@ -180,12 +176,13 @@ impl Sequencing {
                 term.number.saturating_add(u64::from(!goes_on))
             });
             match self.ask_sequencer(node, || Request::Term { least }).await {
-                Ok(Reply::Term(term, lag)) if lag <= self.tolerable_lag() => {
+                Some(Ok(Reply::Term(term))) => {
+                    self.hear_of(term, self.host.now());
                     let mut highest = self.highest.lock();
                     *highest = highest.max(Some((term, self.host.now())));
                 }
-                Ok(Reply::Sealed(term)) => self.hear_of_seal(term),
-                Err(NoAnswer::OurFault) => return Err(Cause::Unreachable),
+                Some(Ok(Reply::Sealed(term))) => self.hear_of_seal(term),
+                None if !self.is_avoided(node) => return Err(Cause::Unreachable),
                 _ => drop(passed_over.insert(node)),
             }
             if self.has_term_within(TICK) {
@@ -195,99 +192,66 @@ impl Sequencing {
         Err(Cause::BucketSlow)
     }
 
+    /// Whether anyone has lately asked us for a term, so that our observers should watch us closely.
+    pub fn is_sequencer(&self) -> bool {
+        self.offered_at.lock().is_some_and(|at| self.host.now() - at < PASSED_OVER_FOR)
+    }
+
     /// Offers to be a peer's sequencer, if we reach the bucket. Only one who knows that our last term was sealed can
     /// have us begin another.
     pub fn offer_term(&self, least: u64) -> Result<Reply, Refusal> {
         self.health.check()?;
-        if let Some(term) = self.sequencer.sealed_term().filter(|term| term.number >= least) {
+        *self.offered_at.lock() = Some(self.host.now());
+        if self.court.avoids(self.me) && self.sequencer.lag() > self.decisions.vote_deadline() {
+            return Err(Cause::BucketSlow.into());
+        } else if let Some(term) = self.sequencer.sealed_term().filter(|term| term.number >= least) {
             return Ok(Reply::Sealed(term));
         }
-        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?, self.sequencer.lag()))
+        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?))
     }
 
-    fn patience_with_sequencer(&self) -> Duration {
-        self.decisions.write_patience().max(self.peers.usual_patience())
+    fn is_avoided(&self, node: IncarnationId) -> bool {
+        self.court.avoids(node) || !self.members.roster().live.contains_key(&node)
     }
 
-    /// About twice what our own writes take, whether of late or at this moment.
-    fn tolerable_lag(&self) -> Duration {
-        self.decisions.write_patience().max(2 * self.log.lag().max(self.bucket.latency()))
-    }
-
-    /// A sequencer answers from memory, so it is not given long, and not that long twice running.
+    /// A sequencer answers from memory. `None` if it has not, once the judge has had the time to say whose fault that is.
     async fn ask_sequencer(
         &self,
         node: IncarnationId,
         request: impl Fn() -> Request,
-    ) -> Result<Reply, NoAnswer> {
-        let (quarter, was_rejoining) = (self.patience_with_sequencer() / 4, self.peers.is_rejoining(node));
+    ) -> Option<Result<Reply, Refusal>> {
         let answer = async {
             loop {
                 match self.peers.call(node, request()).await {
-                    Ok(response) => return response.result.or(Err(NoAnswer::ItsFault)),
-                    Err(_) if !self.members.roster().live.contains_key(&node) => {
-                        return Err(NoAnswer::ItsFault);
-                    }
-                    Err(_) => self.host.sleep(quarter / 2).await,
+                    Ok(response) => return Some(response.result),
+                    Err(_) if !self.members.roster().live.contains_key(&node) => return None,
+                    Err(_) => self.host.sleep(TICK / 4).await,
                 }
             }
         };
-        // The time is counted in steps, so that a pause of our own is not held against the sequencer. Its last
-        // step comes after the witnesses have answered, in case our network has only just come back.
-        let out_of_patience = async {
-            self.host.sleep(quarter).await;
-            let witnessed = self.host.timeout(2 * quarter, self.reaches_others(node));
-            let (witnessed, ()) = tokio::join!(biased; witnessed, self.host.sleep(2 * quarter));
-            self.host.sleep(quarter).await;
-            // If we have only just rejoined, our link to the sequencer may be the last to come back.
-            witnessed == Some(true) && !was_rejoining
+        let given_up = async {
+            self.court.avoided(node).await;
+            // One that is only slow to write can still tell us what it has decided.
+            while !self.peers.is_unresponsive(node) {
+                self.host.sleep(TICK / 4).await;
+            }
+            // If it comes back, it will use its old term until it finds the seals. That must not hold up the
+            // transactions that are running again because of its silence.
+            self.peers.rejoin_at(node, self.host.now() + self.decisions.vote_deadline() * 3 / 2);
         };
         tokio::select! {
             biased;
-            () = self.given_up(node) => return Err(NoAnswer::ItsFault),
-            answer = answer => return answer,
-            reaches_others = out_of_patience => if !reaches_others {
-                return Err(NoAnswer::OurFault);
-            }
+            answer = self.host.timeout(self.decisions.vote_deadline(), answer) => answer.flatten(),
+            () = given_up => None,
         }
-        let until = self.host.now() + self.decisions.vote_deadline() * 3 / 2;
-        *self.unanswered.lock() = Some((node, until));
-        self.gave_up.notify_waiters();
-        // If it comes back, it will use its old term until it finds the seals. That must not hold up the
-        // transactions that are running again because of its silence.
-        self.peers.rejoin_at(node, until);
-        Err(NoAnswer::ItsFault)
-    }
-
-    /// Returns once another question to `node` has gone unanswered, so that all who wait for it give up together.
-    async fn given_up(&self, node: IncarnationId) {
-        loop {
-            let news = self.gave_up.notified();
-            if self.unanswered.lock().is_some_and(|(silent, until)| silent == node && self.host.now() < until)
-            {
-                return;
-            }
-            news.await;
-        }
-    }
-
-    /// Whether some peer other than `suspect` answers us, if there is one.
-    async fn reaches_others(&self, suspect: IncarnationId) -> bool {
-        let roster = self.members.roster();
-        let is_other =
-            |&node: &IncarnationId| node != self.me && node != suspect && !roster.is_cordoned(node);
-        let others = || roster.live.keys().copied().filter(is_other);
-        let witnesses = others().filter(|&node| !self.peers.is_silent(node)).take(WITNESSES);
-        let echoes = FuturesUnordered::from_iter(witnesses.map(|node| self.peers.call(node, Request::Echo)));
-        others().next().is_none() || echoes.any(|echo| std::future::ready(echo.is_ok())).await
     }
 
     /// Has the term's sequencer dismiss a voter. `None` if it is to blame for not doing so.
     pub async fn dismiss(&self, term: Term, voter: IncarnationId) -> Option<Stored> {
         loop {
             match self.ask_sequencer(term.sequencer, || Request::Dismiss(term, voter)).await {
-                Ok(Reply::Dismissed(voted)) => return voted,
-                Err(NoAnswer::OurFault) => {}
+                Some(Ok(Reply::Dismissed(voted))) => return voted,
+                None if !self.is_avoided(term.sequencer) => {}
                 _ => return None,
             }
         }
@@ -328,14 +292,14 @@ impl Sequencers for PeerSequencers {
         self.0.peers.is_unresponsive(node)
     }
 
-    fn tolerable_lag(&self) -> Duration {
-        self.0.tolerable_lag()
+    fn is_avoided(&self, node: IncarnationId) -> bool {
+        self.0.is_avoided(node)
     }
 
-    async fn ask(&self, query: DecisionQuery) -> Result<DecisionReport, NoAnswer> {
+    async fn ask(&self, query: DecisionQuery) -> Option<DecisionReport> {
         match self.0.ask_sequencer(query.term.sequencer, || Request::Inquire(query.clone())).await? {
-            Reply::Report(report) => Ok(report),
-            _ => Err(NoAnswer::ItsFault),
+            Ok(Reply::Report(report)) => Some(report),
+            _ => None,
         }
     }
 }

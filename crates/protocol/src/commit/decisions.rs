@@ -34,8 +34,14 @@ pub(super) fn vote_deadline(bucket: &Bucket) -> Duration {
     (usual_deadline(bucket) * if bucket.needs_retries() { 5 } else { 1 }).min(LONGEST_VOTE_DEADLINE)
 }
 
+/// After an overload, the usual estimate stays high for a hundred requests, and the mean for only a few.
+pub(super) fn present_round_trip(bucket: &Bucket) -> Duration {
+    bucket.round_trip().min(bucket.latency() * 5 / 2)
+}
+
 fn usual_deadline(bucket: &Bucket) -> Duration {
-    (bucket.round_trip() * 6 + bucket.fair_gap() * 3).clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
+    (present_round_trip(bucket) * 6 + bucket.fair_gap() * 3)
+        .clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.
@@ -342,7 +348,7 @@ impl Decisions {
         is_gone: impl Fn(IncarnationId) -> bool,
         is_unresponsive: impl Fn(IncarnationId) -> bool,
     ) -> Vec<DecisionQuery> {
-        let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 3 / 10);
+        let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
         let (now, mut state) = (self.host.now(), self.state.lock());
         let deadline = if now < state.patient_until {
             deadline.max(state.deadline_of_slow_voters(now))

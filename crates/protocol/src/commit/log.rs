@@ -160,9 +160,15 @@ fn survey(listed: Vec<Listed>) -> BTreeMap<Term, Survey> {
 ///
 /// Only a listing can show that the term has ended. Our seals may have gone into positions that had been
 /// trimmed, in which case there is a newer object beyond them. We have heard that it is `stored_below` some position.
-pub(crate) async fn seal(bucket: &Bucket, term: Term, stored_below: Position) -> Result<Sealed, Corrupt> {
+/// If its sequencer `is_writing`, a window of its PUTs may land before our seals, so we reach further from the start.
+pub(crate) async fn seal(
+    bucket: &Bucket,
+    term: Term,
+    stored_below: Position,
+    is_writing: bool,
+) -> Result<Sealed, Corrupt> {
     let (folder, mut seen) = (keys::term(term), None);
-    let (mut tries, mut read) = (0, None::<(Position, List)>);
+    let (mut tries, mut read) = (u64::from(is_writing), None::<(Position, List)>);
     let (mut known_seals, mut suspect) = (BTreeSet::new(), None);
     loop {
         let listed = match seen {
@@ -255,7 +261,7 @@ mod tests {
         store
             .objects()
             .extend(objects.into_iter().map(|(at, body)| (keys::decision(TERM, Position(at)), body)));
-        seal(&Bucket::new(Host::real(), Arc::new(store)), TERM, Position(0))
+        seal(&Bucket::new(Host::real(), Arc::new(store)), TERM, Position(0), false)
             .await
             .map(drop)
             .map_err(|corrupt| corrupt.key)

@@ -1,7 +1,5 @@
 //! What nodes send to a sequencer, and what it answers.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,7 +32,6 @@ pub struct DecisionReport {
     pub decided: Vec<(TxnId, Decision)>,
     /// The position after the last that the term has stored.
     pub stored_below: Position,
-    /// The sequencer's [lag](super::Sequencer::lag). It is `None` if the term has ended, and then the asker must
-    /// seal the term to decide the rest.
-    pub lag: Option<Duration>,
+    /// If the term has ended, the asker must seal it to decide the rest.
+    pub has_ended: bool,
 }

@@ -42,6 +42,6 @@ mod vote;
 
 pub use decisions::{Ballot, Decisions, Outcome};
 pub use message::{DecisionQuery, DecisionReport, Proposal};
-pub use resolver::{NoAnswer, Resolver, Sequencers};
+pub use resolver::{Resolver, Sequencers};
 pub use sequencer::Sequencer;
 pub use vote::{Doomed, dependency};

@@ -4,7 +4,7 @@
 //! so a sequencer gets just a fraction of a second to answer. The term's last object then decides every
 //! transaction in doubt, however many there are and however they depend on each other.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
 use host::{Host, Map, REST_AFTER_FAILURE, Set, TICK};
@@ -26,19 +26,13 @@ pub trait Sequencers: Clone + Send + Sync + 'static {
     fn is_gone(&self, node: IncarnationId) -> bool;
     /// Whether a node has not answered for a fraction of a second, though it may be alive.
     fn is_unresponsive(&self, node: IncarnationId) -> bool;
-    /// A sequencer that reports more lag than this is much slower than we would be.
-    fn tolerable_lag(&self) -> Duration;
-    /// Sends the query to its term's sequencer, which must answer promptly.
-    fn ask(&self, query: DecisionQuery) -> impl Future<Output = Result<DecisionReport, NoAnswer>> + Send;
+    /// Whether it is not worth waiting for as a sequencer.
+    fn is_avoided(&self, node: IncarnationId) -> bool;
+    /// Sends the query to its term's sequencer. `None` unless that answers promptly.
+    fn ask(&self, query: DecisionQuery) -> impl Future<Output = Option<DecisionReport>> + Send;
 }
 
-/// Why a sequencer has not answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NoAnswer {
-    ItsFault,
-    /// No other peer answers us either, so it may be serving everyone else.
-    OurFault,
-}
+const STUCK: &str = "its sequencer is stuck";
 
 /// How many transactions we resolved by sealing their term, by cause and by sequencer.
 type ResolvedBySealing = BTreeMap<(&'static str, IncarnationId), u64>;
@@ -137,19 +131,21 @@ impl Resolver {
         let (term, asked) = (query.term, [&query.late[..], &query.overdue].concat());
         let report = sequencers.ask(query).await;
         self.state.lock().asking.remove(&term);
-        let cause = match report {
-            Ok(DecisionReport { decided, stored_below, lag }) => {
-                self.decisions.hear(term, stored_below);
-                decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
-                // Sealing aborts what is in flight, so we bear more lag for that than for new transactions.
-                if lag.is_some_and(|lag| lag <= sequencers.tolerable_lag() * 3 / 2) {
-                    return;
-                }
-                "its sequencer is stuck"
-            }
-            Err(NoAnswer::OurFault) => return,
-            Err(NoAnswer::ItsFault) if sequencers.is_gone(term.sequencer) => "its sequencer is gone",
-            Err(NoAnswer::ItsFault) => "its sequencer is silent",
+        let has_ended = report.as_ref().is_some_and(|report| report.has_ended);
+        if let Some(DecisionReport { decided, stored_below, .. }) = report {
+            self.decisions.hear(term, stored_below);
+            decided.into_iter().for_each(|(txn, decision)| self.decisions.learn(txn, decision));
+        }
+        let cause = if has_ended {
+            "its term has ended"
+        } else if sequencers.is_gone(term.sequencer) {
+            "its sequencer is gone"
+        } else if !sequencers.is_avoided(term.sequencer) {
+            return;
+        } else if sequencers.is_unresponsive(term.sequencer) {
+            "its sequencer is silent"
+        } else {
+            STUCK
         };
         if asked.iter().any(|&txn| self.decisions.get(txn).is_none()) {
             self.seal(term, cause);
@@ -164,9 +160,10 @@ impl Resolver {
             let result = sealing.clone();
             tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
-                let sealed = log::seal(&resolver.bucket, term, resolver.decisions.stored_below(term))
-                    .await
-                    .map(Arc::new);
+                let sealed =
+                    log::seal(&resolver.bucket, term, resolver.decisions.stored_below(term), cause == STUCK)
+                        .await
+                        .map(Arc::new);
                 match sealed.and_then(|it| it.expect(resolver.decisions.stored_below(term)).map(|()| it)) {
                     Ok(sealed) => {
                         let count = resolver.decisions.learn_term(term, sealed.clone()) as u64;

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    decisions::{LONGEST_VOTE_DEADLINE, vote_deadline},
+    decisions::{LONGEST_VOTE_DEADLINE, present_round_trip, vote_deadline},
     log::{self, List, WINDOW},
     message::{DecisionQuery, DecisionReport, Proposal},
     set::TxnSet,
@@ -92,20 +92,20 @@ impl Sequencer {
     }
 
     /// How long it takes us to store a decision, at least. We do not judge this figure, because a node whose
-    /// requests slow down gradually takes that for normal. Each asker compares it with its own.
+    /// requests slow down gradually takes that for normal. Each observer compares it with its own.
     pub fn lag(&self) -> Duration {
         let Context { host, bucket, .. } = &*self.context;
         let oldest = self.terms.lock().iter().filter_map(|writer| writer.oldest_unstored()).min();
-        oldest.map_or(Duration::ZERO, |listed_at| host.now() - listed_at).max(bucket.round_trip())
+        oldest.map_or(Duration::ZERO, |listed_at| host.now() - listed_at).max(present_round_trip(bucket))
     }
 
     pub fn report(&self, query: DecisionQuery) -> DecisionReport {
         let Some(writer) = self.writer(query.term) else {
-            return DecisionReport { decided: Vec::new(), stored_below: Position(0), lag: None };
+            return DecisionReport { decided: Vec::new(), stored_below: Position(0), has_ended: true };
         };
         let (decided, has_ended) = writer.decide(query);
         let stored_below = writer.state.lock().stored_below;
-        DecisionReport { decided, stored_below, lag: (!has_ended).then(|| self.lag()) }
+        DecisionReport { decided, stored_below, has_ended }
     }
 
     /// Those of `txns` that are not listed at this moment. `None` unless they all belong to one term of ours.

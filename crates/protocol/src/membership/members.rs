@@ -26,8 +26,8 @@ const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With these two periods, an idle node makes about one request a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
-/// Our clock may race, so a heartbeat expires only if the bucket dates it this long before our own. A living node's is
-/// at most [`BEAT_EVERY`] older, and S3 counts whole seconds.
+/// Our clock may race, so a heartbeat expires only if the bucket's has moved this far since it changed. A living node's
+/// changes every [`BEAT_EVERY`], and S3 counts whole seconds.
 const OUTDATED_BY: Duration = Duration::from_secs(6);
 /// The bucket's clock may be wrong too, so after this long we do not ask it.
 const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
@@ -39,13 +39,14 @@ struct Watched {
     member: Member,
     /// The newest heartbeat that a listing has shown.
     stored: Option<Beat>,
-    /// The date that it had then. A delayed copy of an older heartbeat must not renew it.
-    date: Option<i64>,
+    /// How far the dates of our own heartbeats have moved since, and their longest step, which may have been a leap.
+    bucket_time: (Duration, Duration),
     /// The newest that we know of, which the node may have told us directly.
     newest: Beat,
     /// How long its heartbeat has been unchanged, counting only the time when we could reach the bucket
     /// ourselves.
     still_for: Duration,
+    changed_at: Instant,
     /// How many listings had begun when the node last introduced itself. Those listings may be too old to
     /// show it.
     met_at: u64,
@@ -55,14 +56,15 @@ struct Watched {
 }
 
 impl Watched {
-    fn new(Location { node, address }: Location, newest: Beat, now: Instant) -> Self {
-        let member = Member { node, address, cordoned: newest.cordoned, beat_at: now };
+    fn new(Location { node, address }: Location, newest: Beat) -> Self {
+        let member = Member { node, address, cordoned: newest.cordoned, beat_at: Instant::default() };
         Self {
             member,
             stored: None,
-            date: None,
+            bucket_time: Default::default(),
             newest,
             still_for: Duration::ZERO,
+            changed_at: Instant::default(),
             met_at: 0,
             gone: false,
             announced: false,
@@ -90,9 +92,9 @@ struct State {
     listing_since: Option<Instant>,
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
-    /// The bucket's date of our own heartbeat, and how long our listings have shown no other.
+    in_touch_at: Instant,
+    /// The bucket's date of our own heartbeat.
     date: Option<i64>,
-    date_still_for: Duration,
 }
 
 pub struct Members {
@@ -170,23 +172,26 @@ impl Members {
         self.changed.notified().await;
     }
 
-    /// Whether our peers should still consider us alive. This is only advice, because we can be paused
-    /// right after asking.
-    pub fn lease_is_running(&self) -> bool {
+    fn lease_is_running(&self) -> bool {
         self.host.now() - self.state.lock().renewed_at < LEASE_TERM
     }
 
-    /// Whether we go on renewing our lease, though we cannot list the others' heartbeats.
-    pub fn is_blind(&self) -> bool {
-        let state = self.state.lock();
-        state.listing_since.is_some_and(|since| state.renewed_at > since + LONGEST_WAIT)
+    /// Whether our peers should still consider us alive. This is only advice, because we can be paused
+    /// right after asking.
+    pub fn is_member(&self) -> bool {
+        self.lease_is_running() || self.host.now() - self.state.lock().in_touch_at < WATCH_EVERY
     }
 
-    /// Whether a node's heartbeat has stood still for a lease by our own clock, and so has the bucket's clock.
-    pub fn has_expired_undated(&self, node: IncarnationId) -> bool {
-        let state = self.state.lock();
-        state.date_still_for >= LEASE_TERM
-            && state.watched.get(&node).is_some_and(|it| it.still_for >= LEASE_TERM)
+    /// Notes that our peers answer and the bucket takes our writes. Then we serve on, though it refuses heartbeats.
+    pub fn note_in_touch(&self) {
+        self.state.lock().in_touch_at = self.host.now();
+    }
+
+    /// Whether we would notice if the others' heartbeats changed.
+    pub fn sees_heartbeats(&self) -> bool {
+        let is_blind =
+            |state: &State| state.listing_since.is_some_and(|since| state.renewed_at > since + LONGEST_WAIT);
+        self.lease_is_running() && !is_blind(&self.state.lock())
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
@@ -208,12 +213,12 @@ impl Members {
 
     /// Records what a peer has told us about itself, which reaches us sooner than a listing would.
     pub fn meet(&self, node: IncarnationId, location: Location, beat: Beat) {
-        let (now, mut state) = (self.host.now(), self.state.lock());
+        let mut state = self.state.lock();
         if self.has_departed(node) {
             return;
         }
         let met_at = state.listings_begun;
-        let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
+        let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat));
         watched.met_at = met_at;
         watched.hear(beat);
         self.publish(&state);
@@ -365,13 +370,16 @@ impl Members {
             state.watched.extract_if(.., |node, it| !seen.contains_key(node) && it.met_at < listing);
         self.departed.write().extend(removed.map(|(node, _)| node));
         let our_date = seen.get(&me).and_then(|marks| marks.date);
-        state.date_still_for =
-            if state.date == our_date { state.date_still_for + watched_for } else { Duration::ZERO };
-        state.date = our_date;
+        let step = std::mem::replace(&mut state.date, our_date)
+            .zip(our_date)
+            .map(|(last, date)| last.abs_diff(date));
+        let step = Duration::from_micros(step.unwrap_or(0));
+        // If the bucket takes none of our heartbeats either, that is nobody's fault.
+        let longest_term = if now - state.renewed_at < LEASE_TERM { LONGEST_TERM } else { Duration::MAX };
         for (node, marks) in seen {
             let (location, beat) = marks.beat.unwrap_or_default();
             let id = location.node;
-            let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat, now));
+            let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat));
             // All must agree on a dead node's successor, so we forget whose it was when its heartbeat is deleted.
             (watched.member.node, watched.announced) = (id, marks.gone);
             if since_last > FORGET_BEATS_AFTER && node != me {
@@ -380,14 +388,15 @@ impl Members {
             watched.hear(beat);
             if watched.stored.is_some_and(|last| !beat.is_after(last)) && node != me {
                 watched.still_for += watched_for;
+                watched.bucket_time = (watched.bucket_time.0 + step, watched.bucket_time.1.max(step));
             } else {
-                (watched.stored, watched.still_for, watched.member.beat_at) =
-                    (Some(beat), Duration::ZERO, now);
-                watched.date = marks.date;
+                watched.member.beat_at = watched.changed_at;
+                (watched.stored, watched.still_for, watched.changed_at) = (Some(beat), Duration::ZERO, now);
+                watched.bucket_time = Default::default();
             }
-            let gap =
-                watched.date.zip(our_date).map(|(theirs, ours)| Duration::from_micros(theirs.abs_diff(ours)));
-            let term = if gap.is_some_and(|gap| gap < OUTDATED_BY) { LONGEST_TERM } else { LEASE_TERM };
+            let (moved, leap) = watched.bucket_time;
+            let term =
+                if our_date.is_some() && moved - leap < OUTDATED_BY { longest_term } else { LEASE_TERM };
             if marks.gone || self.has_departed(node) {
                 self.give_up(node, watched, "the bucket says so");
             } else if watched.still_for >= term {

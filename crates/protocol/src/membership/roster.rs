@@ -26,7 +26,7 @@ pub struct Member {
     /// Whether the node is shutting down, or is cut off from its peers. It keeps the shards that it holds,
     /// and is given no new work.
     pub cordoned: bool,
-    /// When we last saw its heartbeat change.
+    /// When we saw its last heartbeat but one. The last may have landed long after it died.
     pub beat_at: Instant,
 }
 

@@ -137,7 +137,8 @@ impl SealedLog {
             |entry: &Entry| entry.prepare.filter(|txn| entry.version > after && undecided.contains(txn));
         for term in BTreeSet::from_iter(entries.iter().filter_map(undecided).map(|txn| txn.term)) {
             let sealed =
-                commit::log::seal(bucket, term, self.terms.get(&term).copied().unwrap_or_default()).await?;
+                commit::log::seal(bucket, term, self.terms.get(&term).copied().unwrap_or_default(), false)
+                    .await?;
             sealed.expect(self.terms.get(&term).copied().unwrap_or_default())?;
             entries.retain(|it| {
                 undecided(it).is_none_or(|txn| txn.term != term || sealed.committed.contains(txn))

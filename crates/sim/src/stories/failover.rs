@@ -8,23 +8,23 @@ use lab::history::{Action, Outcome, outages};
 use super::{LONGEST_STALL, Step};
 use crate::{Cluster, Halt, cluster::list, secs};
 
-const AFTER_A_CRASH: Duration = secs(5);
-const AFTER_SILENCE: Duration = secs(20);
+const AFTER_ONE_FAILURE: Duration = secs(3);
+const DETOUR_WITHIN: Duration = secs(20);
 
 pub async fn an_owner_is_killed(cluster: &Cluster) -> Step {
-    recovers_within(cluster, AFTER_A_CRASH, |owner| cluster.kill(owner)).await
+    recovers_within(cluster, |owner| cluster.kill(owner)).await
 }
 
 pub async fn an_owner_is_paused(cluster: &Cluster) -> Step {
-    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.pause(owner)).await
+    recovers_within(cluster, |owner| cluster.pause(owner)).await
 }
 
 pub async fn an_owner_is_cut_from_its_peers(cluster: &Cluster) -> Step {
-    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.set_isolated(owner, true)).await
+    recovers_within(cluster, |owner| cluster.set_isolated(owner, true)).await
 }
 
 pub async fn an_owner_is_cut_from_the_bucket(cluster: &Cluster) -> Step {
-    recovers_within(cluster, AFTER_SILENCE, |owner| cluster.bucket.set_reachable(owner, false)).await
+    recovers_within(cluster, |owner| cluster.bucket.set_reachable(owner, false)).await
 }
 
 /// The owner cannot know whether the write will land, but it must not keep the client waiting to find out.
@@ -51,7 +51,7 @@ pub async fn two_nodes_are_cut_from_each_other(cluster: &Cluster) -> Step {
     let pays_through = async |node| cluster.run(node, &payment).await == Outcome::Committed;
     let all_serve =
         async || cluster.serves(other, 0).await && pays_through(one).await && pays_through(other).await;
-    if !cluster.until(AFTER_SILENCE, all_serve).await || lives() != before {
+    if !cluster.until(DETOUR_WITHIN, all_serve).await || lives() != before {
         return Err(Halt::Wrong("a cut between two nodes was not bypassed".into()));
     }
     set_cut(false);
@@ -63,16 +63,20 @@ pub async fn two_nodes_are_cut_from_each_other(cluster: &Cluster) -> Step {
     }
 }
 
-async fn recovers_within(cluster: &Cluster, bar: Duration, harm: impl FnOnce(usize)) -> Step {
+async fn recovers_within(cluster: &Cluster, harm: impl FnOnce(usize)) -> Step {
     cluster.warm_up().await;
     cluster.sleep(cluster.dice.up_to(secs(4))).await;
     let [victim, ..] = cluster.cast()?;
     let harmed: Vec<_> = cluster.databases().filter(|&it| cluster.owner(it) == Some(victim)).collect();
     harm(victim);
-    cluster.sleep(bar + secs(2)).await;
+    cluster.sleep(secs(22)).await;
 
     let found = cluster.workload.inspect(|transactions| outages(transactions, LONGEST_STALL));
-    match found.iter().find(|outage| outage.length() > bar || !harmed.contains(&outage.database)) {
+    tracing::info!(longest = ?found.iter().map(|it| it.length()).max(), "the outages");
+    match found
+        .iter()
+        .find(|outage| outage.length() > AFTER_ONE_FAILURE || !harmed.contains(&outage.database))
+    {
         Some(outage) => Err(Halt::Wrong(format!("{outage:?}, with {harmed:?} on the lost node"))),
         None => Ok(()),
     }

@@ -30,6 +30,7 @@ mod locks;
 mod losses;
 mod markers;
 mod moments;
+mod observers;
 mod panics;
 mod payments;
 mod pins;
@@ -148,6 +149,12 @@ pub const STORIES: &[Story] = &stories![
     transfers::an_owner_dies_after_a_long_load_on_a_narrow_link in gray::with_room_for_megabytes,
     transfers::an_owner_leaves_amid_a_load_on_a_narrow_link in gray::with_room_for_megabytes,
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
+    observers::an_owner_limps in gray::four,
+    observers::every_node_limps in gray::four,
+    observers::a_paused_owner_soon_has_its_databases_again in gray::prepare,
+    observers::nobody_can_reach_the_heartbeats in gray::prepare,
+    observers::links_to_the_sequencer_falter_one_by_one in gray::nine,
+    observers::the_last_heartbeat_of_a_pair_lands_late in gray::pair,
     verdicts::an_owner_stutters in gray::prepare,
     verdicts::an_owner_is_paused_for_two_seconds_at_a_time in gray::prepare,
     verdicts::a_node_stutters_while_it_leaves in gray::prepare,

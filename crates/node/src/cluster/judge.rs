@@ -1,0 +1,290 @@
+//! The one function that decides who is too sick to be sequencer, and who to own shards.
+//!
+//! Each node has a few *observers*, its successors in the order of incarnations. They report what they see of it, and
+//! it reports what it sees of itself. No single report convicts: the fault may be the observer's, or everyone's.
+//! A wrong verdict costs only time, since safety comes from the seal. The tests are a table of cases.
+
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
+
+use host::Instant;
+use protocol::{IncarnationId, Roster};
+
+use crate::rpc::testimony::{
+    Standing::{self, Alone, Well},
+    Symptom::{self, *},
+};
+
+const OBSERVERS: usize = 5;
+/// A node that does nothing at all for this long is replaced, if it is the only one.
+pub const SILENT_FOR: Duration = Duration::from_millis(1500);
+/// One that is slow is given this long, so that a spell can pass.
+pub const SLOW_FOR: Duration = Duration::from_secs(8);
+/// It is given this long if the fault may lie elsewhere. By then the smaller side of a split has given way.
+pub const DOUBTFUL_FOR: Duration = Duration::from_secs(14);
+/// Only a report that is this fresh can convict. An older one still casts doubt.
+pub const FRESH: Duration = Duration::from_secs(1);
+/// If this many other nodes complain alike, it may be an overload that has yet to reach the rest.
+const SEVERAL: usize = 2;
+/// In a large cluster, trouble at one node in this many is chance.
+const ONE_IN: usize = 20;
+/// The size of cluster that waits longest before a side gives way.
+const LARGE: u32 = 200;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Report {
+    pub observer: IncarnationId,
+    /// The observer itself, if it is a complaint.
+    pub subject: IncarnationId,
+    pub symptom: Symptom,
+    pub stuck_for: Duration,
+    pub standing: Standing,
+    pub heard_at: Instant,
+}
+
+/// What one node knows, other than the reports.
+pub struct Circumstances<'a> {
+    pub me: IncarnationId,
+    pub now: Instant,
+    pub roster: &'a Roster,
+    /// Whether our listings would show a heartbeat that had changed.
+    pub sees_heartbeats: bool,
+    /// Whether most nodes have just been started, and so are busier than they will be.
+    pub is_restarting: bool,
+    /// How many nodes have lately been replaced.
+    pub replaced: usize,
+    /// How many sequencers have lately been followed by another.
+    pub deposed: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Seal its term rather than wait for it, and do not make it sequencer. That moves no data.
+    Avoid(IncarnationId),
+    /// Seal its log, and take its shards.
+    Replace(IncarnationId, Symptom),
+    /// So many find the bucket slow that none will be replaced, and their votes must be waited for.
+    BearWithSlowVoters,
+    /// We are on the smaller side of a split, so we end our own log.
+    GiveWay,
+}
+
+pub fn judge(reports: &[Report], circumstances: &Circumstances) -> Vec<Action> {
+    let case = Case::new(reports, circumstances);
+    if case.is_on_smaller_side() {
+        return vec![Action::GiveWay];
+    }
+    let mut actions = Vec::new();
+    for &node in case.about.keys() {
+        actions.extend(case.should_avoid(node).then_some(Action::Avoid(node)));
+        let symptoms = [Silent, CutFromBucket, Late, SlowRequests, Limping];
+        let symptom = symptoms.into_iter().find(|&symptom| case.should_replace(node, symptom));
+        actions.extend(symptom.map(|symptom| Action::Replace(node, symptom)));
+    }
+    let Circumstances { me, roster, .. } = *circumstances;
+    if !case.complains(me, SlowRequests)
+        && is_widespread(SlowRequests, case.others(me, SlowRequests).saturating_sub(1), roster)
+    {
+        actions.push(Action::BearWithSlowVoters);
+    }
+    actions
+}
+
+/// Whether so many `others` complain alike that the rest are only lucky, and a replacement would add to an overload.
+pub fn is_widespread(symptom: Symptom, others: usize, roster: &Roster) -> bool {
+    match symptom {
+        CutFromBucket => others > roster.live.len() / ONE_IN,
+        _ => others > SEVERAL && 3 * others > roster.live.len().saturating_sub(2),
+    }
+}
+
+/// The other nodes, in a ring that begins after `node`.
+fn ring(roster: &Roster, node: IncarnationId) -> impl DoubleEndedIterator<Item = IncarnationId> {
+    let after = roster.live.range((Bound::Excluded(node), Bound::Unbounded));
+    after.chain(roster.live.range(..node)).map(|(&node, _)| node)
+}
+
+pub fn observers_of(roster: &Roster, subject: IncarnationId) -> impl Iterator<Item = IncarnationId> {
+    ring(roster, subject).filter(|&node| !roster.is_cordoned(node)).take(OBSERVERS)
+}
+
+/// Those whom a node observes, or would if it were not cordoned.
+pub fn subjects_of(roster: &Roster, observer: IncarnationId) -> impl Iterator<Item = IncarnationId> {
+    let mut nearer_observers = 0;
+    ring(roster, observer).rev().take_while(move |&node| {
+        let is_observed = nearer_observers < OBSERVERS;
+        nearer_observers += usize::from(!roster.is_cordoned(node));
+        is_observed
+    })
+}
+
+struct Case<'a> {
+    cx: &'a Circumstances<'a>,
+    /// The reports of each subject.
+    about: BTreeMap<IncarnationId, Vec<&'a Report>>,
+}
+
+impl<'a> Case<'a> {
+    fn new(reports: &'a [Report], cx: &'a Circumstances) -> Self {
+        let (mut about, live) = (BTreeMap::<_, Vec<_>>::new(), &cx.roster.live);
+        for report in
+            reports.iter().filter(|it| live.contains_key(&it.observer) && live.contains_key(&it.subject))
+        {
+            about.entry(report.subject).or_default().push(report);
+        }
+        Self { cx, about }
+    }
+
+    fn should_avoid(&self, node: IncarnationId) -> bool {
+        let Circumstances { me, is_restarting, deposed, .. } = *self.cx;
+        // If sequencers keep failing, the next will hardly do better.
+        let wait =
+            if is_restarting { SILENT_FOR } else { SILENT_FOR * deposed.saturating_sub(1).min(3) as u32 / 3 };
+        // Of a pair, each is alone without the other. And a report of us that reaches us is from no outcast.
+        let standing =
+            if node == me || self.serving().all(|it| it == me || it == node) { Alone } else { Well };
+        // Its observers may be content while a cut between us two holds our shards in doubt.
+        let is_cut_from_us =
+            self.silence(node).is_some_and(|it| it.standing == Well && it.stuck_for >= SILENT_FOR + 4 * wait);
+        is_cut_from_us
+            || self.is_convicted(node, &[Silent, Unreached], wait, standing)
+            || self.is_convicted(node, &[Lagging], wait, Alone)
+            || self.is_convicted(node, &[Lagging], SLOW_FOR, Alone)
+            || self.is_convicted(node, &[Late], SILENT_FOR + 4 * wait, standing)
+    }
+
+    /// Only an observer that has seen the symptom for itself acts on it.
+    fn should_replace(&self, node: IncarnationId, symptom: Symptom) -> bool {
+        let Circumstances { me, roster, is_restarting, replaced, sees_heartbeats, .. } = *self.cx;
+        let Some(ours) =
+            self.find(me, node, &[symptom]).filter(|_| observers_of(roster, node).any(|it| it == me))
+        else {
+            return false;
+        };
+        let is_convicted =
+            |time, standing| ours.standing >= standing && self.is_convicted(node, &[symptom], time, standing);
+        let has_complained_for =
+            |time| self.find(node, node, &[symptom]).is_some_and(|it| it.stuck_for >= time);
+        let nodes = roster.live.len();
+        // The few that are well could not carry the load of the rest.
+        let has_room = || 2 * self.serving().count() >= nodes;
+        // Quick replacements are rationed, and larger failures wait until they count as slow.
+        let may_hurry = |alike: usize| !is_restarting && replaced + alike <= 1 + nodes / ONE_IN && has_room();
+        let slow_for = if is_restarting { DOUBTFUL_FOR } else { SLOW_FOR };
+        match symptom {
+            Silent => {
+                let others = self.serving().filter(|&it| it != node && self.silence(it).is_some());
+                is_convicted(SILENT_FOR, Well) && may_hurry(others.count())
+            }
+            CutFromBucket => {
+                let others = self.others(node, CutFromBucket).max(self.others(node, SlowRequests));
+                is_convicted(SILENT_FOR, Well)
+                    && has_complained_for(SILENT_FOR)
+                    && !is_widespread(symptom, others, roster)
+                    && may_hurry(others)
+            }
+            Late => {
+                let would_have_given_way = sees_heartbeats && !self.complains(me, SlowRequests);
+                is_convicted(slow_for, Well) || would_have_given_way && is_convicted(DOUBTFUL_FOR, Alone)
+            }
+            SlowRequests | Limping => {
+                let others = self.others(node, symptom);
+                let has_lasted = has_complained_for(DOUBTFUL_FOR + SLOW_FOR / 2);
+                is_convicted(if symptom == Limping { slow_for } else { SLOW_FOR }, Alone)
+                    && (others < SEVERAL || has_lasted && !is_widespread(symptom, others, roster))
+                    && has_room()
+            }
+            Unreached | OneWay | Lagging => false,
+        }
+    }
+
+    /// Whether most of the observers who could tell have seen one of the `symptoms` for so long.
+    fn is_convicted(
+        &self,
+        node: IncarnationId,
+        symptoms: &[Symptom],
+        time: Duration,
+        least: Standing,
+    ) -> bool {
+        let (mut jurors, mut accusers) = (0, 0);
+        let finds_bucket_slow = |node| {
+            let complaints =
+                [CutFromBucket, SlowRequests].into_iter().filter_map(|it| self.find(node, node, &[it]));
+            complaints.map(|it| it.heard_at).max().is_some_and(|at| self.cx.now - at < SLOW_FOR / 2)
+        };
+        // Between two nodes whose requests are slow, a short lag is chance.
+        let is_as_slow = |observer| {
+            symptoms == [Lagging] && time < SLOW_FOR && [node, observer].into_iter().all(finds_bucket_slow)
+        };
+        for observer in
+            observers_of(self.cx.roster, node).filter(|&it| !self.shares(it, symptoms) && !is_as_slow(it))
+        {
+            match self.find(observer, node, symptoms).filter(|it| self.cx.now - it.heard_at < FRESH) {
+                Some(report) if report.standing < least => continue,
+                Some(report) => accusers += usize::from(report.stuck_for >= time),
+                None if self.silence(observer).is_some() => continue,
+                None => {}
+            }
+            jurors += 1;
+        }
+        2 * accusers > jurors
+    }
+
+    /// Whether an observer has the same trouble itself, and so cannot judge it in others.
+    fn shares(&self, observer: IncarnationId, symptoms: &[Symptom]) -> bool {
+        if symptoms != [Late] {
+            return self.find(observer, observer, symptoms).is_some();
+        }
+        let its_own = Vec::from_iter(observers_of(self.cx.roster, observer));
+        let accusers = its_own.iter().filter(|&&it| self.find(it, observer, symptoms).is_some()).count();
+        // A pair's one link is as slow for both, but either would do better alone. As in a split, the higher id stays.
+        2 * accusers > its_own.len() && !matches!(its_own[..], [other] if other < observer)
+    }
+
+    /// A node that is silent in the bucket too may simply be dead, and one that limps is on neither side.
+    fn is_on_smaller_side(&self) -> bool {
+        let Circumstances { me, now, roster, sees_heartbeats, .. } = *self.cx;
+        // Starting again costs every peer two handshakes, which would make a large cluster that is slow slower still.
+        let patience = SILENT_FOR + SLOW_FOR * LARGE.min(roster.live.len() as u32) / LARGE;
+        let is_one_way = |node| self.find(me, node, &[OneWay]).is_some();
+        let (mut with_us, mut beyond) = (Vec::new(), Vec::new());
+        for node in self.serving() {
+            let silent_for = self.silence(node).map_or(Duration::ZERO, |it| it.stuck_for);
+            let lives = !sees_heartbeats || silent_for > now - roster.live[&node].beat_at || is_one_way(node);
+            if silent_for < patience {
+                with_us.push(node);
+            } else if lives && !self.complains(node, Limping) {
+                beyond.push(node);
+            }
+        }
+        // Equal sides are told apart by who has the highest id, unless only ours can see that there are two.
+        let loses_tie = || beyond.last() > with_us.last() || beyond.iter().all(|&it| is_one_way(it));
+        with_us.contains(&me)
+            && (beyond.len() > with_us.len() || beyond.len() == with_us.len() && loses_tie())
+    }
+
+    fn find(&self, observer: IncarnationId, subject: IncarnationId, symptoms: &[Symptom]) -> Option<&Report> {
+        let mut reports = self.about.get(&subject)?.iter().copied();
+        reports.find(|it| it.observer == observer && symptoms.contains(&it.symptom))
+    }
+
+    /// What we see ourselves, of any peer.
+    fn silence(&self, node: IncarnationId) -> Option<&Report> {
+        self.find(self.cx.me, node, &[Silent, Unreached])
+    }
+
+    fn complains(&self, node: IncarnationId, symptom: Symptom) -> bool {
+        self.find(node, node, &[symptom]).is_some()
+    }
+
+    /// How many nodes other than this one have lately complained so.
+    fn others(&self, node: IncarnationId, symptom: Symptom) -> usize {
+        self.about.keys().filter(|&&it| it != node && self.complains(it, symptom)).count()
+    }
+
+    fn serving(&self) -> impl Iterator<Item = IncarnationId> {
+        self.cx.roster.live.iter().filter(|(_, member)| !member.cordoned).map(|(&node, _)| node)
+    }
+}
+
+#[cfg(test)]
+mod cases;

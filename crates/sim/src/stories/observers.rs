@@ -1,0 +1,100 @@
+//! What a node's observers must notice quickly, and what they must leave alone.
+
+use std::time::Duration;
+
+use futures::{FutureExt, future::join_all, join, try_join};
+
+use super::{Step, gray::FAULT_LASTS};
+use crate::{
+    Cluster, Effect, Halt, Point, Requests, Verb, millis, run::RECOVERY_LIMIT, secs, sickness::stutter,
+};
+
+/// How long a node is paused, and how long it then runs, under a quota of a tenth of a processor.
+fn limp(cluster: &Cluster) -> [Duration; 2] {
+    cluster.dice.pick(&[[90, 10], [180, 20], [360, 40]]).map(millis)
+}
+
+async fn expect_within(
+    cluster: &Cluster,
+    limit: Duration,
+    what: &str,
+    is_so: impl AsyncFnMut() -> bool,
+) -> Step {
+    cluster.until(limit, is_so).await.then_some(()).ok_or(Halt::Wrong(format!("{what} took over {limit:?}")))
+}
+
+/// It answers every ping, and none of its requests is slow.
+pub async fn an_owner_limps(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let has_moved = async || cluster.serves((owner + 1) % 4, 0).await && cluster.owner(0) != Some(owner);
+    try_join!(
+        stutter(cluster, owner, limp(cluster), FAULT_LASTS).map(Ok),
+        expect_within(cluster, secs(10), "leaving a node that limps", has_moved),
+        cluster.stays_away(owner),
+    )
+    .map(drop)
+}
+
+/// The host is short of processors, so no successor would do better.
+pub async fn every_node_limps(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let rhythm = limp(cluster);
+    let fault = join_all(cluster.machines().map(async |node| {
+        cluster.sleep(cluster.dice.up_to(secs(1))).await;
+        stutter(cluster, node, rhythm, secs(25)).await
+    }));
+    cluster.keep_leases(fault.map(|_| Ok(()))).await
+}
+
+/// Its disk is still warm.
+pub async fn a_paused_owner_soon_has_its_databases_again(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, other, _] = cluster.cast()?;
+    cluster.pause(owner);
+    expect_within(cluster, secs(3), "leaving a paused node", async || cluster.serves(other, 0).await).await?;
+    cluster.wake(owner);
+    let is_back = async || cluster.serves(other, 0).await && cluster.owner(0) == Some(owner);
+    expect_within(cluster, secs(10), "going back", is_back).await
+}
+
+/// A bucket throttles by prefix. Logs, leases and links all work.
+pub async fn nobody_can_reach_the_heartbeats(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let _failing =
+        cluster.bucket.impairments.add(Requests { about: "nodes/", ..Requests::default() }, Effect::Fail);
+    let write = async {
+        for turn in 0..45 {
+            let serves = async || cluster.serves(turn % 3, turn as u32 % 4).await;
+            join!(expect_within(cluster, secs(1), "a write", serves), cluster.sleep(secs(1))).0?;
+        }
+        Ok(())
+    };
+    cluster.keep_leases(write).await
+}
+
+/// In a large cluster, some node has always just had a late answer. It must not depose everyone's sequencer.
+pub async fn links_to_the_sequencer_falter_one_by_one(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let term = || cluster.machines().filter_map(|node| cluster.status(node)?.term).max();
+    let (sequencer, before) = (cluster.sequencer()?, term());
+    for node in cluster.machines().filter(|&node| node != sequencer) {
+        cluster.wires.set_cut(sequencer, node, true);
+        cluster.sleep(secs(1)).await;
+        cluster.wires.set_cut(sequencer, node, false);
+    }
+    (term() == before).then_some(()).ok_or(Halt::Wrong("a healthy sequencer was deposed".into()))
+}
+
+/// One heartbeat must not pass for a sign of life behind a partition, which has no third node to settle it.
+pub async fn the_last_heartbeat_of_a_pair_lands_late(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let heartbeat = cluster.traps.stall(Point::before(Verb::Put, "nodes/").by(owner));
+    cluster.reach(&heartbeat).await?;
+    cluster.set_isolated(owner, true);
+    cluster.kill(owner);
+    let land = cluster.sleep(cluster.dice.up_to(secs(15))).map(|()| drop(heartbeat));
+    let serves = async || cluster.serves(1 - owner, 0).await;
+    join!(expect_within(cluster, RECOVERY_LIMIT * 2 / 3, "leaving a vanished node", serves), land).0
+}

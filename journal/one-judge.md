@@ -1,0 +1,30 @@
+# One judge of a node's health
+
+Kind: decision. Area: failover. Status: current.
+
+**The problem.** A paused or vanished node's databases were out for 15 s, a node that ran a tenth of the time was never replaced, and one restart of 200 nodes deposed 20 healthy sequencers.
+Rules in `absence`, `freezes`, `isolation`, `pauses`, `watchdog` and `sequencing` each judged a node on timers of their own, and any one node could seal the term on its own wait.
+
+**The design.** Each node has five observers, its successors in the order of incarnations. Measuring (`observer.rs`, `watchdog.rs`) is apart from deciding (`judge.rs`, a pure function with a table of cases)
+and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but only while there are any, so each node reaches the same verdict without a further round.
+
+| Choice | The other way | Why |
+|---|---|---|
+| A node says itself that it limps, from how late its timers fire | Observers time its answers | Paused 180 ms in every 200, it answers in 80 ms on average, like a healthy node on a distant link |
+| A late answer is measured in the observer's round trips to the bucket | Compare the peer's clock with ours and the bucket's | It tells a frozen peer from our own racing clock with no clock at all, and `freezes.rs` went |
+| A pair waits 14 s for a silent peer | Heartbeats every 400 ms while a peer is silent | Some buckets allow one write a second to a key. Not built |
+| A replaced node is told so | It finds out from the bucket | One that is cut from the bucket never would, and would refuse its clients for ever. It now turns them away |
+
+**What went wrong on the way,** in 30 seeds of each story.
+
+| First attempt | Result | Cure |
+|---|---|---|
+| Ping every subject each 100 ms, and look each 50 | Sparse simulations took three to six times as long | Ping each 400 ms, but the sequencer each 100, and all once one is overdue |
+| A node on probation waits until no observer finds it lagging | 29 seeds stayed cordoned: an idle node's estimate of the round trip takes minutes to fall | Probation goes by its own trials |
+| One node that reaches no bucket is replaced quickly, unless others complain too | 2 seeds replaced one of three slow nodes, since the other two were idle and did not know | Whoever hears that complaint tries a write of its own |
+| An observer's wins add up across short gaps | 1 seed replaced a node in a spell of 600 ms | The complaint itself must have lasted |
+| Any observer may find the sequencer lagging | 4 of 60 seeds sealed a term while the bucket took 1.5 s for all, and a payment waited 20 s | An observer first shows that a write of its own is prompt. Between two nodes that both complain, only 8 s of lag counts |
+| A node with no term yet passes over a first in line that is silent for 500 ms | 4 seeds got a second sequencer | It waits for the judge too |
+| Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
+
+**What is not in the judge.** A port that refuses (`rpc/witness.rs`) needs no patience, and must work for any number of nodes at once. A log on a slow server is still fled by `shard/placement.rs`. The lease stays as the last resort.
