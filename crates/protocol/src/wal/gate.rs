@@ -123,9 +123,9 @@ impl Gate {
         }
     }
 
-    /// Whether both are one gate of the log's, and so open together.
+    /// Whether both open with one gate of the log's. That is not known of one that is still deferred.
     pub fn is(&self, other: &Gate) -> bool {
-        matches!((&self.0, &other.0), (Way::Logged(own), Way::Logged(other)) if Arc::ptr_eq(&own.0, &other.0))
+        self.fate().zip(other.fate()).is_some_and(|(own, other)| Arc::ptr_eq(&own.0, &other.0))
     }
 
     pub fn is_deferred(&self) -> bool {
@@ -155,5 +155,17 @@ impl Gate {
         } else {
             self.fate().expect("it has been logged").needs()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deferred_gate_is_the_one_that_it_has_joined() {
+        let (deferred, logged) = (Gate::deferred(), Fate::default().gate());
+        deferred.join(&logged);
+        assert!(deferred.is(&deferred) && deferred.is(&logged) && !deferred.is(&Fate::default().gate()));
     }
 }
