@@ -43,7 +43,7 @@ REFUSALS = {errors.CheckViolation: "insufficient funds", errors.DivisionByZero: 
 
 # 40001: not committed. 53300, 57P01, 57P03: the node is full, or leaving. 40003, or no code because
 # the connection is lost: unknown, and the key will tell.
-WORTH_REPEATING = ("40001", "40003", "53300", "57P01", "57P03", None)
+WORTH_REPEATING = ("40001", "40003", "40P01", "53300", "57P01", "57P03", None)
 
 
 class OutcomeUnknown(Exception):

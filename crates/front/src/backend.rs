@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    num::NonZeroU64,
+    num::{NonZeroU32, NonZeroU64},
     str::FromStr,
     sync::Arc,
     task::{Context, Poll},
@@ -36,6 +36,12 @@ pub struct Terms {
     pub reads: Reads,
     /// The past moment that it reads, in microseconds since 1970. Its answer is then no part of its transaction.
     pub as_of: Option<i64>,
+    /// Its session's `pg_backend_pid()`.
+    pub process: u32,
+    /// In milliseconds.
+    pub lock_timeout: Option<NonZeroU32>,
+    /// Its client hears of it before its transaction ends, so it locks what it changes.
+    pub locks_changes: bool,
 }
 
 /// `bucketbound.reads`: how an owner knows that it had not been replaced when it read.
@@ -245,7 +251,12 @@ pub trait Transaction: Send + 'static {
         async { Ok(()) }
     }
 
-    /// Lets those writers go on.
+    /// Moves it to the present, if its answers so far are still true there.
+    fn catch_up(&mut self, _: &Cancel) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
+    /// Lets the writers that `go_first` has kept waiting go on.
     fn give_way(&mut self) {}
 
     /// Says whether the session itself is working at length, which is no sign of trouble elsewhere.

@@ -23,6 +23,7 @@ mod startup;
 mod statistics;
 mod tally;
 mod tls;
+pub mod waits;
 mod watch;
 mod wire;
 
@@ -200,6 +201,10 @@ impl Front {
 
     pub fn answer(&self, inquiry: &Inquiry) -> Report {
         self.registry.answer(inquiry, &self.node)
+    }
+
+    pub fn waits(&self) -> &waits::Waits {
+        &self.registry.waits
     }
 
     /// Asks every node, this one included.

@@ -35,6 +35,7 @@ pub struct Registry {
     /// When sessions inside a transaction have had their time, in nanoseconds. Zero unless draining.
     draining: AtomicU64,
     left: Notify,
+    pub waits: crate::waits::Waits,
     pub statistics: crate::statistics::Statistics,
 }
 
@@ -152,6 +153,7 @@ pub struct Seat<'a> {
 /// What one node asks another about its sessions. A role of `None` stands for all of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
+    Waits,
     Count { role: String, database: String },
     List { role: Option<RoleId> },
     Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
@@ -165,6 +167,8 @@ pub struct Report {
     pub of_role: usize,
     pub in_database: usize,
     pub sessions: Vec<Activity>,
+    /// They also come with the sessions.
+    pub waits: Vec<crate::waits::LockWait>,
     pub usage: Vec<sql::Usage>,
     pub usage_losses: u64,
     /// Those that were taken on this node. With each that is still held comes what its session waits for.
@@ -203,6 +207,7 @@ impl Registry {
             seated: Mutex::default(),
             draining: AtomicU64::new(0),
             left: Notify::new(),
+            waits: Default::default(),
             statistics: Default::default(),
         }
     }
@@ -342,7 +347,9 @@ impl Registry {
                 report.of_role = seated.by_role.get(role.as_str()).copied().unwrap_or(0);
                 report.in_database = seated.by_database.get(database.as_str()).copied().unwrap_or(0);
             }
+            Inquiry::Waits => report.waits = self.waits.list(),
             Inquiry::List { role } => {
+                report.waits = self.waits.list();
                 let lines = Vec::from_iter(seated.lines.values().filter(|line| is_of(line, role)).cloned());
                 drop(seated);
                 // Where the nodes are is no business of a merchant's.

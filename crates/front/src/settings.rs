@@ -83,7 +83,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("lc_monetary", "C", Kind::Only(&["c"])),
     ("lc_numeric", "C", Kind::Only(&["c"])),
     ("lc_time", "C", Kind::Only(&["c"])),
-    ("lock_timeout", "0", Kind::Free),
+    ("lock_timeout", "0", Kind::Special),
     ("maintenance_work_mem", "64MB", Kind::Free),
     ("max_function_args", "100", Kind::Fixed),
     ("max_identifier_length", "63", Kind::Fixed),
@@ -186,6 +186,8 @@ pub struct Settings {
     /// The moment that statements read, in microseconds since 1970.
     pub as_of: Option<i64>,
     pub tracks_statements: bool,
+    /// In milliseconds.
+    pub lock_timeout: Option<std::num::NonZeroU32>,
     pub for_statements: Option<Arc<sql::Settings>>,
     /// Of those, since any change may copy them, and a savepoint or a pending statement may keep each copy.
     weight: Weight,
@@ -207,6 +209,7 @@ impl Settings {
             limits: Amounts::default(),
             read_only: false,
             tracks_statements: false,
+            lock_timeout: None,
             reads: Reads::default(),
             as_of: None,
             for_statements: (!is_administrator)
@@ -406,6 +409,11 @@ impl Settings {
             READS => {
                 self.reads = value.parse().map_err(|hint: &str| invalid(name, value).with_hint(hint))?;
                 self.reads.name().into()
+            }
+            "lock_timeout" => {
+                let millis = Limit::StatementTimeout.parse(value).map_err(|_| invalid(name, value))?;
+                self.lock_timeout = u32::try_from(millis).ok().and_then(std::num::NonZeroU32::new);
+                Limit::StatementTimeout.show(millis)
             }
             "pg_stat_statements.track" if is_one_of(value, &["none", "top", "all"]) => {
                 self.tracks_statements = !is_one_of(value, &["none"]);

@@ -99,6 +99,7 @@ impl Handler for Incarnation {
             }
             Notice::AtWork(transaction) => self.shared.claims.note_work(transaction),
             Notice::Release(hold) => self.participant.holds.release(hold),
+            Notice::Unlock(pin, steps) => self.pins.unlock(pin, steps),
             Notice::Unpin(pin, ended) => {
                 self.pins.remove(pin);
                 ended.inspect(|&transaction| self.turns.waste(transaction));

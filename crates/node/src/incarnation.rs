@@ -155,7 +155,7 @@ impl Incarnation {
         let cleanup = Cleanup::new(cx, &router, &recovery);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
-        let runner = Runner::new(cx, &health, &prover, &turns, &pins);
+        let runner = Runner::new(cx, &health, &prover, &turns, &pins, &peers);
         let snapshotter =
             Snapshotter::new(cx, &prover, &runner, Compactor::start(host, bucket, &cx.log, tuning));
         let backpressure = Backpressure::new(cx, &health, &snapshotter);

@@ -1,21 +1,182 @@
-//! FOR UPDATE and its kin, between the connections of one simulated cluster.
+//! FOR UPDATE and its kin, between the connections of a calm cluster.
 
 #[allow(dead_code)]
 mod one_node;
 
-use one_node::{SECOND, ask, on_one_node};
+use std::{cell::RefCell, collections::BTreeSet};
+
+use futures::{future::join_all, join};
+use lab::client::Connection;
+use one_node::{SECOND, ask, on_the_first_of};
+use sim::Cluster;
+
+struct Client(Connection<Box<dyn host::Stream>>);
+
+impl Client {
+    async fn new(cluster: &Cluster, number: usize) -> Self {
+        Self(cluster.log_in_to(number % 3, "shop").await.unwrap())
+    }
+
+    /// The first field of the last answer's rows, or the error's code.
+    async fn say(&mut self, sql: &str) -> String {
+        match self.0.query(sql).await {
+            Ok(answers) => answers.last().unwrap().rows.iter().filter_map(|row| row.text(0)).collect(),
+            Err(failure) => failure.code().unwrap().into(),
+        }
+    }
+}
+
+fn on_three_nodes(story: impl AsyncFnOnce(&Cluster)) {
+    on_the_first_of(3, 60 * SECOND, async |cluster| {
+        join!(cluster.join(1), cluster.join(2));
+        // Only databases that are in use move to their new homes.
+        for _ in 0..30 {
+            ask(cluster, "TABLE shop.balance; TABLE mill.balance").await;
+            cluster.sleep(SECOND).await;
+        }
+        story(cluster).await;
+    });
+}
+
+const LOCK: &str = "BEGIN; SELECT cents FROM balance FOR UPDATE";
 
 #[test]
-fn rows_are_claimed_without_waiting_only_by_a_transaction_that_ends_at_once() {
-    on_one_node(60 * SECOND, async |cluster| {
-        const FREE: &str = "SELECT cents FROM shop.balance FOR UPDATE SKIP LOCKED";
-        const PROBE: &str = "SELECT cents FROM shop.balance FOR SHARE NOWAIT";
-        assert_eq!(ask(cluster, &format!("CREATE VIEW shop.free AS {FREE}")).await, "");
-        let claim = format!("UPDATE shop.balance SET cents = 7 WHERE cents IN ({FREE}) RETURNING cents");
-        for lock in [FREE, PROBE, "LOCK shop.balance NOWAIT", "TABLE shop.free", &claim] {
-            assert!(ask(cluster, &format!("BEGIN; {lock}")).await.contains("0A000"), "{lock}");
+fn sixteen_workers_do_each_job_once() {
+    for (reads, least) in [("confirmed", 80), ("leased", 140)] {
+        on_three_nodes(async |cluster| {
+            let create = "CREATE TABLE shop.jobs (id int PRIMARY KEY); INSERT INTO shop.jobs SELECT generate_series(1, 9999)";
+            assert_eq!(ask(cluster, create).await, "");
+            let (done, end) = (RefCell::new(BTreeSet::new()), cluster.world.now() + 10 * SECOND);
+            let work = async |number| {
+                let mut worker = Client::new(cluster, number).await;
+                worker.say(&format!("SET bucketbound.reads = {reads}")).await;
+                while cluster.world.now() < end {
+                    let job = worker
+                        .say("BEGIN; SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+                        .await;
+                    assert!(done.borrow_mut().insert(job.clone()), "{job} was given out twice");
+                    // A job that comes to stand before the others must not disturb those who have theirs.
+                    let urgent = format!("INSERT INTO jobs SELECT -({job}) WHERE {job} % 10 = 1");
+                    assert_eq!(worker.say(&format!("DELETE FROM jobs WHERE id = {job}; {urgent}")).await, "");
+                    assert_eq!(worker.say("COMMIT").await, "");
+                }
+            };
+            join_all((0..16).map(work)).await;
+            println!("{} jobs a second with {reads} reads", done.borrow().len() / 10);
+            assert!(done.borrow().len() / 10 >= least);
+        });
+    }
+}
+
+#[test]
+fn waiters_are_served_in_order_at_one_commit_for_each_round_trip() {
+    on_three_nodes(async |cluster| {
+        let clients = join_all((0..32).map(|number| Client::new(cluster, number))).await;
+        let began = cluster.world.now();
+        let count = async |(number, mut client): (usize, Client)| {
+            cluster.sleep(SECOND / 50 * number as u32).await;
+            for round in 0..3 {
+                let cents = 100 + 32 * round + number;
+                assert_eq!(client.say(LOCK).await, cents.to_string());
+                if cents == 100 {
+                    cluster.sleep(SECOND).await;
+                }
+                assert_eq!(client.say(&format!("UPDATE balance SET cents = {}", cents + 1)).await, "");
+                assert_eq!(client.say("COMMIT").await, "");
+            }
+        };
+        join_all(clients.into_iter().enumerate().map(count)).await;
+        let rate = 96.0 / (cluster.world.now() - began - SECOND).as_secs_f64();
+        println!("{rate:.1} commits a second");
+        assert!(rate > 11.0);
+    });
+}
+
+#[test]
+fn a_deadlock_fails_only_the_last_to_wait_for_a_row() {
+    on_three_nodes(async |cluster| {
+        let (mut first, mut second) = (Client::new(cluster, 1).await, Client::new(cluster, 2).await);
+        first.say("CREATE TABLE other (a int)").await;
+        for other in
+            ["LOCK other", "SELECT FROM mill.public.balance FOR UPDATE", "SELECT pg_advisory_xact_lock(1)"]
+        {
+            assert_eq!(first.say(LOCK).await, "100");
+            assert_eq!(second.say(&format!("BEGIN; {other}")).await, "");
+            let later = async {
+                cluster.sleep(3 * SECOND).await;
+                second.say("UPDATE balance SET cents = 0").await
+            };
+            assert_eq!(join!(first.say(other), later), ("".into(), "40P01".into()), "{other}");
+            join!(first.say("COMMIT"), second.say("ROLLBACK"));
         }
-        assert!(ask(cluster, PROBE).await.contains("0A000"));
-        assert_eq!(ask(cluster, &claim).await, "7");
+    });
+}
+
+#[test]
+fn whole_transactions_wait_for_as_long_as_it_takes_and_are_seen_to() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut waiter) = (Client::new(cluster, 1).await, Client::new(cluster, 2).await);
+        let expected = format!("transactionid{{{}}}", holder.say("SELECT pg_backend_pid()").await);
+        for sql in [
+            "SELECT cents + 1 FROM balance FOR SHARE",
+            "UPDATE balance SET cents = cents + 1 RETURNING cents",
+            "UPDATE mill.public.balance SET cents = cents - 1; UPDATE balance SET cents = cents + 1 RETURNING cents",
+        ] {
+            let cents: u32 = holder.say(LOCK).await.parse().unwrap();
+            let hold = async {
+                cluster.sleep(20 * SECOND).await;
+                let waits = "SELECT wait_event || pg_blocking_pids(pid)::text FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+                assert_eq!(ask(cluster, waits).await, expected);
+                assert_eq!(
+                    ask(cluster, "UPDATE mill.balance SET cents = 5; TABLE shop.balance").await,
+                    cents.to_string()
+                );
+                holder.say("UPDATE balance SET cents = cents * 2; COMMIT").await
+            };
+            assert_eq!(join!(waiter.say(sql), hold), ((cents * 2 + 1).to_string(), "".into()), "{sql}");
+        }
+    });
+}
+
+#[test]
+fn a_waiter_that_gives_up_leaves_the_queue_and_an_idle_holder_is_ended() {
+    on_three_nodes(async |cluster| {
+        let (mut holder, mut waiter) = (Client::new(cluster, 1).await, Client::new(cluster, 2).await);
+        holder.say(&format!("SET idle_in_transaction_session_timeout = '5s'; {LOCK}")).await;
+        waiter.say("BEGIN; TABLE balance; SAVEPOINT s").await;
+        for (setting, code) in [("statement_timeout", "57014"), ("lock_timeout", "55P03")] {
+            assert_eq!(waiter.say(&format!("SET LOCAL {setting} = '1s'; DELETE FROM balance")).await, code);
+            waiter.say("ROLLBACK TO s").await;
+        }
+        assert_eq!(Client::new(cluster, 0).await.say(LOCK).await, "100");
+    });
+}
+
+#[test]
+fn every_way_to_claim_a_row_locks_it_or_is_refused() {
+    on_three_nodes(async |cluster| {
+        const FREE: &str = "SELECT cents FROM balance FOR UPDATE SKIP LOCKED";
+        let (mut first, mut second) = (Client::new(cluster, 1).await, Client::new(cluster, 1).await);
+        assert_eq!(
+            first.say(&format!("CREATE VIEW free AS {FREE}; CREATE VIEW plain AS TABLE balance")).await,
+            ""
+        );
+        let function = "CREATE FUNCTION claim(OUT found_cents int) LANGUAGE plpgsql AS $$ BEGIN @ INTO found_cents; END $$";
+        assert_eq!(first.say(&function.replace('@', FREE)).await, "");
+        for claim in [
+            "SELECT claim()",
+            "DO $$ BEGIN EXECUTE '@'; END $$",
+            "TABLE free",
+            "CREATE TEMP TABLE batch AS @",
+            "DECLARE c CURSOR FOR @",
+            "SELECT EXISTS (@)",
+            "SELECT count(*) FROM (@) x",
+        ] {
+            first.say(&format!("BEGIN; {}", claim.replace('@', FREE))).await;
+            assert_eq!(second.say(FREE).await, "", "{claim}");
+            first.say("ROLLBACK").await;
+            assert_eq!(second.say(FREE).await, "100");
+        }
+        assert_eq!(first.say("TABLE plain FOR UPDATE SKIP LOCKED").await, "0A000");
     });
 }

@@ -31,6 +31,8 @@ pub struct Answer {
     /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
     pub listed_rows: Box<[u64]>,
+    /// As many as were [asked for](crate::locks::Listing), in the order in which it came to them.
+    pub locks: Box<[crate::locks::Wanted]>,
     /// For the client to hear before the answer.
     pub notices: Box<[Notice]>,
     /// For an EXPLAIN: the pages that its database had to fetch meanwhile, and the time spent waiting for them.
@@ -132,6 +134,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             listed_rows: Box::default(),
+            locks: Box::default(),
             notices: Box::default(),
             fetched: None,
             drew: None,
@@ -156,6 +159,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             listed_rows: Box::default(),
+            locks: Box::default(),
             notices: Box::default(),
             fetched: None,
             drew: None,

@@ -47,6 +47,7 @@ pub struct RunOptions<'a> {
     pub payer: Option<&'a str>,
     /// Whether a COPY first moves its table to unused pages, so that all that it changes can [spill](pages::Spill).
     pub moves_table: bool,
+    pub locking: crate::locks::Locking,
 }
 
 impl<'a> RunOptions<'a> {
@@ -64,6 +65,7 @@ impl<'a> RunOptions<'a> {
             limits: Limits::default(),
             payer: None,
             moves_table: false,
+            locking: Default::default(),
         }
     }
 }

@@ -28,6 +28,7 @@ mod engine;
 pub mod file;
 mod folding;
 mod limits;
+pub mod locks;
 mod naming;
 pub mod oids;
 mod parse;
@@ -69,6 +70,6 @@ pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
 pub use system::{
-    Activity, SessionState, Sessions, Signal,
+    Activity, LockKind, SessionState, Sessions, Signal,
     usage::{Totals, Usage},
 };

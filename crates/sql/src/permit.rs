@@ -10,6 +10,10 @@ use crate::{
 
 /// As in PostgreSQL, what a foreign key does in turn needs no privilege.
 pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
+    // A role that may only read takes no locks, so it must not seem to have claimed a row.
+    if plan.probes_locks {
+        held.require(Privileges::UPDATE, format_args!("SKIP LOCKED and NOWAIT"))?;
+    }
     if held.is_all() || !plan.writes {
         return Ok(());
     } else if plan.sets_sequence {

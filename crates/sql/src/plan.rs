@@ -11,6 +11,7 @@ use values::{Function, Type, Value};
 use crate::{
     Column, Command,
     catalog::{Deferral, ForeignKey, Id},
+    locks::Wanted,
     parse::Tree,
     system::Builtin,
 };
@@ -37,7 +38,10 @@ pub struct Plan {
     pub writes: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
-    pub if_locked: IfLocked,
+    /// It does so with SKIP LOCKED or NOWAIT.
+    pub probes_locks: bool,
+    /// The locks that it takes on whole tables, besides those for its writes.
+    pub table_locks: Vec<Wanted>,
     /// If those are all plain tables of its outermost FROM: each, with the types of its key. The keys follow the result's columns.
     pub locked: Vec<(Id, Vec<Type>)>,
     /// It calls a VOLATILE function that reads a table, and so sees writes that are later than the statement.
@@ -56,14 +60,6 @@ pub struct Plan {
     /// Not counting checks and triggers.
     pub calls_stored_code: bool,
     pub work: Work,
-}
-
-/// What to do about a row that another transaction has locked. Of two clauses, the later kind holds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum IfLocked {
-    Wait,
-    Skip,
-    Fail,
 }
 
 /// What it reads of the catalogs through a view or a function, where the session cannot see which database it asks about.

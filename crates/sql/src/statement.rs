@@ -34,6 +34,7 @@ use values::{Env, Phase, Type, Value};
 use crate::{
     CurrentValues, Naming, Privileges, Staging,
     database::{DatabaseId, IDENTIFY, PROBE, STILL_ABSENT},
+    locks::{IfLocked, Target},
     oids::Oid,
     sequence::Grants,
 };
@@ -311,6 +312,17 @@ impl Statement {
     /// Whether it runs, or has run, in a transaction that stays open.
     pub(crate) fn is_step(&self) -> bool {
         self.grants.is_some()
+    }
+
+    /// From now on a step reads of sequences only what it has been told, and SKIP LOCKED gives it the same rows.
+    pub fn note_answer(&mut self, answer: &crate::Answer) {
+        let skipping = answer.locks.iter().filter(|lock| lock.if_locked == IfLocked::Skip);
+        let took = std::collections::BTreeSet::from_iter(skipping.map(|lock| lock.target));
+        self.grants.iter_mut().for_each(|grants| grants.took = Some(took.iter().copied().collect()));
+    }
+
+    pub(crate) fn rows_taken(&self) -> Option<Arc<[Target]>> {
+        self.grants.as_ref()?.took.clone()
     }
 
     pub fn ignores_foreign_keys(&self) -> bool {

@@ -11,7 +11,7 @@ use crate::{
     advisory,
     catalog::Catalog,
     define, naming, oids,
-    plan::{HiddenCatalogs, IfLocked, Plan, Step, Work},
+    plan::{HiddenCatalogs, Plan, Step, Work},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
@@ -30,7 +30,6 @@ pub struct Transaction<'a> {
     carried: run::Carried,
     moves_table: bool,
     has_moved_table: bool,
-    only_reads: bool,
 }
 
 impl<'a> Transaction<'a> {
@@ -41,17 +40,7 @@ impl<'a> Transaction<'a> {
         defined: &'a mut bool,
     ) -> Self {
         let (has_changed_locks, carried, moves_table, has_moved_table) = Default::default();
-        Self {
-            connection,
-            caches,
-            schema,
-            defined,
-            has_changed_locks,
-            carried,
-            moves_table,
-            has_moved_table,
-            only_reads: false,
-        }
+        Self { connection, caches, schema, defined, has_changed_locks, carried, moves_table, has_moved_table }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -114,7 +103,6 @@ impl<'a> Transaction<'a> {
         let one_read = matches!(statements, [only] if !only.may_write())
             && !self.schema.has_deferrable_keys
             && self.schema.catalog.new_labels.is_empty();
-        self.only_reads = !statements.iter().any(|it| it.may_write());
         if !one_read {
             self.connection.begin()?;
         }
@@ -133,7 +121,7 @@ impl<'a> Transaction<'a> {
                 context.stop = Some(Stop::Short(first, shortage));
                 fail!(CANCELED, "the run was stopped");
             }
-            answers.push(answer?);
+            answers.push(Answer { locks: std::mem::take(&mut context.locks.wanted).into(), ..answer? });
         }
         progress.inspect(|progress| progress.begin(None));
         self.connection.stop_if_doomed()?;
@@ -201,7 +189,6 @@ impl<'a> Transaction<'a> {
             self.check_arguments(&cached, statement)?;
         }
         check(plan, statement, &self.schema.catalog)?;
-        self.check_locking(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
         if let Work::Steps(_, Step::Write(write)) = &plan.work
             && plan.copied.is_some()
@@ -227,22 +214,6 @@ impl<'a> Transaction<'a> {
             answer.drew = self.connection.context().counters.drew.take();
         }
         Ok(answer)
-    }
-
-    /// No lock outlasts a run. A transaction that ends with this one may take whatever rows it finds, since one that
-    /// "locked" them earlier then fails. But one that stays open would share them, and one that only asks would be misled.
-    fn check_locking(&self, plan: &Plan, statement: &Statement) -> Result<()> {
-        let stays_open = statement.is_step();
-        let what = match plan.if_locked {
-            IfLocked::Skip if stays_open => "SKIP LOCKED in a transaction that stays open",
-            IfLocked::Fail if stays_open || self.only_reads => {
-                "NOWAIT in a transaction that stays open, or only reads,"
-            }
-            _ => return Ok(()),
-        };
-        let hint = "Claim the rows in one statement, outside BEGIN: \
-            UPDATE ... WHERE id IN (SELECT ... FOR UPDATE SKIP LOCKED) RETURNING ...";
-        Err(SqlError::unsupported(what, hint))
     }
 
     fn work_with_stored_code(
@@ -313,6 +284,8 @@ impl<'a> Transaction<'a> {
             statement.naming.check_absent()?;
         }
         context.counters.begin(statement);
+        (context.locks.took, context.locks.returns_rows) = (statement.rows_taken(), plan.columns.is_some());
+        plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
         if !Arc::ptr_eq(&context.catalog, &self.schema.catalog) {
             context.catalog = self.schema.catalog.clone();
         }

@@ -119,6 +119,7 @@ impl Worker {
         let mut context = pooled.connection.context();
         options.database.clone_into(&mut context.database);
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
+        context.locks.locking = options.locking.clone();
         drop(context);
 
         let (mut defined, was_loaded) = (false, pooled.is_loaded);
@@ -132,7 +133,7 @@ impl Worker {
 
         let mut context = pooled.connection.context();
         let (stop, cause) = (context.stop.take(), context.error.take());
-        context.shelf = Shelf::default();
+        (context.shelf, context.locks) = (Shelf::default(), Default::default());
         if defined {
             context.catalog = Arc::default();
         }

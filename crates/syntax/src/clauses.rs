@@ -25,9 +25,7 @@ pub struct Clauses<'e> {
     pub order: &'e [OrderByExpr],
     pub limit: Option<Limit<'e>>,
     pub offset: Option<&'e Expr>,
-    /// The relation that each FOR UPDATE or FOR SHARE names, if it names one.
-    pub locks: Vec<Option<&'e ast::ObjectName>>,
-    pub nonblocking: Vec<ast::NonBlock>,
+    pub locks: Vec<&'e ast::LockClause>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +60,6 @@ impl<'e> Clauses<'e> {
                 limit: inner.limit.or(outer.limit),
                 offset: inner.offset.or(outer.offset),
                 locks: [inner.locks, outer.locks].concat(),
-                nonblocking: [inner.nonblocking, outer.nonblocking].concat(),
             };
         }
         Ok(outer)
@@ -107,14 +104,10 @@ impl<'e> Clauses<'e> {
             }
             (_, Some(fetch)) => return refuse(fetch),
         };
-        let nonblocking = locks.iter().filter_map(|lock| lock.nonblock).collect();
-        // Nothing is ever locked, so a lock's strength does not matter.
-        let locks =
-            locks.iter().map(|ast::LockClause { lock_type: _, of, nonblock: _ }| of.as_ref()).collect();
         if !pipe_operators.is_empty() {
             return foreign();
         }
-        Ok(Self { members, recursive, body, order, limit, offset, locks, nonblocking })
+        Ok(Self { members, recursive, body, order, limit, offset, locks: locks.iter().collect() })
     }
 
     fn is_limited(&self) -> bool {

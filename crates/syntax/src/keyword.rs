@@ -121,7 +121,7 @@ impl Keyword {
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,
             b"pg_backend_pid" | b"pg_stat_statements_reset" => Self::BackendPid,
-            b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
+            b"pg_blocking_pids" | b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
             b"regnamespace" | b"to_regnamespace" => Self::Regnamespace,

@@ -7,6 +7,7 @@ mod common;
 mod defined;
 mod generated;
 mod generator;
+mod locking;
 mod names;
 mod pair;
 mod pool;

@@ -21,7 +21,7 @@ use sql::{
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
 
 use crate::{
-    Backend, Reads, Terms,
+    Backend, Terms,
     limits::{Amounts, Limit, UNLIMITED},
     scram::Verifier,
 };
@@ -189,8 +189,7 @@ impl<'a> Access<'a> {
             },
             write_rate: limit(Limit::WriteRate).filter(|&rate| rate != UNLIMITED).and_then(NonZeroU64::new),
             may_only_read: self.right(database) == Some(Right::Read),
-            reads: Reads::Confirmed,
-            as_of: None,
+            ..Terms::default()
         }
     }
 

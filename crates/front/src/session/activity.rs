@@ -112,13 +112,22 @@ impl<B: Backend> Session<'_, B> {
         }
         let mut visible = Vec::new();
         if query.names.lists_sessions {
+            let mut waits = Vec::new();
             for report in front.inquire(&mut self.backend, Inquiry::List { role: role.clone() }).await {
                 match report {
-                    Some(report) => visible.extend(report.sessions),
+                    Some(report) => {
+                        visible.extend(report.sessions);
+                        waits.extend(report.waits);
+                    }
                     None => self.warn_of_silence(),
                 }
             }
             visible.sort_by_key(|session| session.process);
+            for wait in waits {
+                if let Ok(at) = visible.binary_search_by_key(&wait.process, |session| session.process) {
+                    visible[at].waits_for = Some((wait.kind, wait.blockers));
+                }
+            }
         }
         let (mut usage, mut usage_losses) = (Vec::new(), 0);
         if query.names.lists_usage {

@@ -13,23 +13,22 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use host::Instant;
 use sql::advisory::{self, Call, Change, Hold, Lock};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Origin, Session, pending::Reply, transaction::not_committed};
 use crate::{
-    Backend, Ending, Routed,
-    limits::{Limit, UNLIMITED},
+    Backend, Ending, Routed, Transaction,
     registry::{Inquiry, node_hash},
+    waits::{DEADLOCK_TIMEOUT, LockWait},
 };
 
 /// Each commit checks them all.
 const MAX_LOCKS: usize = 1000;
 /// A session that waits asks again after a tenth of the time that it has waited so far, but within these bounds.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(250)];
-/// PostgreSQL's `deadlock_timeout`.
-const BEFORE_SEEKING_DEADLOCK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Locks {
@@ -276,6 +275,10 @@ impl<B: Backend> Session<'_, B> {
         self.begin_turn();
         if taken != Ok(true) {
             self.forget_holds(vec![hold]);
+        } else if let Some(transaction) =
+            self.block.interactive.as_mut().filter(|_| self.checkpoint.is_none())
+        {
+            transaction.catch_up(&self.cancel).boxed().await;
         }
         taken
     }
@@ -300,6 +303,7 @@ impl<B: Backend> Session<'_, B> {
                 }
                 Err(error) => return Err(error),
             };
+            let waiting = self.front.waits().begin(hold.token);
             loop {
                 let held = self.still_held(&in_the_way).await;
                 if held.is_empty() {
@@ -309,7 +313,16 @@ impl<B: Backend> Session<'_, B> {
                 }
                 self.forget_holds(self.locks.unused().filter(|unused| *unused != hold).collect());
                 self.seat.line.locks.lock().waits_for = held.keys().copied().collect();
-                if self.front.host.now() - began > BEFORE_SEEKING_DEADLOCK && self.is_deadlocked(held).await {
+                let (blockers, waited) =
+                    (held.keys().map(|it| it.process).collect(), self.front.host.now() - began);
+                waiting.show(LockWait {
+                    process: hold.process,
+                    kind: sql::LockKind::Advisory,
+                    blockers,
+                    since: 0,
+                    waited,
+                });
+                if self.front.host.now() - began > DEADLOCK_TIMEOUT && self.is_deadlocked(held).await {
                     fail!(DEADLOCK, "deadlock detected");
                 }
                 self.pause(began, true).await?;
@@ -350,10 +363,15 @@ impl<B: Backend> Session<'_, B> {
     async fn pause(&mut self, began: Instant, is_for_lock: bool) -> Result<()> {
         self.give_way();
         let (host, waited) = (&self.front.host, self.front.host.now() - began);
-        let lock_timeout = Limit::StatementTimeout.parse(&self.show("lock_timeout")?).unwrap_or(UNLIMITED);
         if self.time_limit().is_some_and(|limit| waited >= limit) {
             return Err(sql::timed_out());
-        } else if is_for_lock && waited.as_millis() >= lock_timeout.into() {
+        } else if is_for_lock
+            && self
+                .settings
+                .current
+                .lock_timeout
+                .is_some_and(|limit| waited.as_millis() >= limit.get().into())
+        {
             return Err(SqlError::new(
                 SqlState::LOCK_NOT_AVAILABLE,
                 "canceling statement due to lock timeout",

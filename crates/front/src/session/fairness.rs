@@ -50,7 +50,12 @@ fn scan_and_measure(scanner: &mut Scanner, text: &str, declared: usize) -> Resul
 
 impl<B: Backend> Session<'_, B> {
     pub(super) fn terms(&self, database: &str) -> Terms {
-        self.access.terms(database, &self.settings.current.limits)
+        let settings = &self.settings.current;
+        Terms {
+            process: self.seat.process,
+            lock_timeout: settings.lock_timeout,
+            ..self.access.terms(database, &settings.limits)
+        }
     }
 
     /// Whose share the session's own work draws on.

@@ -232,7 +232,9 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Runs the pending statements, or the first few of them, in the interactive transaction.
-    async fn run_batch(&mut self, Batch { statements, time }: Batch, early_counts: bool) -> Outcome {
+    async fn run_batch(&mut self, Batch { mut statements, time }: Batch, early_counts: bool) -> Outcome {
+        // One that can still run again may have arrived whole, and then it must not be able to deadlock.
+        statements.iter_mut().for_each(|routed| routed.terms.locks_changes = self.checkpoint.is_none());
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);

@@ -18,6 +18,7 @@ const STATEMENTS: &[(&str, &[&str])] = &[
     ("INSERT INTO t VALUES (1)", &["INSERT"]),
     ("INSERT INTO keyed VALUES (1) ON CONFLICT DO NOTHING", &["INSERT"]),
     ("INSERT INTO keyed VALUES (1) ON CONFLICT (a) DO UPDATE SET a = 2", &["INSERT", "UPDATE"]),
+    ("SELECT a FROM t FOR UPDATE SKIP LOCKED", &["UPDATE"]),
     ("UPDATE t SET a = 1", &["UPDATE"]),
     ("SELECT setval('ids', 5)", &["UPDATE"]),
     ("DELETE FROM t", &["DELETE"]),

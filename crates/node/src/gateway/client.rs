@@ -225,7 +225,9 @@ impl Client {
             tracing::trace!(database = %shard, ?cause, waited = ?host.now() - began, "a try was refused");
             losses += u32::from(cause == Cause::Lost);
             let limit = match cause {
-                Cause::Rewound if matches!(task, Task::Step { footing, .. } if footing != Footing::Tip) => {
+                Cause::Rewound
+                    if matches!(task, Task::Step { footing: Footing::Pinned | Footing::Overlay, .. }) =>
+                {
                     Duration::ZERO
                 }
                 Cause::LockBusy => LOCK_PATIENCE,

@@ -1,6 +1,6 @@
 //! A transaction that arrives a statement at a time.
 //!
-//! It holds no lock while its client thinks. Each statement runs on a private overlay at its
+//! It holds no shard's lock while its client thinks. Each statement runs on a private overlay at its
 //! shard's owner, and we keep it with a digest of its answer. COMMIT sends them all down the usual
 //! path, to be run again and compared. So `balance = balance + 1` never conflicts, and all locks
 //! are known before the first is taken. A shard that has not changed meanwhile runs nothing again.
@@ -9,6 +9,7 @@
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
 mod listing;
+mod moving;
 mod steps;
 
 use std::{
@@ -173,7 +174,11 @@ impl Interactive {
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
         let results = loop {
-            match self.answer(index, &statements, early_counts, cancel).await {
+            let answered = match self.answer(index, &statements, early_counts, cancel).await {
+                Err(Refusal::Outdated) => Box::pin(self.answer_on_newer(index, &statements, cancel)).await,
+                answered => answered,
+            };
+            match answered {
                 Ok(results) => break results,
                 // A `setval` is never undone, so its argument must come from a version that is confirmed.
                 Err(Refusal::Short(_, shortage))
@@ -298,7 +303,7 @@ impl Interactive {
                 touched.add_steps_to(&mut part);
                 part.ran_on = None;
             }
-            Footing::Tip => touched.add_steps_to(&mut part),
+            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part),
         }
         let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
@@ -525,11 +530,13 @@ impl Interactive {
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
         if touched.footing != Footing::Tip {
-            let incarnation = self.client.node.current();
-            incarnation
-                .peers
-                .tell(incarnation.router.route(&touched.shard).node, Notice::Unpin(touched.pin, ended));
+            self.tell_owner(touched, Notice::Unpin(touched.pin, ended));
         }
+    }
+
+    fn tell_owner(&self, touched: &Touched, notice: Notice) {
+        let incarnation = self.client.node.current();
+        incarnation.peers.tell(incarnation.router.route(&touched.shard).node, notice);
     }
 }
 
@@ -635,10 +642,17 @@ impl Transaction for Interactive {
     }
 
     fn rollback_to(&mut self, savepoint: u32) {
-        for touched in &mut self.touched {
-            let count = touched.steps.all.len();
-            touched.steps.roll_back_to(savepoint);
-            touched.step_bytes += (touched.steps.all.len() - count) * size_of::<Step>();
+        for index in 0..self.touched.len() {
+            if let Some(undone) = self.touched[index].steps.roll_back_to(savepoint) {
+                self.touched[index].step_bytes += size_of::<Step>();
+                self.tell_owner(&self.touched[index], Notice::Unlock(self.touched[index].pin, undone));
+            }
+        }
+    }
+
+    async fn catch_up(&mut self, cancel: &Cancel) {
+        if self.listing.is_none() && self.touched.iter().any(|touched| touched.revealed) {
+            self.pin_jointly(Vec::new(), Vec::new(), cancel).await.ok();
         }
     }
 

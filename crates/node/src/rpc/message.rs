@@ -57,8 +57,10 @@ pub struct Reveal {
 /// What an interactive transaction's statements run on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Footing {
-    /// The newest version, which is then pinned.
+    /// A version of the present, which is then pinned.
     Tip,
+    /// The very newest, for a step that has found its rows to be [out of date](Refusal::Outdated).
+    Newest,
     /// The pinned version itself.
     Pinned,
     /// What its earlier steps made of that.
@@ -144,6 +146,8 @@ impl Task {
     /// begun is worth finishing.
     pub fn begins(&self) -> Option<&Terms> {
         match self {
+            Self::Run(part, ..) if part.course.stops_writers => None,
+            Self::Coordinate(plan, _) if plan.parts.iter().any(|part| part.course.stops_writers) => None,
             Self::Run(part, ..)
             | Self::ReadPast(part, _)
             | Self::Copy(part)
@@ -267,6 +271,8 @@ pub enum Notice {
     Release(Token),
     /// With the transaction, if that has ended.
     Unpin(Token, Option<Token>),
+    /// These steps on a pin have been rolled back, so their locks end.
+    Unlock(Token, std::ops::Range<usize>),
     /// With the position after the last that its term is known to have stored.
     Decided(TxnId, Decision, Position),
     Propose(Proposal),

@@ -36,6 +36,8 @@ pub struct Heat(pub u8);
 pub struct Step {
     pub statement: Statement,
     pub digest: [u8; 16],
+    /// It has been rolled back, so a replay needs none of its locks.
+    pub is_undone: bool,
 }
 
 /// Where an interactive transaction stands on one shard. An image is named by how many steps had run when it was made.
@@ -46,6 +48,8 @@ pub struct Course {
     pub from: usize,
     /// Those that it may yet roll back to, in order.
     pub savepoints: Vec<usize>,
+    /// It has taken a lock that others may be waiting for, so it must not be kept waiting behind them.
+    pub stops_writers: bool,
 }
 
 /// All that one transaction does on one shard.
@@ -109,6 +113,11 @@ impl Part {
     /// Its earlier steps do not count, since a replay leaves their sequences alone.
     pub fn sets_sequence(&self) -> bool {
         self.statements.iter().any(Statement::sets_sequence)
+    }
+
+    /// Whether it goes on holding the locks that it takes. A role that may only read takes none.
+    pub fn keeps_locks(&self, goal: Goal) -> bool {
+        goal == Goal::Pin && self.interactive.is_some() && !self.terms.may_only_read
     }
 
     /// Reads the one statement of a part that copies a database.

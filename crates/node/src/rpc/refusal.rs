@@ -21,6 +21,8 @@ pub enum Refusal {
     Short(usize, Box<Shortage>),
     /// See [`sql::Stop::Needs`].
     Needs(std::sync::Arc<str>),
+    /// What the step locks may have changed since its snapshot, so its transaction must move to a newer one.
+    Outdated,
     /// Its caller gave up, or its time ran out, before anything was appended.
     Canceled,
     Failed(Box<SqlError>),
@@ -105,7 +107,7 @@ impl Refusal {
             Self::Failed(error) => *error,
             Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::Retry(Cause::Moving).into_error(),
             // A replay that wants more values than it drew has gone another way.
-            Self::Short(..) | Self::Needs(_) => Self::Retry(Cause::Conflict).into_error(),
+            Self::Short(..) | Self::Needs(_) | Self::Outdated => Self::Retry(Cause::Conflict).into_error(),
         }
     }
 }

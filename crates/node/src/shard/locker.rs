@@ -1,7 +1,7 @@
 //! Running a part under its shard's lock. One rule keeps the lock free: slow work happens before it is taken.
 //!
 //! 1. The usual part takes the lock and runs in place, in microseconds.
-//! 2. A part that would have to wait for a page, a thread, an upload, its write rate or another's precedence lets go of
+//! 2. A part that would have to wait for a page, a thread, an upload, its write rate, a row or another's precedence lets go of
 //!    the lock, and *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
 //!    the tip has not moved, or else runs again in place, with its pages now at hand.
 //! 3. A slow part whose tip has moved has *lost the race*, and on a busy shard it would lose every time. Only such
@@ -86,7 +86,11 @@ impl Job {
     }
 
     fn lock_wait(&self, wait: Wait) -> Wait {
-        if self.has_rehearsed && self.is_slow() { wait.to_finish() } else { wait.after(self.waited) }
+        if self.has_rehearsed && self.is_slow() || self.effort.passing.is_some() {
+            wait.to_finish()
+        } else {
+            wait.after(self.waited)
+        }
     }
 
     fn needs_thread(&self) -> bool {
@@ -104,6 +108,12 @@ impl Job {
     /// The result of the rehearsal, if `tip` still has the content that it ran on.
     fn adopt(&mut self, shard: &Shard, tip: &Tip<Image>) -> Option<Executed> {
         let (Executed { tip: base, mut ran, mut change }, era) = *self.rehearsal.take()?;
+        // One of its rows may have been locked since.
+        if !self.is_slow()
+            && shard.row_locks.get().is_some_and(|locks| locks.has_others_than(self.part.interactive))
+        {
+            return None;
+        }
         // A snapshot may have been published meanwhile, and the result must then stand on that.
         let image = ran.image.as_ref().unwrap_or(&base.state).moved(&base.state, &tip.state)?;
         for stale in ran.image.iter_mut().chain(change.as_mut().map(|change| &mut change.image)) {
@@ -171,7 +181,7 @@ impl Locker {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
         job._pass = Some(shard.precedence.pass());
-        if shard.precedence.holds_up(&job.part) {
+        if shard.holds_up(&job.part) {
             let (began, patience) = (self.host.now(), job.lock_wait(wait).patience);
             self.host.timeout(patience, shard.precedence.await_end()).await.ok_or(Cause::LockBusy)?;
             job.waited += self.host.now() - began;
@@ -201,7 +211,9 @@ impl Locker {
             Err(Refusal::Retry(Cause::PinLost)) => {}
             Err(refusal) => return Err(refusal),
         }
-        Ok(if job.is_slow() { self.host.now() - began } else { Duration::ZERO })
+        // One that has waited for a row must not be refused for being late, as a brief one would be.
+        let least = Duration::from_millis(job.effort.passing.is_some().into());
+        Ok(if job.is_slow() { self.host.now() - began } else { least })
     }
 
     /// Step 3. It still gives [`Refusal::Unready`] if it turns out to lack something, or loses its thread.
@@ -265,7 +277,7 @@ impl Locker {
         job.waited += now - began;
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;
-        if shard.precedence.holds_up(&job.part) {
+        if shard.holds_up(&job.part) {
             return Err(Refusal::Unready);
         }
         Ok((lock, shard.tip(now)?))

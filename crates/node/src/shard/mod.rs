@@ -6,14 +6,17 @@
 pub mod backpressure;
 pub mod expiry;
 pub mod lock;
+pub mod lock_waits;
 pub mod locker;
 pub mod open;
 pub mod overlay;
+pub mod passing;
 pub mod pins;
 pub mod placement;
 pub mod precedence;
 pub mod purge;
 pub mod readers;
+pub mod row_locks;
 pub mod run;
 pub mod snapshots;
 pub mod state;

@@ -15,6 +15,7 @@ use sql::{Reclaim, Reservation};
 use super::{
     overlay::Overlay,
     readers::{Reader, Readers},
+    row_locks::Holder,
     state::Shard,
 };
 use crate::{
@@ -42,6 +43,8 @@ pub struct Pin {
     era: u64,
     pub base: Tip<Image>,
     pub overlay: Overlay,
+    /// All of a transaction's pins on a shard share them, so they end with the last.
+    pub locks: Option<Arc<Holder>>,
     pub basis: Basis,
     pub used_at: Instant,
     pub reader: Arc<Reader>,
@@ -98,7 +101,7 @@ impl Pins {
     pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, claim: Option<Claim>) -> Pin {
         let (overlay, reader) = (Overlay::new(&base.state), self.readers.join(&shard.id, &base.state));
         let (epoch, era, used_at) = (shard.epoch, shard.era(), self.host.now());
-        Pin { epoch, era, base, overlay, basis, used_at, reader, claim }
+        Pin { epoch, era, base, overlay, locks: None, basis, used_at, reader, claim }
     }
 
     pub fn insert(&self, token: Token, pin: Pin) {
@@ -108,6 +111,11 @@ impl Pins {
     /// For a step that has run on a clone. If the pin has been removed meanwhile, nobody would remove it again.
     pub fn update(&self, token: Token, pin: Pin) {
         let _replaced = self.table.lock().get_mut(&token).map(|old| std::mem::replace(old, pin));
+    }
+
+    pub fn unlock(&self, token: Token, steps: std::ops::Range<usize>) {
+        let locks = self.table.lock().get(&token).and_then(|pin| pin.locks.clone());
+        locks.inspect(|locks| locks.release(steps, |_| false));
     }
 
     pub fn count(&self) -> usize {
@@ -120,7 +128,12 @@ impl Pins {
 
     /// If the shard has left us and come back, those who held it since have not spared the pin's pages.
     pub fn get(&self, token: Token, shard: &Shard) -> Result<Pin, Cause> {
-        self.table.lock().get(&token).filter(|pin| pin.epoch == shard.epoch).cloned().ok_or(Cause::PinLost)
+        self.table
+            .lock()
+            .get(&token)
+            .filter(|pin| pin.epoch == shard.epoch && !pin.locks.as_ref().is_some_and(|it| it.is_broken()))
+            .cloned()
+            .ok_or(Cause::PinLost)
     }
 
     /// What the part's earlier steps made of `image`, if they have run on that very content before. A rewind may have

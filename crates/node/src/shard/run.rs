@@ -10,10 +10,12 @@ use front::{Terms, count_answers};
 use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
-use sql::{Description, Drawn, Engine, Progress, Run, RunOptions, Statement, Stop};
+use sql::{Description, Drawn, Engine, Progress, Run, RunOptions, Statement, Stop, locks::Wanted};
 use values::{SqlError, SqlState};
 
 use super::{
+    lock_waits::LockWaits,
+    passing::{Passing, locking},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
     turns::{Contest, Turns},
@@ -22,6 +24,7 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
+        peers::Peers,
         plan::{Goal, Part, Results, Step},
         refusal::{Cause, Refusal, unreadable},
     },
@@ -43,6 +46,8 @@ pub struct Ran {
     pub drawn: Vec<Drawn>,
     /// From the image that it ran on, if that was worked out on the run's own thread.
     delta: Option<Difference>,
+    /// The first lock that its answers list, with the index of its statement. `None` stands for an earlier step.
+    first_lock: Option<Box<(Option<usize>, Wanted)>>,
 }
 
 /// A new image, and the delta that gives it.
@@ -65,6 +70,13 @@ impl Ran {
         let image = self.image.as_ref()?;
         let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
         (!delta.is_empty()).then(|| Change::new(image.clone(), delta))
+    }
+
+    /// As if the statement at this index had failed.
+    pub fn fail_at(&mut self, index: usize, error: SqlError) {
+        self.results.answers.truncate(index);
+        self.drawn.retain(|drawn| drawn.statement < index);
+        (self.results.error, self.image) = (Some(error), None);
     }
 
     /// Fails a part that wrote too much. It is an error like any other, which follows the part's answers.
@@ -95,6 +107,10 @@ pub struct Effort {
     /// An object of the past may have expired, which is no damage. So its loss is left here for the caller to judge.
     is_on_the_past: bool,
     pub lost: Option<Box<PageError>>,
+    /// See [`Listing::Contents`](sql::locks::Listing::Contents).
+    pub compares_rows: bool,
+    /// Set once it has met a locked row.
+    pub passing: Option<Box<Passing>>,
 }
 
 impl Effort {
@@ -122,6 +138,7 @@ pub struct Runner {
     prover: Arc<Prover>,
     turns: Arc<Turns>,
     pins: Arc<Pins>,
+    pub lock_waits: LockWaits,
 }
 
 impl Runner {
@@ -131,6 +148,7 @@ impl Runner {
         prover: &Arc<Prover>,
         turns: &Arc<Turns>,
         pins: &Arc<Pins>,
+        peers: &Arc<Peers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -139,6 +157,7 @@ impl Runner {
             prover: prover.clone(),
             turns: turns.clone(),
             pins: pins.clone(),
+            lock_waits: LockWaits::new(cx, peers),
         })
     }
 
@@ -177,6 +196,8 @@ impl Runner {
             }
             if let Some(miss) = effort.missed.take() {
                 Box::pin(self.fetch(shard, image, miss, effort)).await?;
+            } else if let Some(passing) = &mut effort.passing {
+                Box::pin(passing.wait(&self.lock_waits, shard, part)).await?;
             }
         }
     }
@@ -211,11 +232,30 @@ impl Runner {
         if effort.long {
             return Err(Refusal::Unready);
         }
-        let overlay = self.pins.overlay_of(part, shard, image);
-        let performed = self.briefly(part.tenant(), inline(shard, goal), |options| {
-            perform(&self.shared.engine, image, overlay.as_ref(), part, options)
-        });
-        self.conclude(shard, part, performed, effort).await
+        let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
+        let performed =
+            self.briefly(part.tenant(), RunOptions { locking, ..inline(shard, goal) }, |options| {
+                perform(&self.shared.engine, image, overlay.as_ref(), part, options)
+            });
+        self.conclude(shard, part, goal, performed, effort).await
+    }
+
+    /// The overlay that spares it its earlier steps, and what it must know of locks.
+    fn starting_point(
+        &self,
+        shard: &Shard,
+        image: &Image,
+        part: &Part,
+        goal: Goal,
+        effort: &Effort,
+    ) -> (Option<Image>, sql::locks::Locking) {
+        let mut locking = locking(shard, part, goal, effort.passing.as_deref());
+        if effort.compares_rows {
+            locking.listing = sql::locks::Listing::Contents;
+        }
+        // Only running them shows whether they have changed a row that is locked by now.
+        let must_replay = locking.is_taken.is_some() && !part.is_large();
+        (self.pins.overlay_of(part, shard, image).filter(|_| !must_replay || effort.long), locking)
     }
 
     /// Finds a statement's types, fetching pages and moving to a thread as needed.
@@ -290,11 +330,21 @@ impl Runner {
         &self,
         shard: &Shard,
         part: &Part,
+        goal: Goal,
         performed: Result<Ran, Halt>,
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
         let stop = match performed {
             Ok(mut ran) => {
+                if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
+                    let passing =
+                        effort.passing.get_or_insert_with(|| Box::new(Passing::new(&self.host, shard, part)));
+                    match (passing.meet(first.1), first.0) {
+                        (None, _) => return Err(Refusal::Unready),
+                        (Some(error), Some(index)) => ran.fail_at(index, error),
+                        (Some(error), None) => return Err(error.into()),
+                    }
+                }
                 // The answers' memory is counted now, while a refusal can still say that nothing was committed.
                 count_answers(&mut ran.results.answers, &self.shared.front.transit, part.tenant())
                     .map_err(|error| Refusal::Failed(Box::new(error)))?;
@@ -337,13 +387,14 @@ impl Runner {
         if self.shared.config.tuning.threads_may_block {
             effort.held = Held::default();
         }
-        let overlay = self.pins.overlay_of(part, shard, image);
+        let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
         let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let (moves_table, _at_work) = (effort.moves_table, shard.precedence.note_work(part));
         let work = move |engine: &Engine, options: RunOptions| {
-            let options = RunOptions { progress: Some(&progress), moves_table, ..options };
+            let options =
+                RunOptions { progress: Some(&progress), moves_table, locking: locking.clone(), ..options };
             let run = || perform(engine, &base, overlay.as_ref(), &whole, options);
             let (performed, base) = match spill.lock().take() {
                 Some(spill) => {
@@ -366,7 +417,7 @@ impl Runner {
             done = self.at_length(thread, shard, part.tenant(), image, goal, work) => done?,
             () = overrun(&self.host, &watched) => Err(Stop::OverLimit(Box::new(sql::timed_out()))),
         };
-        self.conclude(shard, part, done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))), effort).await
+        self.conclude(shard, part, goal, done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))), effort).await
     }
 
     /// Does work on this thread, within a budget. A tenant that has often needed most
@@ -481,6 +532,11 @@ fn perform(
             Stop::Needs(index, _) if index < earlier.len() => conflict(&earlier[index]),
             other => Halt::Stopped(other),
         })?;
+    let lock_of = |(at, answer): (usize, &sql::Answer)| {
+        Some(Box::new((at.checked_sub(earlier.len()), *answer.locks.first()?)))
+    };
+    let stands = |(at, _): &(usize, _)| earlier.get(*at).is_none_or(|step| !step.is_undone);
+    let first_lock = answers.iter().enumerate().filter(stands).find_map(lock_of);
     let mut again = answers.drain(..earlier.len().min(answers.len()));
     if let Some(step) =
         earlier.iter().find(|step| again.next().is_none_or(|answer| answer.digest() != step.digest))
@@ -490,5 +546,5 @@ fn perform(
     drop(again);
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { results: Results { answers, error }, image, drawn, delta: None })
+    Ok(Ran { results: Results { answers, error }, image, drawn, delta: None, first_lock })
 }

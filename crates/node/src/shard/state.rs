@@ -21,6 +21,7 @@ use super::{
 use crate::rpc::{
     place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
+    plan::Part,
     refusal::{Cause, Refusal},
 };
 
@@ -56,6 +57,8 @@ pub struct Shard {
     pub debt: Debt,
     lock: Arc<Lock>,
     pub precedence: Arc<Precedence>,
+    /// Made when the first is taken.
+    pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
     pub guests: tokio::sync::Mutex<()>,
     /// One permit for each past image that may be in the making.
@@ -212,6 +215,7 @@ impl Shard {
             debt: Debt::default(),
             lock: Arc::default(),
             precedence: Arc::default(),
+            row_locks: Default::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
             rewinds: AtomicU64::new(0),
@@ -278,6 +282,23 @@ impl Shard {
 
     pub fn heat(&self) -> Heat {
         self.state.lock().traffic.heat
+    }
+
+    pub fn row_locks_of(&self, part: &Part) -> Option<Arc<super::row_locks::Holder>> {
+        self.row_locks.get()?.holder(part.interactive?)
+    }
+
+    /// The part commits on top of `version`. If it has no steps, it is only a transaction's errand to a sequence.
+    pub fn release_rows(&self, part: &Part, version: protocol::Version) {
+        part.interactive
+            .filter(|_| part.course.steps > 0)
+            .zip(self.row_locks.get())
+            .inspect(|(transaction, locks)| locks.finish(*transaction, version));
+    }
+
+    /// Whether it must wait for another's precedence. That one may itself be waiting for the holder of a row.
+    pub fn holds_up(&self, part: &Part) -> bool {
+        self.precedence.holds_up(part) && !part.course.stops_writers
     }
 
     /// A waiter that holds other locks gives up if this one's holder is out of order, or stays slow.

@@ -97,15 +97,21 @@ impl LocalTransactions {
                 Reads::Confirmed => shard.newest_durable(self.host.now())?,
                 Reads::Leased => Box::pin(self.joint_snapshots.version_in_effect(shard)).await?,
             };
-            let mut is_newest = false;
+            let (mut is_newest, mut passing) = (false, None);
             loop {
                 // Asked for now, the confirmation travels while we fetch any pages that are missing.
                 let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
+                effort.passing = passing.take();
                 let ran = {
                     let run = pin!(self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort));
                     self.health.unless_canceled(cancel, run).await?
                 };
-                if is_newest || !ran.results.answers.iter().any(Answer::has_read_sequence) {
+                // It has waited for a locked row, and must see what its holder wrote.
+                if !is_newest && effort.passing.is_some() {
+                    (tip, is_newest) = (shard.tip(self.host.now())?, true);
+                    passing = effort.passing;
+                    continue;
+                } else if is_newest || !ran.results.answers.iter().any(Answer::has_read_sequence) {
                     break (ticket, None, ran.results);
                 }
                 // A sequence's values are given out before their reservation is durable.
@@ -143,6 +149,10 @@ impl LocalTransactions {
             }
             let (_lock, Executed { tip, ran, change }) = executed?;
             let commits = goal == Goal::Commit && ran.image.is_some();
+            // The next holder waits for the shard's lock before it looks at the tip.
+            if commits && change.is_some() {
+                shard.release_rows(part, tip.version);
+            }
             let change = match commits {
                 true => change,
                 false => Box::pin(self.runner.keep_drawn(shard, &tip.state, &ran.drawn, usize::MAX)).await?,

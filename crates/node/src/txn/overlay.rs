@@ -1,16 +1,20 @@
 //! The owner's side of an interactive transaction: a private overlay on one pinned version.
 //!
-//! It holds no lock, so an idle client blocks nobody. Nothing here appends. COMMIT takes the shard's lock, and
+//! It holds no lock but those on rows and tables. Nothing here appends. COMMIT takes the shard's lock, and
 //! keeps the overlay if the tip is still what was pinned. Otherwise it runs the statements again and compares.
+
+mod locks;
 
 use std::sync::Arc;
 
 use front::{Cancel, Reads, Terms};
 use futures::FutureExt;
 use host::Host;
+use pages::Image;
 use protocol::Cut;
 use sql::{Drawn, Statement, schema_fingerprint};
 
+use self::locks::Taken;
 use super::joint_snapshot::JointSnapshots;
 use crate::{
     health::Health,
@@ -18,16 +22,19 @@ use crate::{
     rpc::{
         message::{Footing, Reply, Reveal},
         plan::{Claim, Goal, Part, Token},
-        refusal::Refusal,
+        refusal::{Cause, Refusal},
     },
     shard::{
         pins::{Basis, Pin, Pins},
-        run::{Effort, Runner},
+        run::{Effort, Ran, Runner},
         state::Shard,
         turns::Turns,
     },
     shared::{Context, Shared},
 };
+
+/// A step runs again only if another transaction has got in between its run and its locks.
+const MOST_RUNS: usize = 256;
 
 /// Runs the steps of interactive transactions on their pins.
 pub struct Overlays {
@@ -101,47 +108,70 @@ impl Overlays {
             let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
             has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
         }
-        let mut pin = match footing {
-            Footing::Tip => {
-                // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
-                let needs_tip = has_turn || part.statements.iter().all(Statement::may_write);
-                let base = if needs_tip {
-                    shard.tip(self.host.now())?
-                } else {
-                    self.joint_snapshots.version_in_effect(shard).await?
-                };
-                self.pins.make(shard, base, Basis::Nothing, part.claim)
+        // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
+        let mut needs_tip =
+            has_turn || footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
+        let (is_new, mut locks) =
+            (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
+        let mut runs = 0..MOST_RUNS;
+        let (mut pin, image, mut ran) = loop {
+            runs.next().ok_or(Cause::Conflict)?;
+            let mut pin = match is_new {
+                true if needs_tip => {
+                    self.pins.make(shard, shard.tip(self.host.now())?, Basis::Nothing, part.claim)
+                }
+                true => self.pins.make(
+                    shard,
+                    self.joint_snapshots.version_in_effect(shard).await?,
+                    Basis::Nothing,
+                    part.claim,
+                ),
+                false => self.pins.get(token, shard)?,
+            };
+            pin.locks = locks.take();
+            let Some((image, mut ran)) =
+                self.health.unless_canceled(cancel, self.run(shard, part, &pin, footing)).await?
+            else {
+                return Ok(Reply::Forgotten);
+            };
+            // A step that is to run on a joint snapshot waits only once that has turned out to be necessary.
+            let is_told_here =
+                reveal.when_settled || ran.results.answers.iter().all(sql::Answer::is_nonzero_count);
+            let may_wait = footing == Footing::Newest || footing != Footing::Pinned && is_told_here;
+            match self
+                .health
+                .unless_canceled(cancel, self.take_locks(shard, part, &mut pin, &ran, may_wait))
+                .await?
+            {
+                Taken::All => break (pin, image, ran),
+                Taken::Refused(index @ 1.., error) if reveal.when_settled => {
+                    ran.fail_at(index, error);
+                    break (pin, image, ran);
+                }
+                Taken::Refused(_, error) => return Err(error.into()),
+                _ if cancel.initialized() => return Err(Refusal::Canceled),
+                Taken::Missed if may_wait => {}
+                Taken::Outdated if is_new => needs_tip = true,
+                Taken::Missed | Taken::Outdated => {
+                    if !is_new {
+                        self.pins.update(token, pin);
+                    }
+                    return Err(Refusal::Outdated);
+                }
             }
-            Footing::Pinned | Footing::Overlay => self.pins.get(token, shard)?,
+            locks = pin.locks;
         };
-        let from = if footing == Footing::Overlay { part.course.from } else { 0 };
-        let Some(mut image) = pin.overlay.after(from, &pin.base.state).cloned() else {
-            return Ok(Reply::Forgotten);
-        };
-        if footing == Footing::Overlay && from != part.course.steps {
-            let restored =
-                Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
-            image = restored.map_or(image, |change| change.image);
-        }
-        let image = &image;
-        let mut effort = Effort::default();
-        pin.reader.tenant.get_or_init(|| part.tenant().clone());
-        let before = image.fetched_so_far();
-        let run = self.runner.run_unlocked(shard, image, part, Goal::Pin, &mut effort);
-        let mut ran = self.health.unless_canceled(cancel, pin.reader.unless_evicted(run)).await?;
-        if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
-        {
-            let after = image.fetched_so_far();
-            answer.fetched = Some(Box::new((after.0 - before.0, after.1 - before.1)));
-        }
+        ran.results.answers.iter_mut().for_each(locks::abridge);
         if let Some(after) = &ran.image {
-            pin.overlay.advance(part, [&pin.base.state, image, after], self.shared.engine.pool())?;
+            pin.overlay.advance(part, [&pin.base.state, &image, after], self.shared.engine.pool())?;
         }
         pin.overlay.drawn = Drawn::latest(pin.overlay.drawn.iter().chain(&ran.drawn)).collect();
 
         let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
         let reply = match (proof, Counts::of(ran.results)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
+            // The pin is wanted for its locks.
+            (None, _) if !reveal.when_settled && footing == Footing::Newest => Reply::Withheld,
             (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
             (proof, results) => {
                 let proof = match proof {
@@ -156,11 +186,41 @@ impl Overlays {
             }
         };
         pin.used_at = self.host.now();
-        match footing {
-            Footing::Tip => self.pins.insert(token, pin),
-            Footing::Pinned | Footing::Overlay => self.pins.update(token, pin),
+        match is_new {
+            true => self.pins.insert(token, pin),
+            false => self.pins.update(token, pin),
         }
         Ok(reply)
+    }
+
+    /// Also returns the image that it ran on. `None` if the pin has not kept that.
+    async fn run(
+        &self,
+        shard: &Shard,
+        part: &Arc<Part>,
+        pin: &Pin,
+        footing: Footing,
+    ) -> Result<Option<(Image, Ran)>, Refusal> {
+        let from = if footing == Footing::Overlay { part.course.from } else { 0 };
+        let Some(mut image) = pin.overlay.after(from, &pin.base.state).cloned() else {
+            return Ok(None);
+        };
+        if footing == Footing::Overlay && from != part.course.steps {
+            let restored =
+                Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
+            image = restored.map_or(image, |change| change.image);
+        }
+        let mut effort = Effort::default();
+        pin.reader.tenant.get_or_init(|| part.tenant().clone());
+        let before = image.fetched_so_far();
+        let run = self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort);
+        let mut ran = pin.reader.unless_evicted(run).await?;
+        if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
+        {
+            let after = image.fetched_so_far();
+            answer.fetched = Some(Box::new((after.0 - before.0, after.1 - before.1)));
+        }
+        Ok(Some((image, ran)))
     }
 
     async fn proof_of(&self, pin: &Pin) -> Result<Option<Proof>, Refusal> {

@@ -246,6 +246,9 @@ impl Participant {
         let change = change.unwrap_or_else(no_change);
         let ticket =
             self.writer.append(&shard, &bid.part, &tip, change, Some(outcome.clone()), Some(stamp))?;
+        if goal == Goal::Commit {
+            shard.release_rows(&bid.part, tip.version);
+        }
         drop((lock, turn));
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {

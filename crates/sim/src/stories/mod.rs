@@ -37,6 +37,7 @@ mod pins;
 mod reads;
 mod reruns;
 mod rewinds;
+mod row_locks;
 mod sealing;
 mod sequencers;
 mod sequences;
@@ -326,6 +327,9 @@ pub const STORIES: &[Story] = &stories![
     reruns::slow_reruns_end_in_time in watched_trio,
     reruns::a_wait_for_precedence_ends_in_time in watched_trio,
     reruns::no_rerun_pays_twice in |_| {},
+    row_locks::code_that_locks_first_needs_no_retry in trio_of_owners,
+    row_locks::storm_with_locks in |_| {},
+    row_locks::a_lock_does_not_outlast_its_holder in trio_of_owners,
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,
     sequences::a_lost_reservation_is_copied in copies::keeping_everything,

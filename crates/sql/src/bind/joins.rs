@@ -26,6 +26,8 @@ const MAX_GUARD_BYTES: usize = 500;
 /// The entries of one FROM, and the conditions on them.
 #[derive(Default)]
 pub struct Joins {
+    /// The conditions under which SKIP LOCKED leaves a row out.
+    pub skips: Vec<String>,
     pub entries: Vec<Entry>,
     pub conditions: Vec<Condition>,
     /// The latest `=` that is SQLite's own, with its operands.

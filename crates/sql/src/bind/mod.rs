@@ -21,6 +21,7 @@ mod inline;
 mod insert;
 mod interpreted;
 mod joins;
+mod locking;
 mod meaning;
 mod merge;
 mod order;
@@ -66,9 +67,7 @@ use crate::{
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     parse::Tree,
-    plan::{
-        Construct, Direct, Explained, HiddenCatalogs, IfLocked, Labelled, Pin, Plan, Scalar, Slot, Sql, Work,
-    },
+    plan::{Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, clauses, precheck, refuse},
@@ -295,7 +294,8 @@ pub struct Binder<'a> {
     locked: Vec<(Id, Vec<Type>)>,
     writes: bool,
     locks_rows: bool,
-    if_locked: IfLocked,
+    probes_locks: bool,
+    table_locks: Vec<crate::locks::Wanted>,
     reads_in_zone: bool,
     sets_sequence: bool,
     takes_oid: bool,
@@ -378,7 +378,8 @@ impl<'a> Binder<'a> {
             locked: Vec::new(),
             writes: false,
             locks_rows: false,
-            if_locked: IfLocked::Wait,
+            probes_locks: false,
+            table_locks: Vec::new(),
             reads_in_zone: false,
             sets_sequence: false,
             takes_oid: false,
@@ -511,7 +512,8 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         copied: None,
         writes: runs && plan.writes,
         locks_rows: runs && plan.locks_rows,
-        if_locked: if runs { plan.if_locked } else { IfLocked::Wait },
+        probes_locks: runs && plan.probes_locks,
+        table_locks: if runs { plan.table_locks.clone() } else { Vec::new() },
         reads_afresh: false,
         reads_in_zone: plan.reads_in_zone,
         sets_sequence: runs && plan.sets_sequence,
@@ -541,7 +543,10 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     let (arguments, path) = (binder.arguments, binder.path);
     let (command, work, fields) = match &**tree {
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
-        Tree::Upkeep(upkeep) => (check_upkeep(&schema.catalog, path, upkeep)?, Work::Nothing, None),
+        Tree::Upkeep(upkeep) => {
+            binder.lock_tables(upkeep);
+            (check_upkeep(&schema.catalog, path, upkeep)?, Work::Nothing, None)
+        }
         Tree::SetConstraints(names, deferred) => (
             Command::SetConstraints,
             Work::SetConstraints(deferrable(&schema.catalog, path, names, *deferred)?, *deferred),
@@ -582,11 +587,8 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         columns,
         copied,
         locks_rows,
-        if_locked: if matches!(&**tree, Tree::Upkeep(it) if it.nowait) {
-            IfLocked::Fail
-        } else {
-            binder.if_locked
-        },
+        probes_locks: binder.probes_locks,
+        table_locks: binder.table_locks,
         reads_afresh: !binder.reads_afresh.is_empty() || binder.interpreted.contains(&Volatility::Effectful),
         reads_in_zone: binder.reads_in_zone,
         sets_sequence: binder.sets_sequence,
@@ -627,7 +629,7 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
 fn check_upkeep(
     catalog: &Catalog,
     path: &[Id],
-    Upkeep { command, targets, nowait: _ }: &Upkeep,
+    Upkeep { command, targets, lock: _ }: &Upkeep,
 ) -> Result<Command> {
     for (name, columns) in targets.iter().filter(|(name, _)| crate::system::table(name, path).is_none()) {
         let relation = catalog.relation(name, path)?;

@@ -14,8 +14,7 @@ use super::{
     volatile::FENCE,
 };
 use crate::{
-    catalog::Id,
-    plan::{Direct, IfLocked},
+    plan::Direct,
     syntax::{self, refuse},
 };
 
@@ -41,7 +40,7 @@ pub struct Query {
     /// Its condition, if SQLite may merge it into a parent and then test the parent's first, on an index of its one table.
     pub guard: Option<String>,
     /// The key of each table that this locks, if it locks nothing else.
-    pub locked: Vec<(Id, Vec<Typed>)>,
+    pub locked: Vec<super::locking::Locked>,
     /// That of the most volatile call in any of its clauses.
     pub volatility: Volatility,
 }
@@ -181,12 +180,6 @@ impl Binder<'_> {
     }
 
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
-        for option in &query.nonblocking {
-            self.if_locked = self.if_locked.max(match option {
-                ast::NonBlock::SkipLocked => IfLocked::Skip,
-                ast::NonBlock::Nowait => IfLocked::Fail,
-            });
-        }
         let sorted = match query.body {
             SetExpr::Select(select) => self.select(select, query.order, &query.locks)?,
             SetExpr::Table(table) => self.whole_table(table, query.order, &query.locks)?,
@@ -195,7 +188,8 @@ impl Binder<'_> {
             body => self.sorted(body, query.order)?,
         };
         let is_sorted = sorted.is_sorted || !query.order.is_empty();
-        Ok(Query { locks: !query.locks.is_empty(), is_sorted, ..self.limited(sorted, query)? })
+        let (limited, locks) = (self.limited(sorted, query)?, !query.locks.is_empty());
+        Ok(Query { locks, is_sorted, ..if locks { self.locking(limited, &query.locks)? } else { limited } })
     }
 
     /// VALUES or a set operation, with its ORDER BY.
@@ -271,7 +265,7 @@ impl Binder<'_> {
         &mut self,
         table: &ast::Table,
         order: &[ast::OrderByExpr],
-        locks: &[Option<&ast::ObjectName>],
+        locks: &[&ast::LockClause],
     ) -> Result<Query> {
         let ast::Table { table_name, schema_name } = table;
         let name = join([schema_name, table_name].into_iter().flatten().map(ToString::to_string), ".");

@@ -4,10 +4,9 @@ use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, Select
 use values::{Result, SqlError, fail};
 
 use super::{
-    Binder, Field, Place, Typed,
+    Binder, Field, Typed,
     clauses::{Select, check_star},
     expression::written_name,
-    joins,
     order::comparable_key,
     query::Query,
     scope::{Clause, Kind, Namespace, Scope, only},
@@ -15,7 +14,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Table},
-    sqlite::{layout, names},
+    sqlite::names,
     syntax::{self, refuse, refuse_any},
 };
 
@@ -83,7 +82,7 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order: &[OrderByExpr],
-        locks: &[Option<&ObjectName>],
+        locks: &[&ast::LockClause],
     ) -> Result<Query> {
         let select = Select::of(select)?;
         if super::sets::has_sets(select.group_by) {
@@ -98,10 +97,11 @@ impl Binder<'_> {
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let is_materialized =
             |table: &Table| table.query.is_some() && self.reads[earlier_reads..].contains(&table.id);
-        if locks.contains(&None) && self.catalog.tables.iter().any(is_materialized) {
+        if locks.iter().any(|lock| lock.of.is_none()) && self.catalog.tables.iter().any(is_materialized) {
             return Err(nothing_to_lock());
         }
         let locked = self.keys_of_locked(&names, locks);
+        self.joins.skips = locked.iter().filter_map(super::locking::Locked::skip).collect();
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
         self.joins = outer_joins;
@@ -120,25 +120,11 @@ impl Binder<'_> {
         } else if merges_rows && !locks.is_empty() {
             return Err(nothing_to_lock());
         }
-        locks.iter().try_for_each(|&relation| check_lock(&scope.names, relation))?;
+        locks.iter().try_for_each(|lock| check_lock(&scope.names, lock.of.as_ref()))?;
         let kind = if merges_rows || scope.names.has(Kind::Merged) { Kind::Merged } else { Kind::Stored };
         // A query that draws may have been wrapped, and then its tables are out of sight.
         let locked = if query.volatility == values::Volatility::Effectful { Vec::new() } else { locked };
         Ok(Query { kind, locked, ..query })
-    }
-
-    /// None, unless all that is locked of the FROM at hand are tables.
-    fn keys_of_locked(&self, names: &Namespace, locks: &[Option<&ObjectName>]) -> Vec<(Id, Vec<Typed>)> {
-        let fields = |name| Some(&names.relation(&syntax::local(name).ok()?).ok()??.fields);
-        let is_locked = |entry: &&joins::Entry| {
-            let is_its = |field: &Field| joins::is_of(&field.value.sql, joins::alias(&entry.sql));
-            locks.iter().any(|name| name.and_then(fields).and_then(|all| all.first()).is_none_or(is_its))
-        };
-        let key = |entry: &joins::Entry| {
-            let (table, place) = (self.catalog.table(entry.table?), Place::Source(joins::alias(&entry.sql)));
-            Some((table.id, layout::locator(table).into_iter().map(|at| place.value(table, at)).collect()))
-        };
-        self.joins.entries.iter().filter(is_locked).map(key).collect::<Option<_>>().unwrap_or_default()
     }
 
     pub(super) fn select_from(
@@ -179,12 +165,18 @@ impl Binder<'_> {
         self.scope().aggregated |= windows_aggregate;
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
-        let guard = self.guard(&filter);
+        let (guard, skips) = (self.guard(&filter), std::mem::take(&mut self.joins.skips));
         let scope = self.scope();
         let (shows_order, generates) =
             (order.is_empty() || scope.aggregated || scope.windowed, scope.generators.is_some());
         let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
+        for skip in skips {
+            filter = match filter.strip_prefix(" WHERE ") {
+                Some(own) => format!(" WHERE ({own}) AND NOT {skip}"),
+                None => format!(" WHERE NOT {skip}"),
+            };
+        }
         let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
             if let Some(having) = having {

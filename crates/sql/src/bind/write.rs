@@ -104,7 +104,9 @@ impl<'a> Binder<'a> {
                         }
                         self.presented(&mut query.outputs)?;
                         let fields = query.outputs.clone();
-                        for (table, key) in query.locked.drain(..).filter(|_| query.locks && !writes) {
+                        for super::locking::Locked { table, key, .. } in
+                            query.locked.drain(..).filter(|_| query.locks && !writes)
+                        {
                             self.locked.push((table, key.iter().map(|value| value.ty).collect()));
                             query.outputs.extend(key.into_iter().map(|value| Field::new("", value)));
                         }

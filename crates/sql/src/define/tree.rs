@@ -111,7 +111,7 @@ pub struct Upkeep {
     pub command: Command,
     /// Each relation, with the columns listed after it.
     pub targets: Vec<(Name, Vec<String>)>,
-    pub nowait: bool,
+    pub lock: Option<(crate::locks::Mode, crate::locks::IfLocked)>,
 }
 
 /// A storage parameter's name and value, as in `WITH (fillfactor = 70)`.

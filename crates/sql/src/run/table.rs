@@ -86,6 +86,15 @@ impl<'a> Changer<'a> {
         }
     }
 
+    /// Returns whether any more are of interest.
+    pub fn lock_row(&self, table: &Writer, row: &[Value]) -> bool {
+        let locks = &mut self.runner.connection.context().locks;
+        let rest = 0..if locks.locking.listing == crate::locks::Listing::Contents { table.width } else { 0 };
+        let positions = table.locator.iter().copied().chain(rest);
+        locks.note_change(table.id, positions.map(|position| table.types[position].to_cell(&row[position])));
+        locks.heeds_changes()
+    }
+
     pub fn writer(&self, table: Id) -> Result<Arc<Writer>> {
         let path = self.runner.connection.context().path.clone();
         self.schema.writer(table, &path)
@@ -142,6 +151,7 @@ impl<'a> Changer<'a> {
         self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
+            self.lock_row(table, old);
         }
         match change {
             Change::Insert(new) => {

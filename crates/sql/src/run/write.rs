@@ -11,6 +11,7 @@ use super::{
 use crate::{
     Arguments, Piece,
     plan::{Late, NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
+    sqlite::names,
     stored,
     syntax::refuse,
 };
@@ -44,6 +45,9 @@ impl Changer<'_> {
         later: Option<&mut Later<'p>>,
     ) -> Result<u64> {
         let (connection, mut count) = (self.runner.connection, 0);
+        if let Step::Write(write) = step {
+            connection.context().locks.note_write(write.table.id);
+        }
         match step {
             Step::Query(sql) => {
                 let (mut types, locked) = (Cow::from(output.types()), self.locked);
@@ -80,7 +84,10 @@ impl Changer<'_> {
                     count += 1;
                 }
             }
-            Step::Write(write) if let (Some(sql), None, None) = (&write.at_once, &later, &self.listed) => {
+            Step::Write(write)
+                if let (Some(sql), None, None) = (&write.at_once, &later, &self.listed)
+                    && self.lock_ahead(write)? =>
+            {
                 self.begin_change(&write.table)?;
                 self.runner.first(sql, Inputs::default(), &[])?;
                 count = connection.sqlite().changes();
@@ -91,7 +98,8 @@ impl Changer<'_> {
             Step::Write(write)
                 if let (Some(plan), WriteKind::Update(_, _, assignment), None) =
                     (&write.in_place, &write.kind, &later)
-                    && self.statement.is_some_and(|statement| !statement.follows_unchecked_write) =>
+                    && self.statement.is_some_and(|statement| !statement.follows_unchecked_write)
+                    && !connection.context().locks.heeds_changes() =>
             {
                 count = self.update_in_place(write, plan, assignment, output)?;
             }
@@ -158,6 +166,26 @@ impl Changer<'_> {
                 return Ok(false);
             }
         }
+        Ok(true)
+    }
+
+    /// Notes the locks of a DELETE that SQLite is to do by itself. False if finding its rows twice could give other rows.
+    fn lock_ahead(&self, write: &Write) -> Result<bool> {
+        let heeds_changes = self.runner.connection.context().locks.heeds_changes();
+        let (true, WriteKind::Delete(rows, types)) = (heeds_changes, &write.kind) else { return Ok(true) };
+        if [names::CALL_VOLATILE, names::BUILTIN_VOLATILE, names::SKIPS, names::STORED]
+            .iter()
+            .any(|name| rows.text.contains(name))
+        {
+            return Ok(false);
+        }
+        self.runner.each(rows, Inputs::default(), types, |row| {
+            Ok(if self.lock_row(&write.table, row) {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        })?;
         Ok(true)
     }
 

@@ -147,7 +147,8 @@ pub(crate) struct Grants {
     given: Vec<Grant>,
     /// What it is to [read](super::readings) in place of these counters.
     pub(super) known: Positions,
-    pub(super) is_answered: bool,
+    /// Once it has been answered, the rows that SKIP LOCKED gave it, in order.
+    pub took: Option<std::sync::Arc<[crate::locks::Target]>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -168,7 +169,7 @@ enum Given {
 
 impl Grants {
     pub fn none(transaction: u64) -> Self {
-        Self { transaction, given: Vec::new(), known: Positions::default(), is_answered: false }
+        Self { transaction, given: Vec::new(), known: Positions::default(), took: None }
     }
 
     /// Its statement has been rolled back. A counter that it redefined is gone, so a replay may as well begin that

@@ -55,11 +55,6 @@ impl Answer {
 }
 
 impl Statement {
-    /// Once it has been answered. From now on it reads what it has been told, and asks for no more.
-    pub fn keep_readings(&mut self) {
-        self.grants.iter_mut().for_each(|grants| grants.is_answered = true);
-    }
-
     /// For a step that has been rolled back to a savepoint.
     pub fn undo_grants(&mut self) {
         self.grants.iter_mut().for_each(|grants| grants.undo());
@@ -85,7 +80,7 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
         return Ok(stored);
     };
     let known = grants.known.0.get(&life.int()).copied();
-    if known.is_none() && !grants.is_answered {
+    if known.is_none() && grants.took.is_none() {
         counters.lack.note_reading(id.int() as Id, life.int(), stored);
     }
     Ok(known.unwrap_or(stored))

@@ -18,7 +18,11 @@ use super::{
     context::{self, Context},
     read,
 };
-use crate::{stored, system, variables::Datum};
+use crate::{
+    locks::{self, IfLocked, Listing, Mode, Target, Wanted},
+    stored, system,
+    variables::Datum,
+};
 
 pub mod names {
     /// How each of these begins.
@@ -57,6 +61,13 @@ pub mod names {
     pub const KEPT: &str = "pg_kept";
     /// `(position, old values...)`, for an [UPDATE in place](crate::plan::InPlace).
     pub const NEW_VALUE: &str = "pg_new_value";
+
+    /// `(table, is exclusive, what to do if it is locked, key...)` notes a lock on a row, and is true.
+    pub const LOCK: &str = "pg_lock";
+    /// Says of the same arguments whether SKIP LOCKED leaves the row out.
+    pub const SKIPS: &str = "pg_skips";
+    /// A hash of its arguments. With none, it says whether locked rows are to be named by their contents.
+    pub const CONTENTS: &str = "pg_contents";
 }
 
 /// Few, because a single one can be a comparison of megabytes.
@@ -140,6 +151,21 @@ fn arguments(call: &Call, first: usize, types: &[Type]) -> Result<Vec<Value>> {
     types.iter().zip(first..call.len()).map(|(&ty, at)| read(ty, call.get_raw(at))).collect()
 }
 
+fn cells<'a>(call: &'a Call, first: usize) -> Result<Vec<values::Cell<'a>>> {
+    (first..call.len()).map(|at| super::cell(call.get_raw(at))).collect()
+}
+
+fn row_lock(call: &Call) -> Result<Wanted> {
+    let [table, is_exclusive, if_locked] =
+        [0, 1, 2].map(|at| call.get_raw(at).as_i64().unwrap_or_default() as u32);
+    Ok(Wanted {
+        table,
+        target: Target::row(table, cells(call, 3)?.into_iter()),
+        mode: if is_exclusive == 1 { Mode::Exclusive } else { Mode::Share },
+        if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
+    })
+}
+
 fn text<'a>(call: &'a Call, at: usize) -> &'a str {
     call.get_raw(at).as_str().unwrap_or_default()
 }
@@ -155,6 +181,15 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         };
     }
 
+    scalar!(names::LOCK, volatile, |call, context| {
+        context.locks.want(row_lock(call)?);
+        Ok(true)
+    });
+    scalar!(names::CONTENTS, volatile, |call, context| Ok(match call.len() {
+        0 => i64::from(context.locks.locking.listing == Listing::Contents),
+        _ => locks::hash(0, cells(call, 0)?.into_iter()) as i64,
+    }));
+    scalar!(names::SKIPS, volatile, |call, context| Ok(context.locks.skips(&row_lock(call)?)));
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
         let functions = Resolved::new(Function::from_symbol);
         scalar!(name, flags, |call, context| {

@@ -36,6 +36,7 @@ pub struct Context {
     pub sessions: Option<Arc<crate::Sessions>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
+    pub(crate) locks: crate::locks::Notes,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
     /// Set while a statement runs that could call stored code.

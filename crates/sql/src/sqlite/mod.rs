@@ -207,7 +207,12 @@ pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
     if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = cell {
         account::afford(bytes.len())?;
     }
-    ty.from_cell(match cell {
+    ty.from_cell(self::cell(cell)?)
+}
+
+#[inline]
+fn cell(cell: ValueRef) -> Result<Cell> {
+    Ok(match cell {
         ValueRef::Null => Cell::Null,
         ValueRef::Integer(number) => Cell::Integer(number),
         ValueRef::Real(number) => Cell::Real(number),

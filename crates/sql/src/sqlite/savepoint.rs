@@ -43,7 +43,7 @@ mod tests {
 
     #[test]
     fn a_mark_outlasts_definitions_and_inner_marks() -> Result<()> {
-        let create = Statement::new("CREATE TABLE other ()".into(), Arguments::default(), Effect::Write);
+        let create = Statement::new("CREATE TABLE other (a int)".into(), Arguments::default(), Effect::Write);
         let run = Engine::default().run(&Image::empty(), &[&create], &RunOptions::new(crate::ALWAYS_THERE));
         let connection = Connection::open()?;
         connection.file.attach(&run.unwrap().result?, OnMiss::Stop);

@@ -40,6 +40,7 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
     account::spend(STEPS_PER_STATEMENT)?;
     let mut context = connection.context();
     admit(&mut context, plan)?;
+    plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
     let running = context.running();
     let (schema, caller) = (running.schema.clone(), running.caller.clone());
     running.overlap.check_reads(&plan.reads, &schema.catalog)?;

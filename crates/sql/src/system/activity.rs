@@ -27,6 +27,15 @@ pub struct Activity {
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub query: String,
+    /// With the processes that are in its way.
+    pub waits_for: Option<(LockKind, Vec<u32>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockKind {
+    Row,
+    Table,
+    Advisory,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,13 +86,20 @@ fn describe(session: &Activity) -> Row {
         SessionState::InTransaction => "idle in transaction",
         SessionState::InFailedTransaction => "idle in transaction (aborted)",
     };
-    let is_idle = session.state != SessionState::Active;
+    let (wait_type, wait) = match &session.waits_for {
+        _ if session.state != SessionState::Active => Some(("Client", "ClientRead")),
+        Some((LockKind::Row, _)) => Some(("Lock", "transactionid")),
+        Some((LockKind::Table, _)) => Some(("Lock", "relation")),
+        Some((LockKind::Advisory, _)) => Some(("Lock", "advisory")),
+        None => None,
+    }
+    .unzip();
     row![datname: &*session.database, pid: session.process, usename: &*session.role,
          application_name: &session.application, client_addr: session.address.map(|it| it.ip().to_canonical().to_string()),
          client_port: session.address.map(|it| i32::from(it.port())), backend_start: moment(session.started),
          xact_start: session.transaction_started.map(moment), query_start: session.query_started.map(moment),
-         state_change: moment(session.state_changed), wait_event_type: is_idle.then_some("Client"),
-         wait_event: is_idle.then_some("ClientRead"), state: state, query: &session.query,
+         state_change: moment(session.state_changed), wait_event_type: wait_type,
+         wait_event: wait, state: state, query: &session.query,
          backend_type: "client backend", node: session.node.as_deref()]
 }
 
@@ -95,6 +111,13 @@ pub fn sessions(context: &Context) -> Result<&Sessions> {
             "Use them in a query of their own.",
         )
     })
+}
+
+pub fn blockers(context: &Context, process: &Value) -> Result<Value> {
+    let visible = &sessions(context)?.visible;
+    let found = visible.binary_search_by_key(&(process.int() as u32), |session| session.process).ok();
+    let blockers = found.iter().flat_map(|&at| &visible[at].waits_for).flat_map(|(_, blockers)| blockers);
+    Ok(Value::Array(blockers.map(|&process| Value::Int(process.into())).collect()))
 }
 
 /// A role is told the same of another role's session as of one that does not exist.

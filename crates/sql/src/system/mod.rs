@@ -24,7 +24,7 @@ use std::borrow::Cow;
 use catalog::postgres;
 use values::Value;
 
-pub use activity::{Activity, SessionState, Sessions, Signal};
+pub use activity::{Activity, LockKind, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin, takes_oid};

@@ -90,6 +90,9 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(ENCODINGS.split(' ').nth(code[0].int() as usize).unwrap_or_default().into())
     }),
     define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
+    define("pg_blocking_pids", &[Int4], Type::Array(&Int4), |context, it| {
+        activity::blockers(context, &it[0])
+    }),
     define("pg_cancel_backend", &[Int4], Bool, |context, it| {
         activity::signal(context, &it[0], Signal::Cancel)
     })

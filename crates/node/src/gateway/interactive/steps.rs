@@ -1,6 +1,7 @@
 //! The statements that an interactive transaction has run on one shard, as a program that can be run again.
 
 use sql::{Answer, Command, Flow, Statement};
+use values::{SqlError, SqlState};
 
 use crate::rpc::plan::{Course, Results, Step};
 
@@ -22,11 +23,12 @@ pub struct Steps {
     pub all: Vec<Step>,
     from: usize,
     marks: Vec<Mark>,
+    stops_writers: bool,
 }
 
 impl Default for Steps {
     fn default() -> Self {
-        Self { all: Vec::new(), from: 0, marks: vec![Mark::default()] }
+        Self { all: Vec::new(), from: 0, marks: vec![Mark::default()], stops_writers: false }
     }
 }
 
@@ -35,6 +37,7 @@ impl Steps {
         let innermost = &self.marks[self.marks.len().saturating_sub(SAVED_IMAGES).max(1)..];
         Course {
             steps: self.all.len(),
+            stops_writers: self.stops_writers,
             from: self.from,
             savepoints: innermost.iter().map(|mark| mark.from).collect(),
         }
@@ -58,16 +61,20 @@ impl Steps {
 
     /// Keeps statements with what they were answered. `savepoint` is the latest that has been made.
     pub fn record(&mut self, statements: Vec<Statement>, results: &Results, savepoint: u32) {
-        let failure = results.error.as_ref().map(Answer::of_failure);
+        // A lock that was not to be had says nothing of the data, and a replay would not meet it.
+        let is_of_data =
+            |error: &&SqlError| ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK].contains(&error.state);
+        let failure = results.error.as_ref().filter(is_of_data).map(Answer::of_failure);
         let answers = results
             .answers
             .iter()
             .map(|it| (it, Flow::Run))
             .chain(failure.iter().map(|it| (it, Flow::Failed)));
         for (mut statement, (answer, flow)) in statements.into_iter().zip(answers) {
-            statement.keep_readings();
+            statement.note_answer(answer);
+            self.stops_writers |= !answer.locks.is_empty();
             (statement.savepoint, statement.flow) = (savepoint, flow);
-            self.all.push(Step { statement, digest: answer.digest() });
+            self.all.push(Step { statement, digest: answer.digest(), is_undone: false });
         }
         // Statements that ran together are under the same savepoints, so an error undoes them all.
         if results.error.is_none() {
@@ -82,17 +89,19 @@ impl Steps {
         }
     }
 
-    /// The steps that are undone stay, since they too have told the client something.
-    pub fn roll_back_to(&mut self, savepoint: u32) {
+    /// Returns the steps that it undoes. They stay, since they too have told the client something.
+    pub fn roll_back_to(&mut self, savepoint: u32) -> Option<std::ops::Range<usize>> {
         let count = self.all.len();
-        let mark = self.forget_marks_after(savepoint);
-        if mark.first_step < count {
-            let undone;
-            (undone, self.from) = (std::mem::replace(&mut mark.first_step, count + 1), mark.from);
-            self.all[undone..].iter_mut().for_each(|step| step.statement.undo_grants());
-            let digest = Answer::counted(Command::Select, 0).digest();
-            self.all.push(Step { statement: Statement::rollback_to(savepoint), digest });
+        let mark = Some(self.forget_marks_after(savepoint)).filter(|mark| mark.first_step < count)?;
+        let undone = std::mem::replace(&mut mark.first_step, count + 1)..count;
+        self.from = mark.from;
+        for step in &mut self.all[undone.clone()] {
+            step.statement.undo_grants();
+            step.is_undone = true;
         }
+        let digest = Answer::counted(Command::Select, 0).digest();
+        self.all.push(Step { statement: Statement::rollback_to(savepoint), digest, is_undone: false });
+        Some(undone)
     }
 
     fn forget_marks_after(&mut self, savepoint: u32) -> &mut Mark {

@@ -26,6 +26,7 @@ use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
     Command, Object,
     catalog::Name,
+    locks::{IfLocked, Mode},
     syntax::{self, precheck::check_part, refuse, syntax_error, walk::Walk},
     tree::Tree,
 };
@@ -378,8 +379,6 @@ impl Reader<'_, '_> {
     }
 
     fn upkeep(&mut self) -> Result<Option<Upkeep>> {
-        const MODES: &str = "access share, row share, row exclusive, share update exclusive, \
-            share row exclusive, share, exclusive, access exclusive";
         let command =
             match self.eat_any("vacuum, analyze, analyse, lock table, lock, reindex table, reindex index") {
                 None => return Ok(None),
@@ -394,18 +393,23 @@ impl Reader<'_, '_> {
                     return Ok(Some(Upkeep {
                         command: Command::Reindex,
                         targets: vec![(name, columns)],
-                        nowait: false,
+                        lock: None,
                     }));
                 }
                 Some("vacuum") => Command::Vacuum,
                 Some("analyze" | "analyse") => Command::Analyze,
                 Some(_) => {
                     let targets = self.list(|reader| Ok((reader.relation_and_heirs()?, Vec::new())))?;
+                    let mut mode = Mode::AccessExclusive;
                     if self.eat("in") {
-                        self.eat_any(MODES).ok_or_else(|| self.unexpected())?;
+                        (_, mode) = Mode::NAMES
+                            .into_iter()
+                            .find(|(name, _)| self.eat(name))
+                            .ok_or_else(|| self.unexpected())?;
                         self.expect("mode")?;
                     }
-                    return Ok(Some(Upkeep { command: Command::Lock, targets, nowait: self.eat("nowait") }));
+                    let lock = Some((mode, if self.eat("nowait") { IfLocked::Fail } else { IfLocked::Wait }));
+                    return Ok(Some(Upkeep { command: Command::Lock, targets, lock }));
                 }
             };
         let known: &[_] = match command {
@@ -433,6 +437,6 @@ impl Reader<'_, '_> {
         if !analyzes && targets.iter().any(|(_, columns)| !columns.is_empty()) {
             return refuse("a list of columns without ANALYZE");
         }
-        Ok(Some(Upkeep { command, targets, nowait: false }))
+        Ok(Some(Upkeep { command, targets, lock: None }))
     }
 }

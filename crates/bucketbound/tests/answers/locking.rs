@@ -1,0 +1,95 @@
+//! Random interleavings of three connections that lock rows and tables, with PostgreSQL as the model. A short
+//! `lock_timeout` turns each wait into an error, so the same statements must wait on both. `ROUNDS` and `SEED` are as
+//! for the other generated tests.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use lab::fuzz::setting;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use crate::{
+    pair::{Servers, Verdict, report},
+    wire::Request,
+};
+
+const SET_UP: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int, n int); \
+    CREATE TABLE v (id int, n int, name text DEFAULT 'a', amount numeric DEFAULT 1.50, PRIMARY KEY (name, amount, id)); \
+    INSERT INTO t SELECT generate_series(1, 5), 0; INSERT INTO u SELECT * FROM t; INSERT INTO v SELECT * FROM t; \
+    CREATE TABLE other (a int)";
+/// `@` is a table, `#` a row, `%` a locking clause and `?` a mode. None changes a value, so snapshots make no difference.
+const LOCKING: &[&str] = &[
+    "SELECT id FROM @ WHERE id = # %",
+    "SELECT id, 'x' FROM @ WHERE id = # OR id = 1 ORDER BY id %",
+    "SELECT id FROM @ ORDER BY id DESC LIMIT 2 %",
+    // Not with SKIP LOCKED, where PostgreSQL keeps its lock on one half of a row that it skips for the other.
+    "SELECT a.id FROM @ a JOIN t b USING (id) WHERE id = # FOR SHARE FOR UPDATE OF b NOWAIT",
+    "SELECT a.id FROM @ a JOIN @ b ON a.id + 1 = b.id WHERE a.id = # FOR UPDATE OF b",
+    "WITH next AS (SELECT id FROM @ ORDER BY id LIMIT 1 %) SELECT sum(id) FROM next",
+    "UPDATE @ SET n = 0 WHERE id = (SELECT id FROM @ ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
+    "UPDATE @ SET n = 0 WHERE id = # RETURNING n",
+];
+const IN_BLOCK: &[&str] =
+    &["LOCK @ IN ? MODE", "LOCK @ IN ? MODE NOWAIT", "SAVEPOINT s", "ROLLBACK TO s", "COMMIT", "ROLLBACK"];
+/// Only one connection sends these, since here they do not wait for each other.
+const BLIND: &[&str] =
+    &["UPDATE @ SET n = 0 WHERE id = #", "DELETE FROM t WHERE id = #; INSERT INTO t VALUES (#, 0)"];
+
+fn statement(random: &mut StdRng, forms: &[&str]) -> String {
+    let mut pick = |choices: &[&str]| choices.choose(random).expect("there are choices").to_string();
+    let clause =
+        pick(&["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE"]) + &pick(&["", " NOWAIT", " SKIP LOCKED"]);
+    pick(forms)
+        .replace('@', &pick(&["t", "t", "u", "v"]))
+        .replace('#', &pick(&["1", "2", "3", "4", "5"]))
+        .replace('?', &pick(&sql::locks::Mode::NAMES.map(|(name, _)| name)))
+        .replace('%', &clause)
+}
+
+/// Returns how many statements had to wait.
+async fn round(servers: &Servers, seed: u64) -> Result<usize> {
+    let (random, mut story, mut waits) = (&mut StdRng::seed_from_u64(seed), String::new(), 0);
+    servers.in_new_databases(seed).await?.compare_script(seed, &[SET_UP.into()]).await?;
+    let mut sessions = Vec::new();
+    for _ in 0..3 {
+        let mut pair = servers.in_databases(seed).await?;
+        pair.compare_script(seed, &["SET lock_timeout = '30ms'".into()]).await?;
+        sessions.push((pair, false));
+    }
+    let has_blind_writer = seed.is_multiple_of(3);
+    for _ in 0..60 {
+        let who = random.random_range(0..3);
+        let (pair, is_open) = &mut sessions[who];
+        let sql = match random.random_range(0..6) {
+            kind if !*is_open && (kind < 4 || has_blind_writer) => "BEGIN; SAVEPOINT s".into(),
+            0 | 1 => statement(random, IN_BLOCK),
+            2 | 3 if has_blind_writer && who == 0 => statement(random, BLIND),
+            _ => statement(random, LOCKING),
+        };
+        *is_open = sql.starts_with("BEGIN") || *is_open && !["COMMIT", "ROLLBACK"].contains(&&*sql);
+        story += &format!("{who}: {sql}\n");
+        let request = Request::parse(&sql);
+        let has_waited = match pair.compare(&request).await? {
+            Verdict::Same(reply) => reply.state == "55P03",
+            Verdict::Refused(ours) => anyhow::bail!("seed {seed}:\n{story}{}", ours.message),
+            Verdict::Different { ours, real } => {
+                anyhow::bail!("seed {seed}:\n{story}{}", report(&request, &ours, &real))
+            }
+        };
+        waits += usize::from(has_waited);
+        // The read follows the release of any lock to the owner, so that no other connection can overtake that.
+        let next = if has_waited && *is_open { "ROLLBACK TO s; TABLE other" } else { "TABLE other" };
+        if has_waited || ["ROLLBACK", "COMMIT"].iter().any(|end| sql.starts_with(end)) {
+            pair.compare_script(seed, &[next.into()]).await?;
+        }
+    }
+    Ok(waits)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_same_statements_wait_fail_and_skip_as_in_postgres() -> Result<()> {
+    let (servers, first, count) = (Servers::start().await?, setting("SEED", 0), setting("ROUNDS", 48));
+    let rounds = stream::iter(first..first + count).map(|seed| round(&servers, seed));
+    let waits: Vec<_> = rounds.buffer_unordered(8).try_collect().await?;
+    assert!(waits.iter().sum::<usize>() as u64 >= count, "{waits:?}");
+    Ok(())
+}

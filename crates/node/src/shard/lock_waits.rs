@@ -1,0 +1,125 @@
+//! Waiting for one of a shard's [row locks](super::row_locks), until it is granted, times out or closes a deadlock.
+
+use std::{sync::Arc, time::Duration};
+
+use front::{
+    Inquiry,
+    waits::{DEADLOCK_TIMEOUT, LockWait},
+};
+use futures::future::join_all;
+use host::{Host, Instant, TICK};
+use protocol::Members;
+use sql::{
+    LockKind,
+    locks::{IfLocked, Target, Wanted},
+};
+use tokio::sync::{Mutex, Notify};
+use values::{SqlError, SqlState};
+
+use super::{row_locks::Holder, state::Shard};
+use crate::{
+    rpc::{
+        message::{Reply, Request},
+        peers::Peers,
+        plan::Part,
+        refusal::Refusal,
+    },
+    shared::{Context, Shared},
+};
+
+/// A client may hear that its transaction has ended a little before we do, so even NOWAIT waits for this long.
+const NOWAIT_GRACE: Duration = Duration::from_millis(20);
+/// A pass that is not used by then may be waiting on another shard, for the very transaction that it keeps out of this one.
+const PASS_TERM: Duration = Duration::from_millis(100);
+
+pub struct LockWaits {
+    shared: Arc<Shared>,
+    host: Host,
+    members: Arc<Members>,
+    peers: Arc<Peers>,
+    /// The waits on all nodes, and when we asked for them. All our waiters share one inquiry.
+    everywhere: Mutex<(Instant, Arc<[LockWait]>)>,
+}
+
+impl LockWaits {
+    pub fn new(cx: &Context, peers: &Arc<Peers>) -> Self {
+        let (shared, host, members) = (cx.shared.clone(), cx.host.clone(), cx.members.clone());
+        Self { shared, host, members, peers: peers.clone(), everywhere: Mutex::default() }
+    }
+
+    /// The inner error is the statement's. After either, the caller must give up its place in the queue.
+    pub async fn wait(
+        &self,
+        shard: &Shard,
+        part: &Part,
+        holder: &Holder,
+        wanted: &Wanted,
+        granted: &Notify,
+    ) -> Result<Result<(), SqlError>, Refusal> {
+        let (kind, noun) = match wanted.target {
+            Target::Row(_) => (LockKind::Row, "row"),
+            Target::Table(_) => (LockKind::Table, "relation"),
+        };
+        let (patience, message) = match (wanted.if_locked, part.terms.lock_timeout) {
+            (IfLocked::Wait, limit) => (
+                limit.map_or(Duration::MAX, |millis| Duration::from_millis(millis.get().into())),
+                "canceling statement due to lock timeout".into(),
+            ),
+            _ => (NOWAIT_GRACE, format!("could not obtain lock on {noun}")),
+        };
+        let (began, since, mut next_search) = (self.host.now(), self.host.wall_micros(), DEADLOCK_TIMEOUT);
+        let timeout =
+            part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max();
+        let waiting = self.shared.front.waits().begin(self.host.random());
+        loop {
+            let now = self.host.now();
+            let (blockers, waited) = (holder.blockers(wanted.target, now), now - began);
+            if blockers.is_empty() {
+                return Ok(Ok(()));
+            } else if waited >= patience {
+                return Ok(Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message)));
+            } else if timeout.is_some_and(|timeout| waited >= timeout) {
+                return Err(sql::timed_out().into());
+            }
+            shard.tip(now)?;
+            for &(other, since) in &blockers {
+                // A merchant's rows must not be out for as long as it takes to replace some other node.
+                if other.node.map_or(now - since >= PASS_TERM, |node| self.peers.is_silent(node)) {
+                    holder.oust(other, wanted.target);
+                }
+            }
+            let holding = blockers.iter().filter(|(other, _)| other.node.is_some());
+            let blockers = Vec::from_iter(std::collections::BTreeSet::from_iter(
+                holding.map(|(other, _)| other.process),
+            ));
+            let wait = LockWait { process: part.terms.process, kind, blockers, since, waited };
+            waiting.show(wait.clone());
+            if waited >= next_search {
+                next_search = waited + DEADLOCK_TIMEOUT;
+                tokio::select! {
+                    biased;
+                    () = granted.notified() => continue,
+                    all = self.on_all_nodes() => if wait.closes_cycle(&all) {
+                        let error = SqlError::new(SqlState::DEADLOCK, "deadlock detected");
+                        return Ok(Err(error.with_detail(format!("Process {} waits for {:?}.", wait.process, wait.blockers))));
+                    }
+                }
+            }
+            self.host.timeout(TICK.min(patience - waited), granted.notified()).await;
+        }
+    }
+
+    async fn on_all_nodes(&self) -> Arc<[LockWait]> {
+        let mut known = self.everywhere.lock().await;
+        let now = self.host.now();
+        if now - known.0 >= DEADLOCK_TIMEOUT / 4 {
+            let ask =
+                async |&node| match self.peers.ask_promptly(node, Request::Sessions(Inquiry::Waits)).await {
+                    Some(Reply::Sessions(report)) => report.waits,
+                    _ => Vec::new(),
+                };
+            *known = (now, join_all(self.members.roster().live.keys().map(ask)).await.concat().into());
+        }
+        known.1.clone()
+    }
+}

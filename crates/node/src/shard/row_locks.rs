@@ -1,0 +1,261 @@
+//! The locks that open transactions hold on one shard's rows and tables, and the queue for each.
+//!
+//! They decide only who waits, and never what is true: COMMIT still compares every answer. So they are kept in memory
+//! alone, and losing one costs its holder a 40001.
+//!
+//! A transaction that ends with the run at hand holds nothing. If it has to wait, it is given a *pass*, which keeps the
+//! next holder out while it runs again.
+
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use host::{Instant, Map, Set};
+use parking_lot::Mutex;
+use protocol::{IncarnationId, Version};
+use sql::{
+    Reservation,
+    locks::{Mode, Target, Wanted},
+};
+use tokio::sync::Notify;
+
+use crate::rpc::plan::Token;
+
+/// Of a busy shard, a few bucket round trips' worth.
+const REMEMBERED_COMMITS: usize = 256;
+/// So many of those in a waiter's way are named.
+const MOST_BLOCKERS: usize = 32;
+
+#[derive(Clone, Copy)]
+pub struct Claimant {
+    pub transaction: Token,
+    pub process: u32,
+    /// Its session's. `None` if it wants only passes.
+    pub node: Option<IncarnationId>,
+}
+
+#[derive(Clone)]
+struct Entry {
+    by: Claimant,
+    mode: Mode,
+    /// How many of its transaction's steps came before it. A pass comes after them all.
+    step: usize,
+    /// Set until it is granted.
+    waiter: Option<Arc<Notify>>,
+    /// When somebody was first kept waiting by it.
+    in_the_way_since: Option<Instant>,
+}
+
+/// Those that `by` must wait for, if `place` entries of the queue are older than its own.
+fn obstacles(
+    queue: &[Entry],
+    place: usize,
+    by: Claimant,
+    target: Target,
+    mode: Mode,
+) -> impl Iterator<Item = usize> {
+    let is_row = matches!(target, Target::Row(_));
+    let has = move |wanted: fn(Mode) -> bool| {
+        queue.iter().any(|it| it.by.transaction == by.transaction && it.waiter.is_none() && wanted(it.mode))
+    };
+    let is_obstacle = move |&at: &usize| {
+        let other = &queue[at];
+        let is_rival = other.by.transaction != by.transaction && other.by.node.or(by.node).is_some();
+        is_rival
+            && other.mode.excludes(mode)
+            && match other.waiter {
+                // Those who have all changed a row unseen would wait for each other, where PostgreSQL has them take turns.
+                None => !(is_row && other.mode == Mode::RowExclusive && has(|own| own == Mode::RowExclusive)),
+                // As in PostgreSQL, FOR SHARE passes those who wait, and so does whoever they may be waiting for.
+                Some(_) => at < place && !(is_row && mode == Mode::Share) && !has(|_| true),
+            }
+    };
+    (0..queue.len()).filter(is_obstacle)
+}
+
+/// What a transaction has asked for, and at which step, in order.
+type Requests = Vec<(Target, usize)>;
+
+#[derive(Default)]
+struct State {
+    queues: Map<Target, Vec<Entry>>,
+    holders: Map<Token, (Weak<Holder>, Requests)>,
+    /// What the latest commits had locked, each with the version that it built on.
+    committed: VecDeque<(Target, Version)>,
+}
+
+impl State {
+    fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target) -> bool) {
+        let Some((_, asked)) = self.holders.get_mut(&transaction) else { return };
+        let first = asked.partition_point(|&(_, step)| step < steps.start);
+        for (target, step) in
+            asked.extract_if(first.., |&mut (target, step)| step < steps.end && !is_kept(target))
+        {
+            let Some(queue) = self.queues.get_mut(&target) else { continue };
+            queue.retain(|entry| (entry.by.transaction, entry.step) != (transaction, step));
+            for at in 0..queue.len() {
+                let Entry { by, mode, .. } = queue[at];
+                if queue[at].waiter.is_some() && obstacles(queue, at, by, target, mode).next().is_none() {
+                    queue[at].waiter.take().inspect(|waiter| waiter.notify_one());
+                }
+            }
+            if queue.is_empty() {
+                self.queues.remove(&target);
+            }
+        }
+        self.queues.shrink_to(4 * self.queues.len() + 16);
+    }
+}
+
+#[derive(Default)]
+pub struct RowLocks {
+    state: Mutex<State>,
+    is_in_use: AtomicBool,
+}
+
+/// One transaction's locks on one shard. They end when this is dropped.
+pub struct Holder {
+    locks: Arc<RowLocks>,
+    transaction: Token,
+    pub reservation: Mutex<Option<Reservation>>,
+    is_broken: AtomicBool,
+}
+
+pub enum Asked {
+    HeldAlready,
+    Granted,
+    Queued(Arc<Notify>),
+}
+
+/// The step of a pass.
+pub const LAST_STEP: usize = usize::MAX - 1;
+const ALL_STEPS: Range<usize> = 0..usize::MAX;
+
+impl RowLocks {
+    pub fn has_others_than(&self, transaction: Option<Token>) -> bool {
+        self.is_in_use.load(SeqCst)
+            && self.state.lock().holders.keys().any(|&holder| Some(holder) != transaction)
+    }
+
+    pub fn is_taken(&self, by: Claimant, &Wanted { target, mode, .. }: &Wanted) -> bool {
+        self.state.lock().queues.get(&target).is_some_and(|queue| {
+            // A transaction that is about to end keeps nobody waiting, so it need not queue behind those who wait.
+            let place = if by.node.is_some() { queue.len() } else { 0 };
+            !is_held(queue, by, mode) && obstacles(queue, place, by, target, mode).next().is_some()
+        })
+    }
+
+    pub fn holder(&self, transaction: Token) -> Option<Arc<Holder>> {
+        self.is_in_use.load(SeqCst).then(|| self.state.lock().holders.get(&transaction)?.0.upgrade())?
+    }
+
+    pub fn enter(self: &Arc<Self>, transaction: Token) -> Arc<Holder> {
+        let mut state = self.state.lock();
+        self.is_in_use.store(true, SeqCst);
+        let (known, _) = state.holders.entry(transaction).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let (reservation, is_broken) = Default::default();
+            let holder = Arc::new(Holder { locks: self.clone(), transaction, reservation, is_broken });
+            *known = Arc::downgrade(&holder);
+            holder
+        })
+    }
+
+    /// Its commit has been appended after `version`. The next in line builds on that, and does not wait for the bucket.
+    pub fn finish(&self, transaction: Token, version: Version) {
+        let state = &mut *self.state.lock();
+        let Some((_, asked)) = state.holders.get(&transaction) else { return };
+        let rows = asked.iter().filter(|(target, _)| matches!(target, Target::Row(_)));
+        state.committed.extend(rows.take(REMEMBERED_COMMITS).map(|&(target, _)| (target, version)));
+        state.committed.drain(..state.committed.len().saturating_sub(REMEMBERED_COMMITS));
+        state.release(transaction, ALL_STEPS, |_| false);
+    }
+
+    /// Whether it was locked by a commit that is still on its way to the bucket.
+    pub fn is_unsettled(&self, target: Target, settled_to_tip: &Range<Version>) -> bool {
+        self.state
+            .lock()
+            .committed
+            .iter()
+            .any(|(locked, base)| *locked == target && settled_to_tip.contains(base))
+    }
+
+    /// Whether a holder of one of these is known to have committed something that `version` lacks.
+    pub fn has_committed_since(&self, version: Version, targets: &Set<Target>) -> bool {
+        self.state.lock().committed.iter().any(|(target, base)| *base >= version && targets.contains(target))
+    }
+}
+
+fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
+    queue.iter().any(|it| it.by.transaction == by.transaction && it.mode == mode && it.waiter.is_none())
+}
+
+impl Holder {
+    pub fn ask(&self, by: Claimant, &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
+        let State { queues, holders, .. } = &mut *self.locks.state.lock();
+        let queue = queues.entry(target).or_insert_with(|| Vec::with_capacity(1));
+        if is_held(queue, by, mode) {
+            return Asked::HeldAlready;
+        }
+        let waiter = obstacles(queue, queue.len(), by, target, mode).next().map(|_| Arc::new(Notify::new()));
+        queue.push(Entry { by, mode, step, waiter: waiter.clone(), in_the_way_since: None });
+        holders.entry(self.transaction).or_default().1.push((target, step));
+        waiter.map_or(Asked::Granted, Asked::Queued)
+    }
+
+    /// Those that it waits for, each with the time since which it has kept somebody waiting while it held the lock.
+    pub fn blockers(&self, target: Target, now: Instant) -> Vec<(Claimant, Instant)> {
+        let mut state = self.locks.state.lock();
+        let Some(queue) = state.queues.get_mut(&target) else { return Vec::new() };
+        let own = queue.iter().position(|it| it.by.transaction == self.transaction && it.waiter.is_some());
+        let all = own.iter().flat_map(|&at| obstacles(queue, at, queue[at].by, target, queue[at].mode));
+        let note = |at: usize, queue: &mut [Entry]| match &mut queue[at] {
+            Entry { by, waiter: None, in_the_way_since, .. } => (*by, *in_the_way_since.get_or_insert(now)),
+            waiting => (waiting.by, now),
+        };
+        Vec::from_iter(all.take(MOST_BLOCKERS)).into_iter().map(|at| note(at, queue)).collect()
+    }
+
+    /// Takes away what another has been granted here: its passes on `target`, or else all its locks.
+    pub fn oust(&self, other: Claimant, target: Target) {
+        if other.node.is_none() {
+            return self
+                .locks
+                .state
+                .lock()
+                .release(other.transaction, LAST_STEP..usize::MAX, |it| it != target);
+        }
+        self.locks.holder(other.transaction).inspect(|holder| holder.is_broken.store(true, SeqCst));
+        self.locks.state.lock().release(other.transaction, ALL_STEPS, |_| false);
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken.load(SeqCst)
+    }
+
+    pub fn count(&self) -> usize {
+        self.locks.state.lock().holders.get(&self.transaction).map_or(0, |(_, asked)| asked.len())
+    }
+
+    /// Gives up what it has asked for at these steps.
+    pub fn release(&self, steps: Range<usize>, is_kept: impl Fn(Target) -> bool) {
+        self.locks.state.lock().release(self.transaction, steps, is_kept);
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        let mut state = self.locks.state.lock();
+        // Unless the transaction has just entered again.
+        if state.holders.get(&self.transaction).is_some_and(|(known, _)| known.strong_count() == 0) {
+            state.release(self.transaction, ALL_STEPS, |_| false);
+            state.holders.remove(&self.transaction);
+            self.locks.is_in_use.store(!state.holders.is_empty(), SeqCst);
+        }
+    }
+}

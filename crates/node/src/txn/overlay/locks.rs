@@ -1,0 +1,152 @@
+//! Taking the locks that a step has turned out to want, and finding whether its snapshot is still good for them.
+
+use std::sync::Arc;
+
+use host::Set;
+use pages::Image;
+use sql::{
+    Answer,
+    locks::{IfLocked, Target},
+};
+
+use super::Overlays;
+use crate::{
+    rpc::{
+        place::{Wait, Waiter},
+        plan::{Goal, Part},
+        refusal::{Cause, Refusal},
+    },
+    shard::{
+        passing::claimant,
+        pins::Pin,
+        row_locks::{Asked, Holder},
+        run::{Effort, Ran},
+        state::Shard,
+    },
+};
+
+/// Roughly, with its queue and the room that tables leave.
+const BYTES_PER_LOCK: usize = 256;
+
+pub(super) enum Taken {
+    All,
+    /// The statement at this index has given up waiting.
+    Refused(usize, values::SqlError),
+    /// It has them all, but a newer version should answer it.
+    Outdated,
+    /// It has not waited for one, and must run again.
+    Missed,
+}
+
+/// Gives up a step's locks and its place in any queue, unless it gets to its end.
+struct Attempt<'a>(Option<&'a Holder>, usize);
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|holder| holder.release(self.1..usize::MAX, |_| false));
+    }
+}
+
+impl Overlays {
+    /// Takes them in order, as PostgreSQL does. Those that only an earlier run of this step wanted are given up.
+    pub(super) async fn take_locks(
+        &self,
+        shard: &Shard,
+        part: &Part,
+        pin: &mut Pin,
+        ran: &Ran,
+        may_wait: bool,
+    ) -> Result<Taken, Refusal> {
+        let (by, step, answers) = (claimant(part, Goal::Pin), part.course.steps, &ran.results.answers);
+        let all = Vec::from_iter(
+            answers.iter().enumerate().flat_map(|(at, it)| it.locks.iter().map(move |&lock| (at, lock))),
+        );
+        let targets = Set::from_iter(all.iter().filter(|_| ran.image.is_some()).map(|(_, lock)| lock.target));
+        pin.locks
+            .iter()
+            .for_each(|holder| holder.release(step..usize::MAX, |target| targets.contains(&target)));
+        if all.is_empty() {
+            return Ok(Taken::All);
+        }
+        let locks = shard.row_locks.get_or_init(Arc::default);
+        let holder = &**pin.locks.insert(locks.enter(by.transaction));
+        let bytes = (holder.count() + all.len()) * BYTES_PER_LOCK;
+        let covered = self.shared.engine.pool().cover(&mut holder.reservation.lock(), part.tenant(), bytes);
+        covered.map_err(|refusal| Refusal::Failed(Box::new(refusal.into())))?;
+
+        let (mut attempt, mut relied_on, mut has_waited) =
+            (Attempt(Some(holder), step), Set::default(), false);
+        for (index, wanted) in all {
+            match holder.ask(by, &wanted, step) {
+                Asked::HeldAlready => continue,
+                Asked::Granted => {}
+                Asked::Queued(_) if !may_wait || wanted.if_locked == IfLocked::Skip => {
+                    return Ok(Taken::Missed);
+                }
+                Asked::Queued(granted) => {
+                    if let Err(error) =
+                        self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted).await?
+                    {
+                        return Ok(Taken::Refused(index, error));
+                    }
+                    has_waited = true;
+                }
+            }
+            relied_on.extend(wanted.mode.stops_writers().then_some(wanted.target));
+        }
+        if holder.is_broken() {
+            return Err(Cause::PinLost.into());
+        } else if has_waited || !relied_on.is_empty() {
+            // A writer that has the shard's lock may have looked before we asked. If it is too slow to wait for, COMMIT will tell.
+            drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await);
+        }
+        let tip = shard.tip(self.host.now())?;
+        // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
+        let is_outdated = tip.version != pin.base.version
+            && (has_waited || !relied_on.is_empty())
+            && (has_waited && !relied_on.is_empty()
+                || relied_on.iter().any(|target| matches!(target, Target::Table(_)))
+                || locks.has_committed_since(pin.base.version, &relied_on)
+                || self.tell_apart(shard, part, &ran.results.answers, [&pin.base.state, &tip.state]).await);
+        attempt.0 = None;
+        Ok(if is_outdated { Taken::Outdated } else { Taken::All })
+    }
+
+    /// Whether the part's own statements, without its earlier steps, may answer otherwise on one image than on the other,
+    /// or lock rows that differ in any column.
+    async fn tell_apart(
+        &self,
+        shard: &Shard,
+        part: &Part,
+        answers: &[Answer],
+        [old, new]: [&Image; 2],
+    ) -> bool {
+        let mut statements = part.statements[..answers.len()].to_vec();
+        statements.iter_mut().zip(answers).for_each(|(statement, answer)| statement.note_answer(answer));
+        let alone = Part {
+            statements,
+            terms: part.terms.clone(),
+            interactive: part.interactive,
+            ..Part::new(part.shard.clone())
+        };
+        let on = async |image| {
+            let mut effort = Effort::default();
+            effort.compares_rows = true;
+            let ran = self.runner.run_in_place(shard, image, &alone, Goal::Pin, &mut effort).await.ok()?;
+            Some(Vec::from_iter(
+                ran.results.answers.into_iter().map(|answer| (answer.digest(), answer.locks)),
+            ))
+        };
+        let before = on(old).await;
+        before.is_none() || before != on(new).await
+    }
+}
+
+/// Leaves only what the client's node needs: the rows that SKIP LOCKED took, and one lock that stops writers.
+pub(super) fn abridge(answer: &mut Answer) {
+    let mut is_first = true;
+    let needed = answer.locks.iter().filter(|it| {
+        it.if_locked == IfLocked::Skip || it.mode.stops_writers() && std::mem::take(&mut is_first)
+    });
+    answer.locks = needed.copied().collect();
+}
