@@ -5,16 +5,17 @@ use values::Result;
 use crate::{
     Command, Privileges,
     catalog::Catalog,
+    locks::{Mode, Wanted},
     plan::{Plan, Step, Then, Work, WriteKind},
 };
 
 /// As in PostgreSQL, what a foreign key does in turn needs no privilege.
 pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
-    // A role that may only read takes no locks, so it must not seem to have claimed a row.
-    if plan.probes_locks {
-        held.require(Privileges::UPDATE, format_args!("SKIP LOCKED and NOWAIT"))?;
+    if held.is_all() {
+        return Ok(());
     }
-    if held.is_all() || !plan.writes {
+    check_locks(plan, held)?;
+    if !plan.writes {
         return Ok(());
     } else if plan.sets_sequence {
         held.require(Privileges::UPDATE, format_args!("setval"))?;
@@ -41,6 +42,19 @@ pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Res
         }
         _ => held.require(Privileges::CREATE, format_args!("changing definitions")),
     }
+}
+
+/// A lock keeps writers waiting, so as in PostgreSQL it takes the right to change rows.
+fn check_locks(plan: &Plan, held: Privileges) -> Result<()> {
+    // A role that may only read takes no locks. It may say FOR UPDATE, but must not seem to have claimed a row.
+    if plan.probes_locks || plan.locks_rows && held != Privileges::SELECT {
+        held.require(Privileges::UPDATE, format_args!("locking rows"))?;
+    }
+    let is_strong = |lock: &Wanted| lock.mode > Mode::RowExclusive;
+    if plan.table_locks.iter().any(is_strong) && !held.intersects(Privileges::DELETE | Privileges::TRUNCATE) {
+        held.require(Privileges::UPDATE, format_args!("locking tables"))?;
+    }
+    Ok(())
 }
 
 fn needed_for(kind: &WriteKind) -> Privileges {

@@ -93,6 +93,19 @@ async fn every_set_of_privileges_allows_just_what_it_names() {
 }
 
 #[tokio::test]
+async fn a_role_that_may_only_add_rows_cannot_keep_writers_waiting() {
+    let (server, administrator) = shop().await;
+    let client =
+        check(&server, &administrator, "adder", "GRANT SELECT, INSERT ON DATABASE mine TO WHO", &["INSERT"])
+            .await;
+    for (lock, expected) in
+        [("TABLE t FOR SHARE", "42501"), ("LOCK t", "42501"), ("LOCK t IN ROW EXCLUSIVE MODE", "")]
+    {
+        assert_eq!(ask(&client, &format!("ROLLBACK; BEGIN; {lock}")).await, expected, "{lock}");
+    }
+}
+
+#[tokio::test]
 async fn grants_add_up_and_revokes_take_away() {
     let (server, administrator) = shop().await;
     let cases: [(&str, &[&str]); 6] = [

@@ -6,7 +6,7 @@ use front::{
     Inquiry,
     waits::{DEADLOCK_TIMEOUT, LockWait},
 };
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use host::{Host, Instant, TICK};
 use protocol::Members;
 use sql::{
@@ -16,7 +16,10 @@ use sql::{
 use tokio::sync::{Mutex, Notify};
 use values::{SqlError, SqlState};
 
-use super::{row_locks::Holder, state::Shard};
+use super::{
+    row_locks::{Claimant, Holder},
+    state::Shard,
+};
 use crate::{
     rpc::{
         message::{Reply, Request},
@@ -88,6 +91,7 @@ impl LockWaits {
                     holder.oust(other, wanted.target);
                 }
             }
+            let foremost = blockers[0].0;
             let holding = blockers.iter().filter(|(other, _)| other.node.is_some());
             let blockers = Vec::from_iter(std::collections::BTreeSet::from_iter(
                 holding.map(|(other, _)| other.process),
@@ -99,7 +103,9 @@ impl LockWaits {
                 tokio::select! {
                     biased;
                     () = granted.notified() => continue,
-                    all = self.on_all_nodes() => if wait.closes_cycle(&all) {
+                    (has_ended, all) = join(self.has_ended(foremost), self.on_all_nodes()) => if has_ended {
+                        holder.oust(foremost, wanted.target);
+                    } else if wait.closes_cycle(&all) {
                         let error = SqlError::new(SqlState::DEADLOCK, "deadlock detected");
                         return Ok(Err(error.with_detail(format!("Process {} waits for {:?}.", wait.process, wait.blockers))));
                     }
@@ -107,6 +113,13 @@ impl LockWaits {
             }
             self.host.timeout(TICK.min(patience - waited), granted.notified()).await;
         }
+    }
+
+    /// The word that it had ended may have been lost. Its session's next transaction would then seem to wait for itself.
+    async fn has_ended(&self, other: Claimant) -> bool {
+        let Some(node) = other.node else { return false };
+        let reply = self.peers.ask_promptly(node, Request::Ended(vec![other.transaction])).await;
+        matches!(reply, Some(Reply::Ended(ended)) if !ended.is_empty())
     }
 
     async fn on_all_nodes(&self) -> Arc<[LockWait]> {
