@@ -57,6 +57,9 @@ pub struct Table {
     pub on_commit: Option<crate::temporary::OnCommit>,
     /// As in `pg_class.relreplident`, unless it is the default. It is only shown.
     pub replica_identity: Option<char>,
+    /// By name, which is the order in which they fire.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub triggers: Vec<crate::trigger::Trigger>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

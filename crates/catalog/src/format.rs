@@ -5,7 +5,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Deserializer};
 
 pub const OLDEST: u8 = 5;
-pub const NEWEST: u8 = 6;
+pub const NEWEST: u8 = 7;
 
 thread_local! {
     static READING: Cell<u8> = const { Cell::new(NEWEST) };

@@ -15,6 +15,7 @@ pub mod objects;
 pub mod postgres;
 pub mod routine;
 pub mod temporary;
+pub mod trigger;
 
 pub use contents::{
     Action, Catalog, Check, Column, Deferral, Expression, Fill, ForeignKey, Index, IndexKind, Key,

@@ -38,6 +38,9 @@ impl Bench {
             let template = self.templates.get(&query.template).unwrap().clone();
             let mut statement = Statement::new(template, query.literals, query.effect);
             statement.seed = self.random.random();
+            if query.names.may_call_stored_code {
+                statement.effect = sql::Effect::Write;
+            }
             statement
         };
         scanned.into_iter().map(statement).collect()

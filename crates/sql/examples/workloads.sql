@@ -87,3 +87,36 @@ CREATE INDEX ON jobs (queue, id) WHERE state = 'ready';
 INSERT INTO jobs SELECT n, 'q' || n % 100, 'ready' FROM generate_series(0, 999) n
 -- queue: a page beside a partial index
 SELECT id FROM jobs WHERE queue = 'q:any' AND state = 'ready' ORDER BY id LIMIT 5
+
+
+-- databases: 10
+CREATE TABLE balances (account bigint PRIMARY KEY, cents bigint NOT NULL CHECK (cents >= 0));
+CREATE TABLE payments (id bigint PRIMARY KEY, account bigint, cents bigint NOT NULL);
+CREATE TABLE entries (id bigint PRIMARY KEY, account bigint, cents bigint NOT NULL);
+INSERT INTO balances SELECT n, 0 FROM generate_series(0, 99) n;
+CREATE FUNCTION pay(payment bigint, payee bigint, amount bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE total bigint;
+BEGIN
+    INSERT INTO payments VALUES (payment, payee, amount);
+    UPDATE balances SET cents = cents + amount WHERE account = payee RETURNING cents INTO total;
+    RETURN total;
+END $$;
+CREATE FUNCTION pay_once(payment bigint, payee bigint, amount bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN RETURN pay(payment, payee, amount); EXCEPTION WHEN unique_violation THEN RETURN NULL; END $$;
+CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN UPDATE balances SET cents = cents + NEW.cents WHERE account = NEW.account; RETURN NULL; END $$;
+CREATE TRIGGER post AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION post();
+CREATE FUNCTION add_up(last int) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE total bigint := 0;
+BEGIN FOR n IN 1..last LOOP total := total + n; END LOOP; RETURN total; END $$
+-- stored: a payment in two statements
+INSERT INTO payments VALUES (:new, :any, 1999);
+UPDATE balances SET cents = cents + 1999 WHERE account = :any RETURNING cents
+-- stored: in a function
+SELECT pay(:new, :any, 1999)
+-- stored: under a handler
+SELECT pay_once(:new, :any, 1999)
+-- stored: by a trigger
+INSERT INTO entries VALUES (:new, :any, 1999)
+-- stored: 1,000 turns of a loop
+SELECT add_up(1000)

@@ -28,6 +28,8 @@ pub struct Answer {
     pub may_be_outdated: bool,
     /// Its rows would show a later write of its transaction, if they were made only when they are fetched.
     pub reads_afresh: bool,
+    /// Its stored code has defined or truncated something.
+    pub has_defined: bool,
     /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
     pub listed_rows: Box<[u64]>,
@@ -133,6 +135,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             reads_afresh: false,
+            has_defined: false,
             listed_rows: Box::default(),
             locks: Box::default(),
             notices: Box::default(),
@@ -158,6 +161,7 @@ impl Answer {
             parameters: Box::default(),
             may_be_outdated: false,
             reads_afresh: false,
+            has_defined: false,
             listed_rows: Box::default(),
             locks: Box::default(),
             notices: Box::default(),

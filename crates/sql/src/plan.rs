@@ -359,6 +359,7 @@ pub struct Writer {
     pub reads_itself: bool,
     /// Whether something must see each changed row whole. All of them then pass through `Changer::apply`.
     pub is_watched: bool,
+    pub triggered: Option<Triggered>,
     pub uniques: Vec<Unique>,
     /// Its own foreign keys.
     pub parents: Vec<Link>,
@@ -370,6 +371,24 @@ pub struct Writer {
     /// Its parameters are the locator.
     pub delete: Text,
     pub weight: crate::schema::Weight,
+}
+
+/// What else is needed for a table that has triggers.
+pub struct Triggered {
+    pub shape: Arc<crate::variables::Shape>,
+    /// Whether one comes before each row, and so may change any column.
+    pub edits_rows: bool,
+    /// These store all of a row, or all that no index holds.
+    pub whole: Assignment,
+    pub unindexed: Assignment,
+    /// The stored version of the row at hand.
+    pub current: Sql,
+}
+
+impl Writer {
+    pub fn is_edited(&self) -> bool {
+        self.triggered.as_ref().is_some_and(|it| it.edits_rows)
+    }
 }
 
 /// A unique index, or an exclusion constraint.

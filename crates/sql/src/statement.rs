@@ -55,6 +55,8 @@ pub struct Statement {
     pub arguments: Arguments,
     pub effect: Effect,
     pub if_writes: IfWrites,
+    /// The audit log has not heard that its stored code may define or truncate, so that fails as [`Statement::unaudited`].
+    pub is_unaudited: bool,
     /// `now()`, in microseconds since 1970.
     pub now: i64,
     /// Microseconds from then until this statement came.
@@ -246,6 +248,7 @@ impl Statement {
             arguments,
             effect,
             if_writes: IfWrites::Refuse,
+            is_unaudited: false,
             now: 0,
             elapsed: 0,
             seed: 0,
@@ -383,12 +386,21 @@ impl Statement {
         }
     }
 
+    /// A session that hears this tells its audit log, and sends the transaction again if it can.
+    pub fn unaudited() -> values::SqlError {
+        values::SqlError::unsupported(
+            "a definition in a function whose call is sent with COMMIT",
+            "Wait for the call's answer, and then commit.",
+        )
+    }
+
     /// What the statements of the stored code that it calls go by.
     pub(crate) fn as_caller(&self) -> Self {
-        let Self { if_writes, read_only, privileges, follows_unchecked_write, .. } = *self;
+        let Self { if_writes, is_unaudited, read_only, privileges, follows_unchecked_write, .. } = *self;
         let (settings, naming) = (self.settings.clone(), self.naming.clone());
         Self {
             if_writes,
+            is_unaudited,
             read_only,
             privileges,
             follows_unchecked_write,

@@ -182,3 +182,31 @@ async fn the_audit_log_has_what_happened_and_nothing_else() -> Result<()> {
     assert!(events("forged").count() == 0 && (100..500).contains(&events("denied").count()));
     Ok(())
 }
+
+#[tokio::test]
+async fn the_audit_log_hears_first_of_definitions_in_stored_code() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, _) = platform(dir.path(), 1, &["--log-format=json"]).await?;
+    let mut merchant = log_in(&cluster, 0, "m1", "m1").await?;
+    for statement in [
+        "CREATE FUNCTION wipe() RETURNS void LANGUAGE plpgsql AS 'BEGIN TRUNCATE t; EXCEPTION WHEN OTHERS THEN END'",
+        "DO $$ BEGIN DELETE FROM t; END $$",
+        "BEGIN; SELECT wipe(); ROLLBACK",
+        "SELECT wipe()",
+        "SELECT wipe()",
+        "DO $$ BEGIN CREATE TABLE a (n int); END $$",
+        "BEGIN; SELECT wipe()",
+        "COMMIT",
+        "BEGIN; SELECT count(*) FROM a",
+        "DO $$ BEGIN ALTER TABLE a RENAME TO last; END $$; COMMIT",
+        "DROP TABLE last",
+    ] {
+        assert_ne!(ask(&mut merchant, statement).await, "0A000", "{statement}");
+    }
+    eventually("the log is written", async || Ok(log_of(&cluster, 0)?.contains("DROP TABLE"))).await?;
+    let log = log_of(&cluster, 0)?;
+    let lines = log.lines().filter(|line| line.contains("by stored code")).map(serde_json::from_str);
+    let lines = lines.collect::<Result<Vec<Value>, _>>()?;
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["event"])), ["attempt", "change"].repeat(5));
+    Ok(())
+}

@@ -162,6 +162,20 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
+    /// Stored code defines or truncates something. Returns whether that is news.
+    pub(super) fn note_stored_definition(&mut self, database: &str) -> bool {
+        let (database, detail) = (Some(database.into()), Some("by stored code".into()));
+        let change = Change { action: "define", role: None, database, detail };
+        let is_new = !self.block.changes.contains(&change);
+        self.block.changes.extend(is_new.then_some(change));
+        is_new
+    }
+
+    /// Tells the audit log of the changes from this one on, which are about to be committed.
+    pub(super) async fn announce_changes(&mut self, first: usize) -> Result<()> {
+        self.front.audit.attempt(&self.seat.line, &self.block.changes[first..]).await
+    }
+
     /// The transaction has committed, or may have.
     pub(super) fn report_changes(&mut self, outcome: &'static str) {
         for change in std::mem::take(&mut self.block.changes) {

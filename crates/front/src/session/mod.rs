@@ -551,7 +551,7 @@ impl<'a, B: Backend> Session<'a, B> {
         if query.names.may_call_stored_code && query.cursor.is_none() {
             statement.if_writes = sql::IfWrites::Ask;
         }
-        statement.result_formats = formats;
+        (statement.result_formats, statement.is_unaudited) = (formats, true);
         statement
     }
 
@@ -588,6 +588,11 @@ impl<'a, B: Backend> Session<'a, B> {
                     Box::pin(self.manage_database(&database, query)).await?;
                 } else if query.may_change_schema && !statement.read_only {
                     Box::pin(self.note_definition(&database, query)).await?;
+                    // That saves a first try, which would leave gaps in sequences.
+                    if query.is_block_that_defines() {
+                        self.note_stored_definition(&database);
+                        statement.is_unaudited = false;
+                    }
                 }
                 if query.names.makes_temporary
                     && !statement.read_only

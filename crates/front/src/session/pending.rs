@@ -200,6 +200,11 @@ impl Pending {
         prepared.may_write() && self.gaps.iter().rev().any(checks)
     }
 
+    /// Only these can run a definition, which is refused in the middle of a write.
+    pub fn may_call_stored_code(&self) -> bool {
+        self.batch.statements.iter().any(|routed| routed.statement.if_writes == sql::IfWrites::Ask)
+    }
+
     pub fn sets_sequence(&self) -> bool {
         sets_sequence(&self.batch.statements)
     }
@@ -305,6 +310,9 @@ impl<B: Backend> Session<'_, B> {
             };
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
+            }
+            if answer.has_defined {
+                self.note_stored_definition(&gap.database);
             }
             self.show_origins(&gap.database, &mut answer);
             self.answer(gap.reply, answer);

@@ -214,7 +214,7 @@ impl<B: Backend> Session<'_, B> {
     /// The audit log must hear of its changes first.
     async fn checks_of(&mut self, ending: Ending) -> Result<Option<Routed>> {
         if ending == Ending::Commit && !self.block.changes.is_empty() {
-            self.front.audit.attempt(&self.seat.line, &self.block.changes).boxed().await?;
+            self.announce_changes(0).boxed().await?;
         }
         match ending == Ending::Commit && self.block.has_written && !self.locks.is_empty() {
             true => self.check_of_locks().boxed().await.map(Some),
@@ -235,6 +235,8 @@ impl<B: Backend> Session<'_, B> {
     async fn run_batch(&mut self, Batch { mut statements, time }: Batch, early_counts: bool) -> Outcome {
         // One that can still run again may have arrived whole, and then it must not be able to deadlock.
         statements.iter_mut().for_each(|routed| routed.terms.locks_changes = self.checkpoint.is_none());
+        // Their answers come before the commit, and say what has to be audited.
+        statements.iter_mut().for_each(|routed| routed.statement.is_unaudited = false);
         let used = statements.iter().map(|routed| &routed.database).chain(&self.block.least_patient);
         let patience =
             |database: &&Arc<str>| self.timeout(Limit::IdleInTransaction, database).unwrap_or(Duration::MAX);
@@ -266,13 +268,14 @@ impl<B: Backend> Session<'_, B> {
     async fn run_whole(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         let again = self.pending.is_under_savepoint().then(|| self.pending.copy());
         let (sets_sequence, has_steps) = (self.pending.sets_sequence(), self.pending.reads_past_and_more());
-        if sets_sequence && (again.is_some() || has_steps)
+        if sets_sequence && (again.is_some() || has_steps || self.has_block_of_code())
             || has_steps && self.pending.is_program()
             || self.goes_first()
         {
             self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
         }
+        let may_define = self.pending.may_call_stored_code();
         let Batch { mut statements, time } = self.take_batch();
         if sets_sequence {
             self.spend_checkpoint();
@@ -280,12 +283,16 @@ impl<B: Backend> Session<'_, B> {
             self.note_steps(&statements);
         }
         statements.extend(check.clone());
+        let spare = (may_define && !sets_sequence).then(|| statements.clone());
         let mut outcome = if let Some(launched) = self.launched.take() {
             Box::pin(self.resume(*launched, statements, time)).await
         } else {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit(), &self.cancel, whole).await
         };
+        if let Some(statements) = spare.filter(|_| outcome.error.is_some()) {
+            outcome = self.run_audited(Batch { statements, time }, ending, outcome).boxed().await;
+        }
         if ending == Ending::Rollback {
             outcome = uncommitted(outcome, sets_sequence);
         }
@@ -300,6 +307,33 @@ impl<B: Backend> Session<'_, B> {
             _ => {}
         }
         self.take_outcome(outcome)
+    }
+
+    /// Sends a transaction again for as long as it fails at a definition in stored code that the audit log has yet to hear of.
+    async fn run_audited(&mut self, mut batch: Batch, ending: Ending, mut outcome: Outcome) -> Outcome {
+        while outcome.error.as_ref().is_some_and(|error| error.message == sql::Statement::unaudited().message)
+            && let Some(failed) = batch.statements.get(outcome.answers.len())
+            && failed.statement.is_unaudited
+        {
+            let database = failed.database.clone();
+            if ending == Ending::Commit
+                && self.note_stored_definition(&database)
+                && let Err(error) = self.announce_changes(self.block.changes.len() - 1).await
+            {
+                return Outcome { error: Some(error), ..outcome };
+            }
+            for routed in batch.statements.iter_mut().filter(|routed| routed.database == database) {
+                routed.statement.is_unaudited = false;
+            }
+            let whole = pin!(self.backend.whole(batch.statements.clone(), ending, &self.cancel));
+            outcome = self.watch.limit(batch.time.limit(), &self.cancel, whole).await;
+        }
+        outcome
+    }
+
+    /// Whether DO or CALL may be pending.
+    fn has_block_of_code(&self) -> bool {
+        self.pending.changes_schema && self.pending.may_call_stored_code()
     }
 
     /// A cancelled call does not say which statement was slow, and an error on the first one would lose the
@@ -329,13 +363,20 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn end_interactive(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
+        let announced = self.block.changes.len();
         // If one under a savepoint fails, the client may yet roll back to it and go on.
-        if ending == Ending::Rollback || self.pending.is_under_savepoint() {
+        if ending == Ending::Rollback || self.pending.is_under_savepoint() || self.has_block_of_code() {
             self.run_pending_in_passing().await?;
         }
         if ending == Ending::Rollback {
             self.block.interactive = None;
             return Ok(None);
+        }
+        if self.block.changes.len() > announced
+            && let Err(error) = self.announce_changes(announced).boxed().await
+        {
+            self.block.interactive = None;
+            return Ok(Some(error));
         }
         let Batch { mut statements, time } = self.take_batch();
         let readied = self.get_ready(&statements, sets_sequence(&statements), time.limit()).await;

@@ -9,7 +9,6 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use sql::Statement;
 
-use super::client::Draft;
 use crate::rpc::plan::{Part, Plan};
 
 const REMEMBERED: usize = 64;
@@ -47,7 +46,11 @@ impl Writers {
         (statements().any(Statement::is_undecided) && writes()).then(|| {
             let mut parts = Vec::from_iter(plan.parts.iter().map(|part| Part::clone(part)));
             parts.iter_mut().flat_map(|part| &mut part.statements).for_each(Statement::promote);
-            Draft { parts, order: plan.order.clone() }.plan(plan.goal)
+            Arc::new(Plan {
+                parts: parts.into_iter().map(Arc::new).collect(),
+                order: plan.order.clone(),
+                goal: plan.goal,
+            })
         })
     }
 }

@@ -35,6 +35,7 @@ mod sets;
 mod sorted;
 mod system;
 mod target;
+mod trigger;
 mod types;
 mod unread;
 mod variable;
@@ -59,7 +60,9 @@ pub use meaning::{Meanings, Reach};
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;
+pub use trigger::trigger_condition;
 pub use variable::{Taking, conversion};
+pub use write::targets;
 pub use writer::is_one_family;
 
 use crate::{

@@ -241,6 +241,10 @@ impl<'a> Binder<'a> {
             upserts_many && !writer.early_checks.is_empty(),
             "upserting several rows into a table that its own check reads",
         )])?;
+        refuse_any(&[(
+            writer.is_edited() && is_read_afterwards && !is_one_row && self.reads.contains(&table.id),
+            "reading a table that has BEFORE triggers in its own RETURNING",
+        )])?;
         let streams = matches!(kind, WriteKind::Insert(_, _))
             && !self.reads.contains(&table.id)
             && !writer.reads_itself

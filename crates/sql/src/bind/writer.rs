@@ -123,7 +123,8 @@ impl Binder<'_> {
             checks,
             early_checks,
             reads_itself: self.reads.contains(&table.id),
-            is_watched: false,
+            is_watched: !table.triggers.is_empty(),
+            triggered: (!table.triggers.is_empty()).then(|| self.triggered(table)).transpose()?,
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
             parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,
             children: children

@@ -44,9 +44,11 @@ fn pass(operation: &Operation) -> Pass {
         AddColumn { .. } => Pass::AddColumn,
         AlterColumn(_, SetNotNull(true)) => Pass::SetNotNull,
         AddConstraint(_) | AdoptIndex { .. } => Pass::AddConstraint,
-        AlterColumn(_, SetIdentity { .. }) | AlterConstraint { .. } | IgnoreForeignKeys(_) | Nothing => {
-            Pass::Rest
-        }
+        AlterColumn(_, SetIdentity { .. })
+        | AlterConstraint { .. }
+        | IgnoreForeignKeys(_)
+        | SwitchTriggers(..)
+        | Nothing => Pass::Rest,
         AlterColumn(_, SetStatistics(_) | SetStorage(_)) | SetReplicaIdentity(_) | ClusterOn(_) => Pass::Rest,
         AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) => Pass::SetDefault,
         ValidateConstraint(_) | SetParameters(_) | ResetParameters(_) | SetUnlogged(_) => Pass::Rest,
@@ -259,7 +261,11 @@ impl Definer<'_> {
             Operation::AdoptIndex { name, primary, index } => {
                 self.adopt_index(id, index, name.as_deref(), *primary)?
             }
+            Operation::SwitchTriggers(name, enabled) => {
+                self.switch_triggers(id, name.as_deref(), *enabled)?
+            }
             Operation::IgnoreForeignKeys(ignores) => {
+                self.switch_triggers(id, None, if *ignores { 'D' } else { 'O' })?;
                 for table in &mut self.catalog.tables {
                     for key in &mut table.foreign_keys {
                         key.ignores_child = if table.id == id { *ignores } else { key.ignores_child };
@@ -415,6 +421,7 @@ impl Definer<'_> {
             self.drop_column(id, at, cascade)?;
         }
         let goes = |part: &Part| *part == Part { relation: id, column: Some(position) };
+        self.drop_triggers(id, |trigger| trigger.names_column(position), cascade)?;
         self.drop_what_names(goes, cascade)?;
         self.drop_dependents(&goes, cascade)?;
         self.drop_foreign_keys(|table, key| table == id && key.columns.contains(&position), true)?;

@@ -1,5 +1,6 @@
 //! DROP and TRUNCATE, and what depends on what.
 
+use catalog::trigger::Moment;
 use host::Set;
 use values::{Result, SqlError, SqlState, fail};
 
@@ -209,6 +210,12 @@ impl Definer<'_> {
             self.check_nothing_pending(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
+        let fire = |moment| {
+            tables.iter().try_for_each(|&id| {
+                crate::run::fire_truncation(self.runner.connection, self.catalog.table(id), moment)
+            })
+        };
+        fire(Moment::BEFORE_STATEMENT)?;
         for &id in &tables {
             self.delete("DELETE FROM", self.catalog.table(id))?;
         }
@@ -217,6 +224,7 @@ impl Definer<'_> {
             .sequences
             .iter()
             .filter(|sequence| sequence.owner.is_some_and(|owner| tables.contains(&owner.relation)));
-        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence, sequence.start))
+        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence, sequence.start))?;
+        fire(Moment::AFTER_STATEMENT)
     }
 }

@@ -249,6 +249,7 @@ impl Definer<'_> {
                 .connection
                 .context()
                 .find_schema(name)?
+                .filter(|&id| !self.catalog.is_temporary(id))
                 .map_or_else(|| refuse("a missing schema in a function's search_path"), Ok)
         };
         let path = match path.as_deref() {

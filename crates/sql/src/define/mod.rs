@@ -22,6 +22,7 @@ mod sequence;
 mod table;
 mod temporary;
 pub mod tree;
+mod trigger;
 mod types;
 mod view;
 
@@ -115,6 +116,7 @@ impl<'a> Definer<'a> {
             Definition::Refresh { name, concurrently, with_data } => {
                 self.refresh(name, *concurrently, *with_data)
             }
+            Definition::Trigger { name, table, change } => self.change_trigger(name, table, change),
             Definition::About(about) => self.about(about),
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),

@@ -279,6 +279,7 @@ impl Definer<'_> {
                 Fill::Generated(from) => calls(&from.text),
                 _ => false,
             }) || table.checks.iter().any(|check| calls(&check.condition.text))
+                || table.triggers.iter().flat_map(|it| &it.condition_objects).any(|id| functions.contains(id))
                 || table.indexes.iter().any(|index| self.index_needs_any(table, index, functions))
         };
         let in_checks = |object: &Defined| {
@@ -323,6 +324,13 @@ impl Definer<'_> {
                 return refuse("dropping the type of a composite type's field");
             }
             doomed.push(object.id);
+        }
+        for id in Vec::from_iter(self.catalog.tables.iter().map(|table| table.id)) {
+            self.drop_triggers(
+                id,
+                |it| it.condition_objects.iter().chain([&it.function]).any(|id| doomed.contains(id)),
+                cascade,
+            )?;
         }
         self.drop_dependents(&|part: &Part| doomed.contains(&part.relation), cascade)?;
         for id in Vec::from_iter(self.catalog.tables.iter().map(|table| table.id)) {

@@ -259,7 +259,9 @@ impl Definer<'_> {
         };
         for table in &mut catalog.tables {
             respell(table, None)?;
-            defaults(&mut table.columns).try_for_each(follow)?;
+            defaults(&mut table.columns)
+                .chain(table.triggers.iter_mut().flat_map(|it| &mut it.condition))
+                .try_for_each(follow)?;
             expressions(table).into_iter().try_for_each(|expression| follow(&mut expression.text))?;
         }
         for object in &mut catalog.defined {

@@ -127,6 +127,7 @@ impl Definer<'_> {
     }
 
     pub(super) fn set_column_name(&mut self, id: Id, position: usize, name: String) -> Result<()> {
+        self.rename_in_triggers(id, position, &name)?;
         let table = self.catalog.table_mut(id);
         let old = layout::column(table, position);
         table.columns[position].name = name;

@@ -34,6 +34,9 @@ impl Definer<'_> {
                 unreachable!("they were picked as changes of type")
             };
             let position = old.position(name)?;
+            if old.triggers.iter().any(|trigger| trigger.names_column(position)) {
+                return refuse("changing the type of a column that a trigger names");
+            }
             let mut column = old.columns[position].clone();
             if let (Some(using), Fill::Generated(_)) = (using, &column.fill) {
                 binder.over_row(&*self.qualified(&**using)?, old, STORED, "transform expressions")?;

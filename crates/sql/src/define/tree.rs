@@ -30,6 +30,11 @@ pub enum Definition {
         with_data: bool,
     },
     About(About),
+    Trigger {
+        name: String,
+        table: Name,
+        change: TriggerChange,
+    },
     CreateIndex(NewIndex),
     CreateView(NewView),
     /// Without a name, it is called after the session's role.
@@ -80,6 +85,12 @@ impl Definition {
             Self::CreateTableAs { .. } => Command::CreateTableAs,
             Self::CreateMaterialized { .. } => Command::Create(Object::MaterializedView),
             Self::Refresh { .. } => Command::Refresh,
+            Self::Trigger { name: _, table: _, change } => match change {
+                TriggerChange::Create(_) => Command::Create(Object::Trigger),
+                TriggerChange::Rename(_) => Command::Alter(Object::Trigger),
+                TriggerChange::Comment(_) => Command::Comment,
+                TriggerChange::Drop { .. } => Command::Drop(Object::Trigger),
+            },
             Self::About(about) => about.command(),
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
@@ -292,8 +303,10 @@ pub enum Operation {
         primary: bool,
         index: String,
     },
-    /// DISABLE or ENABLE TRIGGER ALL. PostgreSQL keeps foreign keys with triggers, and we have no others.
+    /// DISABLE or ENABLE TRIGGER ALL. PostgreSQL keeps foreign keys with triggers too.
     IgnoreForeignKeys(bool),
+    /// Of the table's own triggers, one or all, with a letter as in `pg_trigger.tgenabled`.
+    SwitchTriggers(Option<String>, char),
     SetReplicaIdentity(Option<char>),
     ClusterOn(Option<String>),
     Nothing,
@@ -427,4 +440,21 @@ pub enum NewReturns {
     One(RoutineType),
     SetOf(RoutineType),
     Table(Vec<NewParameter>),
+}
+
+pub enum TriggerChange {
+    Create(NewTrigger),
+    Rename(String),
+    Comment(Option<String>),
+    Drop { if_exists: bool },
+}
+
+pub struct NewTrigger {
+    pub or_replace: bool,
+    pub moment: catalog::trigger::Moment,
+    pub events: Vec<catalog::trigger::Event>,
+    pub columns: Vec<String>,
+    pub condition: Option<Box<Expr>>,
+    pub function: Name,
+    pub arguments: Vec<String>,
 }

@@ -6,6 +6,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
+use catalog::trigger::Event;
 use values::{Result, SqlError, SqlState, Value, fail};
 
 use super::{
@@ -26,6 +27,8 @@ pub enum Unsettled {
     Parent(Arc<Writer>, Row, Option<Row>),
     /// A row whose key another had, for the deferrable index at this position, when it was written.
     Duplicate(Arc<Writer>, usize, Row),
+    /// The AFTER triggers at these positions, with the old row and the new.
+    Triggers(Arc<Writer>, Event, Vec<usize>, Box<[Option<Row>; 2]>),
 }
 
 /// What else a transaction notes of a deferrable key.
@@ -103,7 +106,12 @@ pub fn orphan(child: &Table, key: &ForeignKey) -> SqlError {
 impl Changer<'_> {
     /// Notes what a change asks of foreign keys, in PostgreSQL's order: first the actions on the row's children,
     /// and then its own checks.
-    pub(super) fn changed(&mut self, table: &Arc<Writer>, old: Option<Row>, new: Option<Row>) -> Result<()> {
+    pub(super) fn note_foreign_keys(
+        &mut self,
+        table: &Arc<Writer>,
+        old: &Option<Row>,
+        new: &Option<Row>,
+    ) -> Result<()> {
         if self.statement.is_some_and(|it| it.ignores_foreign_keys()) {
             return Ok(());
         }
@@ -166,11 +174,26 @@ impl Changer<'_> {
         Ok(was_written)
     }
 
+    /// In PostgreSQL an action is itself a trigger, and code tells a cascade by `pg_trigger_depth()`.
+    fn as_action<T>(&mut self, fire: impl FnOnce(&mut Self) -> T) -> T {
+        let connection = self.runner.connection;
+        let deepen = |by| connection.context().running.iter_mut().for_each(|it| it.trigger_depth += by);
+        deepen(1);
+        let fired = fire(self);
+        deepen(-1);
+        fired
+    }
+
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
         self.may_lose_parents = true;
+        self.finish_reading();
+        self.unsettled.extend(self.ending.drain(..));
         while let Some(unsettled) = self.unsettled.pop_front() {
             account::spend(1)?;
             match unsettled {
+                Unsettled::Triggers(table, event, due, rows) => {
+                    self.fire_after(&table, event, &due, rows[0].as_ref(), rows[1].as_ref())?
+                }
                 Unsettled::Orphan(table, index, row) => {
                     let link = &table.parents[index];
                     if self.is_broken(link, &row)? && !self.defer(&link.key, &row)? {
@@ -258,6 +281,11 @@ impl Changer<'_> {
             }
         }
         if !matches!(action, Action::Nothing | Action::Restrict) {
+            if child.triggered.is_some() {
+                let event =
+                    if action == Action::Cascade && new.is_none() { Event::Delete } else { Event::Update };
+                self.as_action(|it| it.begin_events(&child, &[(event, assignment.stored.clone())]))?;
+            }
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {
                 found.push(std::mem::take(row));
@@ -281,7 +309,11 @@ impl Changer<'_> {
                 self.check_early(&child, &change)?;
                 changes.push(change);
             }
-            changes.into_iter().try_for_each(|change| self.apply(&child, change))?;
+            for change in changes {
+                self.as_action(|it| it.before_row(&child, change))?
+                    .map_or(Ok(()), |change| self.apply(&child, change))?;
+            }
+            self.unsettled.extend(self.ending.drain(..));
         }
         // A default may be the very key that has gone.
         if matches!(action, Action::Cascade | Action::SetNull) {

@@ -9,6 +9,7 @@ mod foreign;
 mod in_place;
 mod scan;
 mod table;
+mod trigger;
 mod write;
 
 use std::{collections::VecDeque, ops::ControlFlow};
@@ -22,6 +23,7 @@ pub use foreign::{
     check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, set_deferred,
 };
 pub use scan::scan;
+pub use trigger::fire_truncation;
 
 use self::{foreign::Unsettled, table::Changer};
 use crate::{

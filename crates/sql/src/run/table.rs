@@ -46,6 +46,9 @@ pub struct Changer<'a> {
     pub statement: Option<&'a Statement>,
     /// What foreign keys still ask for.
     pub unsettled: VecDeque<Unsettled>,
+    /// The tables and events whose BEFORE STATEMENT triggers have fired, and the AFTER STATEMENT ones yet to be queued.
+    pub begun: Vec<(Id, catalog::trigger::Event)>,
+    pub ending: Vec<Unsettled>,
     /// The deferrable keys whose pending checks it has noted already.
     pub noted: Vec<(Id, Mark)>,
     /// Whether the statement may yet remove a parent that a row finds when it is written.
@@ -70,6 +73,8 @@ impl<'a> Changer<'a> {
             schema,
             statement: None,
             unsettled: VecDeque::new(),
+            begun: Vec::new(),
+            ending: Vec::new(),
             noted: Vec::new(),
             may_lose_parents: false,
             upserted: BTreeMap::new(),
@@ -100,7 +105,12 @@ impl<'a> Changer<'a> {
         self.schema.writer(table, &path)
     }
 
+    /// Unless that must wait for the table's triggers.
     pub fn generate(&self, table: &Writer, row: &mut Row) -> Result<()> {
+        if table.is_edited() { Ok(()) } else { self.generate_now(table, row) }
+    }
+
+    pub fn generate_now(&self, table: &Writer, row: &mut Row) -> Result<()> {
         for (position, value) in &table.generated {
             row[*position] = self.runner.value(value, Inputs::of(row))?;
         }
@@ -117,7 +127,7 @@ impl<'a> Changer<'a> {
         let mut new = old.clone();
         assignment.columns.iter().zip(values).for_each(|(&position, value)| new[position] = value);
         for &(position, ref value) in &table.generated {
-            new[position] = match assignment.stale.contains(&position) {
+            new[position] = match assignment.stale.contains(&position) && !table.is_edited() {
                 true => self.runner.value(value, Inputs::of(&new))?,
                 false => old[position].clone(),
             };
@@ -131,6 +141,17 @@ impl<'a> Changer<'a> {
             && let Some(running) = &mut self.runner.connection.context().running
         {
             running.overlap.put_off(table.id);
+        }
+    }
+
+    /// Begins or ends a time in which stored code must leave the table alone, or its change would be overwritten.
+    pub fn set_target(&self, table: &Writer, is_target: bool) {
+        if self.schema.has_stored_code
+            && let Some(running) = &mut self.runner.connection.context().running
+        {
+            let targets = &mut running.overlap.innermost().targets;
+            targets.retain(|other| *other != table.id);
+            targets.extend(is_target.then_some(table.id));
         }
     }
 
@@ -160,11 +181,12 @@ impl<'a> Changer<'a> {
                 let values = (0..table.width).map(|position| at(table, &new)(&position));
                 self.execute(&table.insert, values)
                     .map_err(|error| self.explain(error, table, None, &new))?;
-                self.changed(table, None, Some(new))
+                self.changed(table, None, Some(new), &[])
             }
             Change::Update { old, new, assignment } => {
                 self.check(table, &new)?;
                 self.probe(table, Some(&old), &new)?;
+                let (assigned, assignment) = (&assignment.stored, table.storing(assignment, &old, &new));
                 let values = assignment
                     .stored
                     .iter()
@@ -172,14 +194,30 @@ impl<'a> Changer<'a> {
                     .chain(table.locator.iter().map(at(table, &old)));
                 self.execute(&assignment.sql, values)
                     .map_err(|error| self.explain(error, table, Some(&old), &new))?;
-                self.changed(table, Some(old), Some(new))
+                self.changed(table, Some(old), Some(new), assigned)
             }
             Change::Delete(old) => {
                 self.execute(&table.delete, table.locator.iter().map(at(table, &old)))?;
                 self.runner.connection.file.note_deletion();
-                self.changed(table, Some(old), None)
+                self.changed(table, Some(old), None, &[])
             }
         }
+    }
+
+    /// Every changed row of a table that [is watched](Writer::is_watched) comes through here, once it is stored.
+    fn changed(
+        &mut self,
+        table: &Arc<Writer>,
+        old: Option<Row>,
+        new: Option<Row>,
+        assigned: &[usize],
+    ) -> Result<()> {
+        if table.triggered.is_none() {
+            return self.note_foreign_keys(table, &old, &new);
+        }
+        self.after_row(table, [old.as_ref(), new.as_ref()], assigned, true)?;
+        self.note_foreign_keys(table, &old, &new)?;
+        self.after_row(table, [old.as_ref(), new.as_ref()], assigned, false)
     }
 
     fn execute<'v>(&self, sql: &pages::Text, values: impl Iterator<Item = Bound<&'v Value>>) -> Result<()> {

@@ -1,6 +1,11 @@
 //! Working out which rows a write changes, and what it returns.
 
-use std::{borrow::Cow, collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, VecDeque},
+    ops::ControlFlow,
+    sync::Arc,
+};
 
 use values::{Result, SqlError, SqlState, Value};
 
@@ -31,7 +36,7 @@ struct Progress<'p, 's, 'o> {
 }
 
 impl Write {
-    fn on_conflict(&self) -> Option<&OnConflict> {
+    pub(super) fn on_conflict(&self) -> Option<&OnConflict> {
         if let WriteKind::Insert(_, clause) = &self.kind { clause.as_ref() } else { None }
     }
 }
@@ -47,6 +52,11 @@ impl Changer<'_> {
         let (connection, mut count) = (self.runner.connection, 0);
         if let Step::Write(write) = step {
             connection.context().locks.note_write(write.table.id);
+        }
+        if let Step::Write(write) = step
+            && !matches!(write.kind, WriteKind::Insert(..))
+        {
+            self.set_target(&write.table, true);
         }
         match step {
             Step::Query(sql) => {
@@ -104,6 +114,9 @@ impl Changer<'_> {
                 count = self.update_in_place(write, plan, assignment, output)?;
             }
             Step::Write(write) => {
+                if write.table.triggered.is_some() {
+                    self.begin_events(&write.table, &write.events())?;
+                }
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();
                 if rehearses {
@@ -112,6 +125,14 @@ impl Changer<'_> {
                 }
                 count = self.write(Progress { write, output, later, count, affected: BTreeSet::new() })?;
                 if rehearses {
+                    if connection
+                        .context()
+                        .running
+                        .as_mut()
+                        .is_some_and(|it| !it.overlap.innermost().changed_by_calls.is_empty())
+                    {
+                        return refuse("ON CONFLICT beside WITH, where a function or a trigger writes,");
+                    }
                     connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
                     self.unsettled.clear();
                     self.noted.clear();
@@ -194,8 +215,17 @@ impl Changer<'_> {
         let only_adds = matches!(write.kind, WriteKind::Insert(..))
             && write.on_conflict().is_none_or(|clause| clause.update.is_none());
         self.may_lose_parents = !only_adds && !write.table.children.is_empty();
-        let mut waiting = Vec::new();
+        let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
+        let has_no_query = matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(_), _));
         self.candidates(write, |changer, change, others| {
+            if write.table.is_edited() && write.streams && has_no_query {
+                return changer.edit_and_make(&mut progress, change, others);
+            } else if write.table.is_edited() {
+                changer.put_off(&write.table);
+                waiting.push(change);
+                joined.push_back(others.to_vec());
+                return Ok(());
+            }
             changer.check_early(&write.table, &change)?;
             if write.on_conflict().is_none()
                 && let Err(error) = changer.report(&mut progress, &change, others)
@@ -213,12 +243,19 @@ impl Changer<'_> {
                 }
             }
         })?;
+        if write.table.is_edited() {
+            self.begin_editing(&write.table, progress.later.is_none() && !write.reads_late());
+        }
         let mut waiting = waiting.into_iter();
         while let Some(change) = waiting.next() {
             let is_merge = matches!(write.kind, WriteKind::Merge(..));
             let is_followed = is_merge || matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
             let row = is_followed.then(|| change.row().clone());
-            match (self.make(&mut progress, change), row) {
+            let made = match joined.pop_front() {
+                Some(others) => self.edit_and_make(&mut progress, change, &others),
+                None => self.make(&mut progress, change),
+            };
+            match (made, row) {
                 (Err(error), Some(row))
                     if error.state == SqlState::UNIQUE_VIOLATION
                         && self.is_vacated(&write.table, &row, waiting.as_slice())? =>
@@ -257,6 +294,23 @@ impl Changer<'_> {
         progress
             .output
             .push(self.runner.connection, &self.runner.values(returning, Inputs(change.row(), others))?)
+    }
+
+    /// For a table with BEFORE ROW triggers, where a row is not known until its turn has come.
+    fn edit_and_make<'p>(
+        &mut self,
+        progress: &mut Progress<'p, '_, '_>,
+        change: Change<'p>,
+        others: &[Value],
+    ) -> Result<()> {
+        let Some(change) = self.before_row(&progress.write.table, change)? else { return Ok(()) };
+        self.check_early(&progress.write.table, &change)?;
+        let reported = if progress.write.on_conflict().is_none() {
+            self.report(progress, &change, others)
+        } else {
+            Ok(())
+        };
+        self.make(progress, change).and(reported)
     }
 
     fn make<'p>(&mut self, progress: &mut Progress<'p, '_, '_>, mut change: Change<'p>) -> Result<()> {
@@ -446,13 +500,17 @@ impl Changer<'_> {
                 .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
         }
         let both = Inputs(&old, &proposed);
-        if let Some(condition) = &update.condition
-            && runner.value(condition, both)? != Value::Bool(true)
-        {
+        self.set_target(table, true);
+        let condition =
+            update.condition.as_ref().map_or(Ok(Value::Bool(true)), |it| runner.value(it, both))?;
+        let values =
+            (condition == Value::Bool(true)).then(|| runner.values(&update.values, both)).transpose()?;
+        self.set_target(table, false);
+        let Some(values) = values else { return Ok(None) };
+        let Some(change) = self.before_row(table, self.updated(table, old, &update.assignment, values)?)?
+        else {
             return Ok(None);
-        }
-        let values = runner.values(&update.values, both)?;
-        let change = self.updated(table, old, &update.assignment, values)?;
+        };
         self.check_early(table, &change).map(|()| Some(change))
     }
 }

@@ -92,13 +92,20 @@ impl Query {
         self.may_change_schema && says("trigger") && (says("enable") || says("disable"))
     }
 
+    const DEFINING: [&str; 6] = ["create", "alter", "drop", "truncate", "comment", "refresh"];
+
+    /// Whether it is a DO with a definition or TRUNCATE in it, as far as its words tell.
+    pub fn is_block_that_defines(&self) -> bool {
+        self.words().next().is_some_and(|word| word.eq_ignore_ascii_case("do"))
+            && self.words().any(|word| Self::DEFINING.iter().any(|verb| word.eq_ignore_ascii_case(verb)))
+    }
+
     /// If it is a definition or TRUNCATE, its first words and names, which say what it changes and hold no value.
     pub fn heading(&self) -> Option<String> {
-        const VERBS: [&str; 6] = ["create", "alter", "drop", "truncate", "comment", "refresh"];
         const MOST_TOKENS: usize = 64;
         let (text, mut tokens) = (&*self.template, Vec::new());
         self.may_change_schema.then(|| Lexer::new(text).next_statement(&mut tokens))?.ok()?;
-        Cursor::new(text, &tokens).eat_any(&VERBS).then_some(())?;
+        Cursor::new(text, &tokens).eat_any(&Self::DEFINING).then_some(())?;
         let is_plain = |token: &&Token| {
             (token.is_name() || matches!(token.kind, Kind::Dot | Kind::Comma))
                 && !token.text(text).eq_ignore_ascii_case("as")

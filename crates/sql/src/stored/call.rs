@@ -53,7 +53,7 @@ pub fn within(
         Ok(answer) => answer.notices = [notices, std::mem::take(&mut answer.notices).into()].concat().into(),
         Err(error) => error.details.get_or_insert_default().notices = notices,
     }
-    (done, has_defined.then_some(schema))
+    (done.map(|answer| Answer { has_defined, ..answer }), has_defined.then_some(schema))
 }
 
 /// Hands a callback the connection that is running it.

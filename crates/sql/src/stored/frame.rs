@@ -143,7 +143,10 @@ impl<'a> Frame<'a> {
         if let Some(datum @ (Datum::Scalar(..) | Datum::Row(..))) = variable {
             return datum.copy();
         }
-        let prepared = self.prepare(sql)?;
+        self.evaluate_prepared(self.prepare(sql)?)
+    }
+
+    pub fn evaluate_prepared(&self, prepared: Arc<Prepared>) -> Result<Datum> {
         let (plan, Some(shape)) = (&prepared.plan, &prepared.shape) else {
             fail!(SYNTAX_ERROR, "an expression must give a value")
         };

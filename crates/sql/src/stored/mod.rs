@@ -5,7 +5,7 @@
 //!
 //! | File | Does |
 //! |---|---|
-//! | `call` | Takes a call from its arguments to its result |
+//! | `call`, `trigger` | Takes a call from its arguments to its result |
 //! | `compile`, `prepare` | Read a body once for each schema, and plan each of its statements when it is first reached |
 //! | `frame`, `assign` | Hold a call's variables, and fit values to them |
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
@@ -24,7 +24,9 @@ mod nested;
 mod overlap;
 mod prepare;
 mod running;
+mod trigger;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
 pub use compile::Programs;
 pub use running::Running;
+pub use trigger::Firing;

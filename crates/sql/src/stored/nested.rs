@@ -6,7 +6,7 @@ use values::{Result, SqlError, Value};
 
 use super::overlap::Open;
 use crate::{
-    Answer, Command, IfWrites, Object, Stop, define,
+    Answer, Command, IfWrites, Object, Statement, Stop, define,
     plan::{HiddenCatalogs, Plan, Step, Work},
     run::{self, Carried, Collected, Runner},
     schema::Schema,
@@ -19,11 +19,18 @@ use crate::{
 pub fn open(plan: &Plan, schema: &Schema) -> Open {
     let is_write = |step: &Step| matches!(step, Step::Write(_));
     match &plan.work {
+        Work::Define(_) if plan.command == Command::Truncate => Open { is_writing: true, ..Open::default() },
         Work::Define(_) => {
             let all = Vec::from_iter(schema.catalog.tables.iter().map(|table| table.id));
             // A table that is being altered may be half rebuilt.
             let unready = if matches!(plan.command, Command::Alter(_)) { all.clone() } else { Vec::new() };
-            Open { reading: all.into(), behind: unready.clone(), changed: unready, is_writing: true }
+            Open {
+                reading: all.into(),
+                behind: unready.clone(),
+                changed: unready,
+                is_writing: true,
+                ..Open::default()
+            }
         }
         Work::Explain(explained) => open(&explained.plan, schema),
         Work::Steps(members, step) => {
@@ -113,6 +120,9 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
         }
         _ if context.running().has_locking_cursor => {
             refuse("writing in a function while a cursor FOR UPDATE is open")
+        }
+        _ if caller.may_write() && caller.is_unaudited && matches!(plan.work, Work::Define(_)) => {
+            Err(Statement::unaudited())
         }
         _ if caller.may_write() => Ok(()),
         IfWrites::Ask => {

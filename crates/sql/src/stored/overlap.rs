@@ -23,8 +23,11 @@ pub struct Open {
     pub reading: Arc<[Id]>,
     /// Those whose rows PostgreSQL would have changed by now, and we have not.
     pub behind: Vec<Id>,
-    /// Those that have changed since it began.
+    /// Those that it is working out changes to, from rows that must stay as it has read them.
+    pub targets: Vec<Id>,
+    /// Those that have changed since it began, and those that stored code has.
     pub changed: Vec<Id>,
+    pub changed_by_calls: Vec<Id>,
     /// Whether it has yet to use what was planned for the tables that it writes.
     pub is_writing: bool,
 }
@@ -49,7 +52,10 @@ impl Overlap {
 
     pub fn end(&mut self) {
         let inner = self.open.pop().expect("a statement has begun");
-        inner.changed.into_iter().for_each(|table| add(&mut self.innermost().changed, table));
+        for table in inner.changed {
+            add(&mut self.innermost().changed, table);
+            add(&mut self.innermost().changed_by_calls, table);
+        }
     }
 
     pub fn innermost(&mut self) -> &mut Open {
@@ -104,7 +110,10 @@ impl Overlap {
         account::spend(outer.len())?;
         own.behind.retain(|other| *other != table);
         add(&mut own.changed, table);
-        if outer.iter().any(|open| open.reading.contains(&table) || open.behind.contains(&table)) {
+        if outer
+            .iter()
+            .any(|open| [&open.reading[..], &open.behind, &open.targets].iter().any(|it| it.contains(&table)))
+        {
             return refuse(
                 "a function that changes \"{}\" while its caller is reading that",
                 table,

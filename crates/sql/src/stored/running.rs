@@ -22,6 +22,7 @@ pub struct Running {
     pub own_paths: usize,
     /// The error that is on its way out came from RAISE.
     pub is_raising: bool,
+    pub trigger_depth: i64,
     pub overlap: Overlap,
     /// How many blocks with handlers are being run.
     pub guarded: usize,
@@ -49,6 +50,7 @@ impl Running {
             guarded,
             marks,
             stack,
+            trigger_depth: 0,
             notices,
             notice_bytes,
         }

@@ -40,6 +40,7 @@ pub fn rows(context: &Context) -> Vec<Row> {
         sequence.owner.into_iter().for_each(|owner| add(whole(sequence.id), part(owner), kind));
     }
     super::objects::dependencies(catalog, &mut add);
+    super::triggers::dependencies(catalog, &mut add);
     super::row_types::dependencies(catalog, &mut add);
     for view in catalog.queries() {
         let rule = ("pg_rewrite", view.id, 0);

@@ -91,7 +91,7 @@ impl Builtin {
 }
 
 pub fn builtin(name: &str) -> Option<&'static Builtin> {
-    [BUILTINS, super::objects::BUILTINS, alias::BUILTINS, session::BUILTINS]
+    [BUILTINS, super::objects::BUILTINS, super::triggers::BUILTINS, alias::BUILTINS, session::BUILTINS]
         .into_iter()
         .flatten()
         .find(|builtin| builtin.name == name)
@@ -383,7 +383,6 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
     define("pg_ts_template_is_visible", &[Oid], Bool, |context, oid| Ok(is_visible(context, "pg_ts_template", id(oid)))),
     // What we have none of.
     define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
-    define("pg_get_triggerdef", &[Oid, Bool], Text, |_, _| Ok(Value::Null)).optional(1),
     define("pg_get_ruledef", &[Oid, Bool], Text, |_, _| syntax::refuse("a view as a rule")).optional(1),
     define("pg_get_statisticsobjdef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_get_partition_constraintdef", &[Oid], Text, |_, _| Ok(Value::Null)),

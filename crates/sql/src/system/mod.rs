@@ -15,6 +15,7 @@ pub mod row_types;
 mod session;
 pub mod spell;
 mod table;
+mod triggers;
 mod updatable;
 pub mod usage;
 mod views;

@@ -268,7 +268,9 @@ pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, Id, us
         .filter_map(|schema| Some(("pg_namespace", schema.id, 0, schema.comment.as_deref()?)));
     let objects =
         catalog.objects().filter_map(|it| Some((objects::address(it).0, it.id, 0, it.comment.as_deref()?)));
-    relations.chain(constraints).chain(schemas).chain(objects).inspect(|_| account::charge(1))
+    let triggers = super::triggers::all(catalog)
+        .filter_map(|(_, it)| Some(("pg_trigger", it.id, 0, it.comment.as_deref()?)));
+    relations.chain(constraints).chain(triggers).chain(schemas).chain(objects).inspect(|_| account::charge(1))
 }
 
 /// The class that was named, or else the default for the type or for those that it is indexed as.
@@ -305,6 +307,7 @@ pub fn indexes(context: &Context) -> impl Iterator<Item = (&catalog::Table, &cat
 /// PostgreSQL keeps foreign keys with triggers, and psql looks for them only if there are any.
 pub fn is_linked(context: &Context, table: &catalog::Table) -> bool {
     context.catalog.foreign_keys().any(|(child, key)| child.id == table.id || key.parent == table.id)
+        || !table.triggers.is_empty()
         || table.indexes.iter().any(|index| index.deferral.deferrable)
 }
 

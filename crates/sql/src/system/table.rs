@@ -20,12 +20,12 @@ const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_auth_members pg_cast pg_c
     pg_publication_namespace pg_publication_rel pg_publication_tables pg_replication_origin \
     pg_replication_slots pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \
-    pg_statistic_ext_data pg_stats pg_stats_ext pg_subscription pg_subscription_rel pg_transform pg_trigger \
+    pg_statistic_ext_data pg_stats pg_stats_ext pg_subscription pg_subscription_rel pg_transform \
     pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser pg_ts_template pg_user_mapping pg_user_mappings \
     administrable_role_authorizations applicable_roles attributes column_options \
     foreign_data_wrapper_options foreign_data_wrappers \
     foreign_server_options foreign_servers foreign_table_options foreign_tables transforms \
-    triggered_update_columns triggers user_mapping_options user_mappings";
+    user_mapping_options user_mappings";
 
 pub struct SystemTable {
     pub schema: Id,
@@ -113,6 +113,7 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
                 pg_catalog::TABLES,
                 super::objects::TABLES,
                 views::TABLES,
+                super::triggers::TABLES,
                 session::TABLES,
                 information_schema::TABLES,
             ]

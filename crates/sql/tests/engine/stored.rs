@@ -144,3 +144,23 @@ fn endless_recursion_is_an_error_by_any_route() {
     };
     std::thread::Builder::new().stack_size(host::STACK_BYTES).spawn(test).unwrap().join().unwrap();
 }
+
+#[test]
+fn no_statement_overwrites_what_its_function_has_written() {
+    let setup = "CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0);
+        CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'UPDATE t SET v = v + 100 RETURNING 1';
+        CREATE FUNCTION g() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (2, 0); RETURN NULL; END'";
+    for text in [
+        "UPDATE t SET v = v + f() WHERE id = 1",
+        "DELETE FROM t WHERE id = 1 AND f() = 1",
+        "INSERT INTO t VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = t.v + f()",
+        "MERGE INTO t USING (VALUES (1)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = v + f()",
+        "CREATE TRIGGER g BEFORE UPDATE ON t EXECUTE FUNCTION g(); UPDATE t SET v = 1",
+    ] {
+        let answer = billing(1).run(&format!("{setup}; {text}"));
+        assert!(
+            answer.contains("CREATE FUNCTION\nCREATE FUNCTION") && answer.ends_with("ERROR 0A000"),
+            "{text}: {answer}"
+        );
+    }
+}

@@ -80,7 +80,7 @@ ALTER TABLE t ALTER CONSTRAINT t_b_a_fkey DEFERRABLE INITIALLY DEFERRED
 ALTER TABLE t ALTER CONSTRAINT two DEFERRABLE
 INSERT INTO t (n, a, b) VALUES (7, 1, 'x'); INSERT INTO s.p VALUES (1, 'x')
 SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass ORDER BY 1
-!ALTER TABLE t DISABLE TRIGGER audit
+ALTER TABLE t DISABLE TRIGGER audit
 ALTER TABLE t ENABLE TRIGGER ALL, REPLICA IDENTITY DEFAULT
 SELECT relname, reltype::regtype, typname, typtype, typarray::regtype, typrelid = c.oid, pg_type_is_visible(y.oid), format_type(y.oid, NULL)
   FROM pg_class c JOIN pg_type y ON y.oid = reltype WHERE reltype > 0 AND relname IN ('p', 't', 'i', 't_id_seq') ORDER BY 1

@@ -59,3 +59,23 @@ CREATE TABLE tariffs (
 ALTER TABLE tariffs ALTER code SET STORAGE external, ALTER plan SET STATISTICS 500, REPLICA IDENTITY FULL, CLUSTER ON tariffs_code_key;
 CREATE VIEW placed_tariffs AS SELECT plan, during, place, code FROM tariffs WHERE place > 0 WITH LOCAL CHECK OPTION;
 INSERT INTO placed_tariffs VALUES ('basic', '[2026-01-01 00:00+00,2026-02-01 00:00+00)', 1, NULL), ('basic', '[2026-02-01 00:00+00,)', 2, 'b');
+
+-- Stored code. Restoring the rows must not fire the triggers again.
+CREATE TABLE audit.changes (n serial PRIMARY KEY, what text, seen int DEFAULT 0);
+CREATE FUNCTION audit.note() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = audit AS $$
+DECLARE
+    made changes%ROWTYPE; -- The table comes later in a dump.
+BEGIN
+    INSERT INTO changes (what) VALUES (format('%s %s %s', TG_OP, TG_ARGV[0], NEW.price)) RETURNING * INTO made;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER noted AFTER INSERT OR UPDATE OF price ON plans FOR EACH ROW WHEN (NEW.cadence = 'monthly') EXECUTE FUNCTION audit.note('it''s');
+CREATE TRIGGER "Unused" BEFORE UPDATE ON plans FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION audit.note();
+ALTER TABLE plans DISABLE TRIGGER "Unused";
+COMMENT ON TRIGGER noted ON plans IS 'For the auditor';
+CREATE FUNCTION audit.see(VARIADIC which int[], OUT n int, OUT what text) RETURNS SETOF record LANGUAGE sql
+    AS 'UPDATE audit.changes SET seen = seen + 1 WHERE n = ANY (which) RETURNING n, what';
+CREATE FUNCTION audit.latest() RETURNS audit.changes LANGUAGE sql STABLE AS 'SELECT * FROM audit.changes ORDER BY n DESC';
+CREATE PROCEDURE raise_prices(INOUT amount int DEFAULT 1) LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET price = price + amount; END';
+CALL raise_prices();
+SELECT * FROM audit.see(1, 2);

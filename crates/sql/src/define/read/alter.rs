@@ -10,12 +10,18 @@ use crate::{
 };
 
 /// What else PostgreSQL can do to a relation.
-const OTHER_OPERATIONS: &str = "attach partition, depends on, detach partition, enable always, \
-    enable replica, enable row level security, enable rule, disable rule, force row level security, inherit, \
+const OTHER_OPERATIONS: &str = "attach partition, depends on, detach partition, enable always rule, \
+    enable replica rule, enable row level security, enable rule, disable rule, force row level security, inherit, \
     no depends on, no inherit, not of, of, options, replica identity using, set access method, set tablespace";
 /// These ask for what every table is anyway.
 const NO_OPERATIONS: &str = "disable row level security, no force row level security, \
-    set without oids, enable trigger user, disable trigger user";
+    set without oids";
+const SWITCHES: [(&str, char); 4] = [
+    ("enable trigger", 'O'),
+    ("disable trigger", 'D'),
+    ("enable always trigger", 'A'),
+    ("enable replica trigger", 'R'),
+];
 /// What else it can do to a column.
 const OTHER_CHANGES: &str = "options, reset, set compression, set as, set owned, \
     set sequence, set (";
@@ -68,6 +74,8 @@ impl Reader<'_, '_> {
             Operation::Nothing
         } else if let Some(words) = self.eat_any("disable trigger all, enable trigger all") {
             Operation::IgnoreForeignKeys(words.starts_with("disable"))
+        } else if let Some((_, enabled)) = SWITCHES.into_iter().find(|(words, _)| self.eat(words)) {
+            Operation::SwitchTriggers(if self.eat("user") { None } else { Some(self.name()?) }, enabled)
         } else if self.eat("replica identity") {
             let identity = self.eat_any("default, full, nothing").ok_or_else(|| self.unexpected())?;
             Operation::SetReplicaIdentity(identity.chars().next().filter(|_| identity != "default"))

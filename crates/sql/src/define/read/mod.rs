@@ -12,6 +12,7 @@ mod objects;
 mod routine;
 mod schema;
 mod table;
+mod trigger;
 
 use sqlparser::{
     ast::{DataType, Expr, ObjectName, Query},
@@ -40,7 +41,7 @@ const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constrai
     foreign table, group, language, large object, operator class, \
     operator family, operator, owned, policy, procedural language, publication, recursive view, \
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
-    trigger, trusted, user mapping";
+    trusted, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
 const DATA_VERBS: [&str; 10] =
     ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy", "call"];
@@ -55,6 +56,8 @@ fn checked<T: Walk>(parsed: Result<T, ParserError>) -> Result<T> {
 pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
     let mut reader = Reader(parser);
     let definition = if let Some(definition) = reader.about_schema()? {
+        definition
+    } else if let Some(definition) = reader.about_trigger()? {
         definition
     } else if let Some(about) = reader.about_object()? {
         Definition::About(about)

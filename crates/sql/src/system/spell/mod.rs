@@ -100,6 +100,31 @@ pub fn condition(style: Style, table: &Table, text: &str) -> Option<String> {
     over_row(style, table, |speller| Some(speller.typed(&syntax::expression(text).ok()?, Type::Bool)?.text))
 }
 
+/// A trigger's WHEN.
+pub fn trigger_condition(style: Style, table: &Table, text: &str) -> Option<String> {
+    use syntax::walk::{Edit, Walk};
+    let columns = |parts: &[Ident]| match parts {
+        [row] => Some(Spelt::column(
+            syntax::name(row) + ".*",
+            &crate::objects::Declared::plain(Type::Text).column(""),
+        )),
+        [row, name] => {
+            let column = &table.columns[table.position(&syntax::name(name)).ok()?];
+            Some(Spelt::column(format!("{}.{}", syntax::name(row), quote(&column.name)), column))
+        }
+        _ => None,
+    };
+    let mut tree = syntax::expression(text).ok()?;
+    tree.edit(|part| {
+        if let Edit::Expr(expr) = part
+            && let Expr::QualifiedWildcard(row, _) = expr
+        {
+            *expr = Expr::Identifier(Ident::new(syntax::local(row).unwrap_or_default()));
+        }
+    });
+    Some(Speller { style, columns: &columns, scope: None, depth: 0 }.typed(&tree, Type::Bool)?.text)
+}
+
 /// A domain's check.
 pub fn domain_condition(style: Style, base: crate::objects::Declared, text: &str) -> Option<String> {
     let columns = |parts: &[Ident]| {

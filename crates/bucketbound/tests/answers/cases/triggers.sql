@@ -1,0 +1,102 @@
+## A ledger kept by triggers (connected to it)
+CREATE TABLE accounts (id int PRIMARY KEY, gone int, cents bigint NOT NULL DEFAULT 0 CHECK (cents >= 0), version int NOT NULL,
+  twice bigint GENERATED ALWAYS AS (2 * cents + version) STORED, name text UNIQUE)
+ALTER TABLE accounts DROP gone
+CREATE TABLE entries (id serial PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE ON UPDATE CASCADE, cents bigint)
+CREATE TABLE audit (n serial, said text)
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN IF NEW.name = 'skip' THEN RETURN NULL; END IF; NEW.version := coalesce(OLD.version, 0) + 1; NEW.name = lower(NEW.name); RETURN NEW; END $$
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO audit (said) VALUES (concat_ws(' ', TG_NAME, TG_WHEN, TG_LEVEL, TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME, TG_RELID::regclass, TG_NARGS, TG_ARGV[0],
+  pg_trigger_depth(), to_jsonb(OLD), row_to_json(NEW.*))); RETURN coalesce(NEW, OLD); END $$
+CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE accounts SET cents = cents + NEW.cents WHERE id = NEW.account; RETURN NULL; END $$
+CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION stamp()
+CREATE TRIGGER tell BEFORE INSERT OR UPDATE OR DELETE ON accounts FOR EACH ROW EXECUTE PROCEDURE note('it''s', 2, three)
+CREATE TRIGGER told AFTER UPDATE OF name, cents OR INSERT OR DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION note()
+CREATE TRIGGER first BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON accounts EXECUTE FUNCTION note()
+CREATE TRIGGER last AFTER INSERT OR UPDATE OR DELETE OR TRUNCATE ON accounts FOR EACH STATEMENT EXECUTE FUNCTION note()
+CREATE TRIGGER post AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.cents <> 0) EXECUTE FUNCTION post()
+CREATE TRIGGER moved AFTER UPDATE ON entries FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION note()
+CREATE TRIGGER going BEFORE DELETE ON entries FOR EACH ROW EXECUTE FUNCTION note()
+CREATE TRIGGER gone AFTER DELETE ON entries FOR EACH ROW EXECUTE FUNCTION note()
+INSERT INTO accounts (id, name) VALUES (1, 'Ann'), (2, 'skip'), (3, 'Cy') RETURNING *
+INSERT INTO accounts (id, name) SELECT id + 10, name || '2' FROM accounts ORDER BY id
+INSERT INTO accounts (id, name) VALUES (4, 'ANN')
+INSERT INTO accounts (id, name) VALUES (4, 'ANN'), (5, 'Di') ON CONFLICT (name) DO UPDATE SET cents = excluded.version RETURNING *
+INSERT INTO accounts (id, name) VALUES (6, 'ANN') ON CONFLICT DO NOTHING
+INSERT INTO entries (account, cents) VALUES (1, 100), (3, 0), (1, -30) RETURNING *
+INSERT INTO entries (account, cents) VALUES (3, -1)
+INSERT INTO entries (account, cents) SELECT id, cents FROM accounts WHERE id = 1
+UPDATE accounts SET version = 7 WHERE id = 3 RETURNING *
+UPDATE accounts SET name = 'skip' WHERE id = 3
+UPDATE accounts SET name = 'none' WHERE id = 99
+UPDATE entries SET cents = cents
+UPDATE accounts SET id = 30 WHERE id = 3
+DELETE FROM accounts WHERE id = 30 RETURNING *
+MERGE INTO accounts a USING (VALUES (5)) v (id) ON a.id = v.id WHEN MATCHED THEN UPDATE SET cents = 5 WHEN NOT MATCHED THEN INSERT (id) VALUES (v.id)
+SELECT * FROM accounts ORDER BY id
+SELECT * FROM audit ORDER BY n
+WITH made AS (INSERT INTO entries (account, cents) VALUES (5, 5) RETURNING id) SELECT * FROM made
+WITH changed AS (UPDATE accounts SET name = 'EVE' WHERE id = 5 RETURNING *) SELECT * FROM changed
+TRUNCATE audit
+ALTER TABLE accounts DISABLE TRIGGER USER, ENABLE ALWAYS TRIGGER stamp, ENABLE REPLICA TRIGGER last
+UPDATE accounts SET cents = 1 WHERE id = 1 RETURNING *
+SET session_replication_role = replica
+UPDATE accounts SET cents = 2 WHERE id = 1 RETURNING *
+INSERT INTO entries (account, cents) VALUES (1, 100)
+RESET session_replication_role
+ALTER TABLE accounts DISABLE TRIGGER nothing
+SELECT tgname, tgtype, tgenabled, tgnargs, tgattr::text, tgargs, tgisinternal, tgfoid::regproc, pg_get_triggerdef(oid), pg_get_triggerdef(oid, true)
+  FROM pg_trigger WHERE NOT tgisinternal ORDER BY tgname
+SELECT trigger_name, event_manipulation, action_order, action_condition, action_statement, action_orientation, action_timing FROM information_schema.triggers ORDER BY 1, 2
+SELECT trigger_name, event_object_column FROM information_schema.triggered_update_columns ORDER BY 1, 2
+ALTER TABLE accounts ENABLE TRIGGER ALL
+TRUNCATE accounts CASCADE
+SELECT said FROM audit ORDER BY n
+CREATE TRIGGER post AFTER INSERT ON entries EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER INSERT ON entries EXECUTE FUNCTION nothing()
+CREATE TRIGGER bad AFTER INSERT ON nothing EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER INSERT ON entries FOR EACH ROW WHEN (OLD.id = 1) EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.nothing = 1) EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.id) EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER INSERT ON entries WHEN (NEW.id = 1) EXECUTE FUNCTION post()
+CREATE TRIGGER bad AFTER UPDATE OF nothing ON entries EXECUTE FUNCTION post()
+ALTER TABLE entries RENAME cents TO amount
+ALTER TABLE entries DROP amount
+? ALTER TABLE entries ALTER amount TYPE numeric
+DROP FUNCTION note
+ALTER TRIGGER post ON entries RENAME TO posted
+COMMENT ON TRIGGER posted ON entries IS 'Keeps balances'
+DROP FUNCTION note CASCADE
+DROP TRIGGER IF EXISTS nothing ON entries
+DROP TRIGGER nothing ON entries
+CREATE OR REPLACE TRIGGER stamp BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION stamp()
+SELECT pg_get_triggerdef(oid), obj_description(oid, 'pg_trigger') FROM pg_trigger WHERE NOT tgisinternal ORDER BY tgname
+ALTER TABLE entries DROP amount CASCADE
+DROP TRIGGER stamp ON accounts
+DROP FUNCTION stamp, post
+
+## Triggers that change their own table
+CREATE TABLE t (id int, n int)
+CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SELECT coalesce(max(n), 0) + 1 INTO NEW.n FROM t; RETURN NEW; END'
+CREATE TRIGGER number BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION number()
+CREATE FUNCTION again() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (NEW.id * 10); RETURN NEW; END'
+CREATE TRIGGER again AFTER INSERT ON t FOR EACH ROW WHEN (pg_trigger_depth() < 2) EXECUTE FUNCTION again()
+INSERT INTO t SELECT generate_series(1, 2)
+SELECT * FROM t ORDER BY n
+CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = n + 1 WHERE id = 2; RETURN OLD; END'
+CREATE TRIGGER meddle BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION meddle()
+DELETE FROM t WHERE id < 3
+DELETE FROM t WHERE id = 1
+CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '% is not allowed', TG_OP USING ERRCODE = 'BB002'; END $$
+CREATE TRIGGER forbid BEFORE UPDATE OR TRUNCATE ON t EXECUTE FUNCTION forbid()
+UPDATE t SET n = 0 WHERE false
+TRUNCATE t
+DO $$ BEGIN INSERT INTO t VALUES (3); DELETE FROM t; EXCEPTION WHEN SQLSTATE 'BB002' THEN INSERT INTO t VALUES (4); END $$
+SELECT * FROM t ORDER BY n, id
+CREATE TABLE parents (id int PRIMARY KEY)
+CREATE TABLE children (parent int REFERENCES parents)
+CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parents VALUES (NEW.parent); RETURN NEW; EXCEPTION WHEN unique_violation THEN RETURN NEW; END'
+CREATE TRIGGER adopt BEFORE INSERT ON children FOR EACH ROW EXECUTE FUNCTION adopt()
+INSERT INTO children SELECT n / 2 FROM t
+SELECT * FROM parents ORDER BY 1

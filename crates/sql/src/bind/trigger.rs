@@ -1,0 +1,79 @@
+//! What is planned for a table's triggers.
+
+use catalog::{Catalog, Id, STORED_PATH, Table, trigger::Moment};
+use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
+use syntax::{
+    plpgsql::Conflict,
+    walk::{Met, Walk},
+};
+use values::{Result, fail};
+
+use super::{
+    Binder, Place, STORED, Taking,
+    writer::{assignment, rows, values},
+};
+use crate::{
+    plan::Triggered,
+    sqlite::layout,
+    variables::{Datum, Shape, Variables},
+};
+
+impl Binder<'_> {
+    pub(super) fn triggered(&mut self, table: &Table) -> Result<Triggered> {
+        let (locator, live) = (layout::locator(table), || table.live_columns().map(|(at, _)| at));
+        let is_it = self.equal(values(table, STORED, &locator), values(table, Place::Input(0), &locator))?;
+        Ok(Triggered {
+            shape: Shape::of(&table.columns, None),
+            edits_rows: table.triggers.iter().any(|trigger| trigger.moment == Moment::BEFORE_ROW),
+            whole: assignment(table, live().collect()),
+            unindexed: assignment(
+                table,
+                live().filter(|&at| !table.indexes.iter().any(|it| it.mentions(at))).collect(),
+            ),
+            current: rows(table, &is_it),
+        })
+    }
+}
+
+/// Whether it is of NEW and not OLD, and its column unless it is the whole row.
+type Mention = (bool, Option<usize>);
+
+/// Checks a WHEN. Returns what it reads, and the types and functions that it names.
+pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<(Vec<Mention>, Vec<Id>)> {
+    let find = |parts: &[String]| Some((["new", "old"].iter().position(|it| *it == parts[0])?, 1));
+    let (mut query, mut mentions) =
+        (ast::Statement::Query(syntax::query(&format!("SELECT {text}"))?), Vec::new());
+    query.check(|part| {
+        let parts = match part {
+            Met::Expr(Expr::Identifier(name)) => vec![syntax::name(name)],
+            Met::Expr(Expr::CompoundIdentifier(parts)) => parts.iter().map(syntax::name).collect(),
+            Met::Expr(Expr::QualifiedWildcard(name, _)) => vec![syntax::local(name)?],
+            _ => return Ok(()),
+        };
+        match find(&parts) {
+            Some((row, _)) => {
+                mentions.push((row == 0, parts.get(1).map(|it| table.position(it)).transpose()?))
+            }
+            None if table.position(&parts[0]).is_ok() => {
+                fail!(AMBIGUOUS_COLUMN, "column reference \"{}\" is ambiguous", parts[0])
+            }
+            None => {}
+        }
+        Ok(())
+    })?;
+    let data = &vec![Datum::Row(Some(Shape::of(&table.columns, None)), None); 2];
+    let taking = Taking {
+        variables: Variables { find: &find, data, conflict: Conflict::Error },
+        uses: Default::default(),
+        takes_row: false,
+    };
+    taking.spell_out_rows(&mut query);
+    let mut binder = Binder { variables: Some(&taking), ..Binder::new(catalog, STORED_PATH, &[])? };
+    if let ast::Statement::Query(query) = &query
+        && let SetExpr::Select(select) = &*query.body
+        && let [SelectItem::UnnamedExpr(condition)] = &select.projection[..]
+    {
+        binder.condition(condition, "WHEN")?;
+    }
+    Ok((mentions, binder.used.iter().map(|part| part.relation).collect()))
+}

@@ -1,0 +1,299 @@
+//! When triggers fire. Those that come after a row wait in the same queue as foreign keys, as they do in PostgreSQL.
+
+use std::sync::Arc;
+
+use catalog::{
+    Id, Table,
+    trigger::{Event, Moment, Trigger},
+};
+use values::{Result, SqlError, SqlState, Value};
+
+use super::{
+    Inputs, Row,
+    foreign::Unsettled,
+    table::{Change, Changer},
+};
+use crate::{
+    plan::{Assignment, Scalar, Then, Write, WriteKind, Writer},
+    sqlite::Connection,
+    stored::Firing,
+    variables::Shape,
+};
+
+/// `assigned` are the columns that an UPDATE sets.
+fn due<'t>(
+    table: &'t Table,
+    moment: Moment,
+    event: Event,
+    assigned: &[usize],
+    is_replica: bool,
+) -> impl Iterator<Item = (usize, &'t Trigger)> {
+    table.triggers.iter().enumerate().filter(move |(_, trigger)| {
+        let is_concerned = || {
+            event != Event::Update
+                || trigger.columns.is_empty()
+                || trigger.columns.iter().any(|it| assigned.contains(it))
+        };
+        trigger.fires(moment, event, is_replica) && is_concerned()
+    })
+}
+
+/// For TRUNCATE, which changes no row.
+pub fn fire_truncation(connection: &Connection, table: &Table, moment: Moment) -> Result<()> {
+    let is_replica = connection.context().settings.as_ref().is_some_and(|it| it.ignores_foreign_keys);
+    for (_, trigger) in due(table, moment, Event::Truncate, &[], is_replica) {
+        let firing = Firing {
+            table,
+            shape: &Shape::of(&table.columns, None),
+            event: Event::Truncate,
+            old: None,
+            new: None,
+        };
+        if firing.meets(connection, trigger)? {
+            firing.fire(connection, trigger)?;
+        }
+    }
+    Ok(())
+}
+
+impl Writer {
+    /// How to store an updated row, in which a trigger may have changed more than was `assigned`.
+    pub(super) fn storing<'w>(&'w self, assigned: &'w Assignment, old: &Row, new: &Row) -> &'w Assignment {
+        let Some(triggered) = self.triggered.as_ref().filter(|it| it.edits_rows) else { return assigned };
+        // A float's `==` takes -0 for 0.
+        let stays =
+            |at: &usize| old[*at] == new[*at] && !matches!(new[*at], Value::Float(_) | Value::Array(_));
+        let suffices = |it: &&Assignment| {
+            !it.stored.is_empty()
+                && triggered.whole.stored.iter().all(|at| it.stored.contains(at) || stays(at))
+        };
+        [assigned, &triggered.unindexed].into_iter().find(suffices).unwrap_or(&triggered.whole)
+    }
+}
+
+impl Write {
+    /// Whether it runs subqueries as it goes through its rows.
+    pub(super) fn reads_late(&self) -> bool {
+        let upsert = self.on_conflict().and_then(|it| it.update.as_ref());
+        let mut scalars = self
+            .returning
+            .iter()
+            .flatten()
+            .chain(upsert.into_iter().flat_map(|it| it.values.iter().chain(&it.condition)));
+        scalars.any(|scalar| matches!(scalar, Scalar::Query(..)))
+    }
+
+    /// What it may do, each with the columns that it sets, in the order of its BEFORE STATEMENT triggers.
+    pub(super) fn events(&self) -> Vec<(Event, Vec<usize>)> {
+        match &self.kind {
+            WriteKind::Insert(_, clause) => {
+                let update = clause
+                    .iter()
+                    .flat_map(|it| &it.update)
+                    .map(|it| (Event::Update, it.assignment.stored.clone()));
+                [(Event::Insert, Vec::new())].into_iter().chain(update).collect()
+            }
+            WriteKind::Update(_, _, assignment) => vec![(Event::Update, assignment.stored.clone())],
+            WriteKind::Delete(..) => vec![(Event::Delete, Vec::new())],
+            WriteKind::Merge(_, _, clauses) => {
+                let mut all =
+                    [Event::Insert, Event::Update, Event::Delete].map(|event| (event, None::<Vec<_>>));
+                for clause in clauses {
+                    match &clause.then {
+                        Then::Insert(_) => all[0].1 = Some(Vec::new()),
+                        Then::Update(_, assignment) => {
+                            all[1].1.get_or_insert_default().extend(&assignment.stored)
+                        }
+                        Then::Delete => all[2].1 = Some(Vec::new()),
+                        Then::Nothing => {}
+                    }
+                }
+                all.into_iter().filter_map(|(event, assigned)| Some((event, assigned?))).collect()
+            }
+        }
+    }
+}
+
+impl<'a> Changer<'a> {
+    fn due<'s>(
+        &self,
+        table: Id,
+        moment: Moment,
+        event: Event,
+        assigned: &'s [usize],
+    ) -> impl Iterator<Item = (usize, &'a Trigger)> + use<'a, 's> {
+        due(
+            self.schema.catalog.table(table),
+            moment,
+            event,
+            assigned,
+            self.statement.is_some_and(|it| it.ignores_foreign_keys()),
+        )
+    }
+
+    fn firing<'f>(
+        &'f self,
+        table: &'f Writer,
+        event: Event,
+        old: Option<&'f Row>,
+        new: Option<&'f Row>,
+    ) -> Firing<'f> {
+        let shape = &table.triggered.as_ref().expect("it has triggers").shape;
+        Firing { table: self.schema.catalog.table(table.id), shape, event, old, new }
+    }
+
+    /// From here on the statement reads nothing that must be as it was, so its triggers may change any table.
+    pub(super) fn finish_reading(&self) {
+        if self.schema.has_stored_code
+            && let Some(running) = &mut self.runner.connection.context().running
+        {
+            let own = running.overlap.innermost();
+            (own.reading, own.behind, own.targets) = Default::default();
+        }
+    }
+
+    /// Comes when a write's rows have all been worked out, and their triggers are about to fire, each before its own row changes.
+    pub(super) fn begin_editing(&self, table: &Writer, has_read_all: bool) {
+        self.runner
+            .connection
+            .context()
+            .running()
+            .overlap
+            .innermost()
+            .behind
+            .retain(|other| *other != table.id);
+        self.set_target(table, false);
+        if has_read_all {
+            self.finish_reading();
+        }
+    }
+
+    /// Fires the BEFORE STATEMENT triggers, unless the statement has already, and notes those that come after it.
+    pub(super) fn begin_events(&mut self, table: &Arc<Writer>, events: &[(Event, Vec<usize>)]) -> Result<()> {
+        let (connection, place) = (self.runner.connection, self.ending.len());
+        for &(event, ref assigned) in events {
+            let (firing, mut after) = (self.firing(table, event, None, None), Vec::new());
+            let moments = [Moment::BEFORE_STATEMENT, Moment::AFTER_STATEMENT];
+            for &moment in &moments[usize::from(self.begun.contains(&(table.id, event)))..] {
+                for (at, trigger) in self.due(table.id, moment, event, assigned) {
+                    match firing.meets(connection, trigger)? {
+                        _ if self.statement.is_some_and(|it| it.piece == crate::Piece::Early) => {
+                            return Err(SqlError::unsupported(
+                                "so large a COPY into a table with statement triggers",
+                                "Copy fewer rows at a time.",
+                            ));
+                        }
+                        true if moment.is_before => drop(firing.fire(connection, trigger)?),
+                        is_due => after.extend(is_due.then_some(at)),
+                    }
+                }
+            }
+            self.begun.extend((!self.begun.contains(&(table.id, event))).then_some((table.id, event)));
+            if !after.is_empty() {
+                // Of the actions of foreign keys on one table, only the last is followed by these.
+                account::spend(self.unsettled.len() / 4)?;
+                self.unsettled.retain(|it| !matches!(it, Unsettled::Triggers(other, own, _, rows) if (other.id, *own) == (table.id, event) && **rows == [None, None]));
+                self.ending.retain(|it| !matches!(it, Unsettled::Triggers(other, own, ..) if (other.id, *own) == (table.id, event)));
+                self.ending.insert(
+                    place.min(self.ending.len()),
+                    Unsettled::Triggers(table.clone(), event, after, Box::default()),
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// What the BEFORE ROW triggers make of a change. `None` if one of them calls it off.
+    pub(super) fn before_row<'p>(
+        &self,
+        table: &Writer,
+        mut change: Change<'p>,
+    ) -> Result<Option<Change<'p>>> {
+        let (connection, Some(triggered)) =
+            (self.runner.connection, table.triggered.as_ref().filter(|it| it.edits_rows))
+        else {
+            return Ok(Some(change));
+        };
+        let (event, assigned, old, mut new) = match &mut change {
+            Change::Insert(new) => (Event::Insert, &[][..], None, Some(new)),
+            Change::Update { old, new, assignment } => {
+                (Event::Update, &assignment.stored[..], Some(&*old), Some(new))
+            }
+            Change::Delete(old) => (Event::Delete, &[][..], Some(&*old), None),
+        };
+        for (_, trigger) in self.due(table.id, Moment::BEFORE_ROW, event, assigned) {
+            // They are worked out afterwards, so no trigger sees them or can set them.
+            new.iter_mut()
+                .for_each(|new| table.generated.iter().for_each(|(at, _)| new[*at] = Default::default()));
+            let firing = self.firing(table, event, old, new.as_deref());
+            if !firing.meets(connection, trigger)? {
+                continue;
+            }
+            let Some(returned) = firing.fire(connection, trigger)? else { return Ok(None) };
+            if let Some(new) = &mut new {
+                self.schema
+                    .catalog
+                    .table(table.id)
+                    .live_columns()
+                    .zip(returned)
+                    .for_each(|((at, _), value)| new[at] = value);
+            }
+        }
+        new.map_or(Ok(()), |new| self.generate_now(table, new))?;
+        let is_disturbed =
+            connection.context().running().overlap.innermost().changed_by_calls.contains(&table.id);
+        if let Some(old) = old.filter(|_| is_disturbed) {
+            let now = self.runner.first(&triggered.current, Inputs::of(old), &table.types)?;
+            if postcard::to_stdvec(&now) != postcard::to_stdvec(&Some(old)) {
+                let message = "tuple to be changed was already modified by an operation triggered by the current command";
+                return Err(SqlError::new(SqlState::TRIGGERED_CHANGE, message)
+                    .with_hint("Change other rows from an AFTER trigger."));
+            }
+        }
+        Ok(Some(change))
+    }
+
+    /// Queues the AFTER ROW triggers whose names come before those by which PostgreSQL keeps foreign keys, or the rest.
+    pub(super) fn after_row(
+        &mut self,
+        table: &Arc<Writer>,
+        [old, new]: [Option<&Row>; 2],
+        assigned: &[usize],
+        is_early: bool,
+    ) -> Result<()> {
+        let event = if old.is_none() {
+            Event::Insert
+        } else if new.is_none() {
+            Event::Delete
+        } else {
+            Event::Update
+        };
+        let mut due = Vec::new();
+        for (at, trigger) in self.due(table.id, Moment::AFTER_ROW, event, assigned) {
+            if (*trigger.name < *"RI_ConstraintTrigger") == is_early
+                && self.firing(table, event, old, new).meets(self.runner.connection, trigger)?
+            {
+                due.push(at);
+            }
+        }
+        self.unsettled.extend(
+            (!due.is_empty()).then(|| {
+                Unsettled::Triggers(table.clone(), event, due, Box::new([old.cloned(), new.cloned()]))
+            }),
+        );
+        Ok(())
+    }
+
+    pub(super) fn fire_after(
+        &self,
+        table: &Writer,
+        event: Event,
+        due: &[usize],
+        old: Option<&Row>,
+        new: Option<&Row>,
+    ) -> Result<()> {
+        let firing = self.firing(table, event, old, new);
+        due.iter()
+            .try_for_each(|&at| firing.fire(self.runner.connection, &firing.table.triggers[at]).map(drop))
+    }
+}

@@ -1,0 +1,91 @@
+//! Testing a trigger's condition, and calling its function.
+
+use std::sync::Arc;
+
+use catalog::{
+    STORED_PATH, Table,
+    routine::{Function, Language, Returns},
+    trigger::{Event, Trigger},
+};
+use values::{Result, Value};
+
+use super::{
+    assign::check_structure,
+    call::enter,
+    compile::{Compiled, TRIGGER_VARIABLES},
+    frame::Frame,
+};
+use crate::{
+    run::Row,
+    sqlite::Connection,
+    variables::{Datum, Shape},
+};
+
+/// What a trigger is fired for. Its rows have a value for each column, dropped ones too.
+#[derive(Clone, Copy)]
+pub struct Firing<'a> {
+    pub table: &'a Table,
+    pub shape: &'a Arc<Shape>,
+    pub event: Event,
+    pub old: Option<&'a Row>,
+    pub new: Option<&'a Row>,
+}
+
+impl Firing<'_> {
+    fn show_rows(self, frame: &mut Frame) -> Result<()> {
+        for (variable, row) in [self.new, self.old].into_iter().enumerate() {
+            let live = |row: &Row| self.table.live_columns().map(|(at, _)| row[at].copy()).collect();
+            frame.data[variable] = Datum::Row(Some(self.shape.clone()), row.map(live).transpose()?);
+        }
+        Ok(())
+    }
+
+    pub fn meets(self, connection: &Connection, trigger: &Trigger) -> Result<bool> {
+        let Some(condition) = &trigger.condition else { return Ok(true) };
+        let schema = connection.context().running().schema.clone();
+        let compiled = schema.compiled(trigger.id, STORED_PATH, || {
+            let test = Function::new(Language::Statements, format!("SELECT {condition}"), Returns::Trigger);
+            Compiled::new(&schema.catalog, STORED_PATH, "", &test)
+        })?;
+        let mut frame = Frame::new(connection, &compiled);
+        self.show_rows(&mut frame)?;
+        let path = std::mem::replace(&mut connection.context().path, STORED_PATH.into());
+        let prepared = frame.prepare(0);
+        connection.context().path = path;
+        Ok(matches!(frame.evaluate_prepared(prepared?)?, Datum::Scalar(_, Value::Bool(true))))
+    }
+
+    /// Returns the values of the live columns in the row that the function returned, if it did.
+    pub fn fire(self, connection: &Connection, trigger: &Trigger) -> Result<Option<Row>> {
+        let context = connection.context();
+        let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| Value::from(&**it)));
+        let facts: [Value; TRIGGER_VARIABLES.len()] = [
+            trigger.name.as_str().into(),
+            trigger.moment.timing().into(),
+            trigger.moment.level().into(),
+            self.event.keyword().into(),
+            i64::from(context.moved(self.table.id)).into(),
+            self.table.name.as_str().into(),
+            self.table.name.as_str().into(),
+            context.catalog.schema_name(self.table.schema).unwrap_or_default().into(),
+            (arguments.len() as i64).into(),
+            if arguments.is_empty() { Value::Null } else { Value::Array(arguments) },
+        ];
+        drop(context);
+        connection.context().running().trigger_depth += 1;
+        let returned = enter(connection, trigger.function, |_, frame| {
+            self.show_rows(frame)?;
+            for ((variable, (_, ty)), fact) in frame.data[2..].iter_mut().zip(TRIGGER_VARIABLES).zip(facts) {
+                *variable = Datum::of(ty, fact);
+            }
+            frame.run_body()
+        });
+        connection.context().running().trigger_depth -= 1;
+        let Some(Datum::Row(Some(shape), Some(row))) = returned?.pop() else { return Ok(None) };
+        if !Arc::ptr_eq(&shape, self.shape) && trigger.moment.is_per_row {
+            let what = "returned row structure does not match the structure of the triggering table";
+            check_structure(&shape, &Datum::Row(Some(self.shape.clone()), None), what)?;
+        }
+        Ok(Some(row))
+    }
+}

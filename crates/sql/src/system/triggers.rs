@@ -1,0 +1,138 @@
+//! What the catalogs say of triggers.
+
+use catalog::{
+    Catalog, Relation,
+    trigger::{Event, Trigger},
+};
+use values::{
+    Type::{Bool, Int4, Oid, Text},
+    Value, quote_identifier as quote,
+};
+
+use super::{
+    Datum, Table,
+    depend::Address,
+    describe::{self, Describer},
+    functions::{Builtin, define, id},
+    objects::address,
+    row, spell,
+};
+
+pub fn all(catalog: &Catalog) -> impl Iterator<Item = (&catalog::Table, &Trigger)> {
+    catalog.tables.iter().flat_map(|table| table.triggers.iter().map(move |trigger| (table, trigger)))
+}
+
+pub const TABLES: &[Table] = &[
+    Table {
+        name: "pg_trigger",
+        columns: "",
+        rows: |context| {
+            let of = |(table, trigger): (&catalog::Table, &Trigger)| {
+                let events: i32 = trigger.events.iter().map(|&event| 4 << event as i32).sum();
+                let arguments = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
+                let mut row = row![oid: trigger.id, tgrelid: table.id, tgname: &trigger.name, tgfoid: trigger.function,
+                    tgtype: i32::from(trigger.moment.is_per_row) + 2 * i32::from(trigger.moment.is_before) + events,
+                    tgenabled: trigger.enabled.to_string(), tgnargs: trigger.arguments.len(),
+                    tgattr: Vec::from_iter(trigger.columns.iter().map(|at| at + 1)),
+                    tgqual: describe::tree(context, |it| it.when(table, trigger))];
+                row.push(("tgargs", Value::Bytes(arguments)));
+                row
+            };
+            all(&context.catalog).map(of).collect()
+        },
+    },
+    Table { name: "triggers", columns: "", rows: |context| event_rows(Describer::plain(context), false) },
+    Table {
+        name: "triggered_update_columns",
+        columns: "",
+        rows: |context| event_rows(Describer::plain(context), true),
+    },
+];
+
+/// One for each event of each trigger, or for each column of its UPDATE OF.
+fn event_rows(describer: Describer, by_column: bool) -> Vec<super::Row> {
+    let (context, mut rows) = (describer.context, Vec::new());
+    for (table, trigger) in all(&context.catalog) {
+        for event in trigger.events.iter().filter(|event| **event != Event::Truncate) {
+            let alike = table
+                .triggers
+                .iter()
+                .filter(|other| other.moment == trigger.moment && other.events.contains(event));
+            let own = row![trigger_catalog: context.connected_to(), trigger_schema: context.schema(table.schema), trigger_name: &trigger.name,
+                event_manipulation: event.keyword(), event_object_catalog: context.connected_to(),
+                event_object_schema: context.schema(table.schema), event_object_table: &table.name,
+                action_order: alike.filter(|other| other.name <= trigger.name).count(), action_condition: describer.when(table, trigger),
+                action_statement: describer.action(trigger), action_orientation: trigger.moment.level(), action_timing: trigger.moment.timing()];
+            let columns = trigger.columns.iter().filter(|_| by_column && *event == Event::Update);
+            rows.extend(
+                columns.map(|&at| [own.clone(), row![event_object_column: &table.columns[at].name]].concat()),
+            );
+            rows.extend((!by_column).then_some(own));
+        }
+    }
+    rows
+}
+
+pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'static str)) {
+    for (table, trigger) in all(catalog) {
+        let own = ("pg_trigger", trigger.id, 0);
+        add(own, ("pg_class", table.id, 0), "a");
+        let objects =
+            trigger.condition_objects.iter().chain([&trigger.function]).filter_map(|&id| catalog.object(id));
+        objects.for_each(|object| add(own, address(object), "n"));
+        let columns = (0..table.columns.len()).filter(|&at| trigger.names_column(at));
+        columns.for_each(|at| add(own, ("pg_class", table.id, at + 1), "n"));
+    }
+}
+
+pub const BUILTINS: &[Builtin] = &[
+    define("pg_get_triggerdef", &[Oid, Bool], Text, |context, arguments| {
+        let describer = Describer { context, pretty: arguments.get(1).is_some_and(Value::bool) };
+        let found = all(&context.catalog).find(|(_, trigger)| trigger.id == id(arguments));
+        Ok(found.and_then(|(table, trigger)| describer.trigger(table, trigger)).datum())
+    })
+    .optional(1),
+    define("pg_trigger_depth", &[], Int4, |context, _| {
+        Ok(context.running.as_ref().map_or(0, |it| it.trigger_depth).into())
+    }),
+];
+
+impl Describer<'_> {
+    fn when(self, table: &catalog::Table, trigger: &Trigger) -> Option<String> {
+        let text = trigger.condition.as_ref()?;
+        Some(spell::trigger_condition(self.style(), table, text).unwrap_or_else(|| self.as_written(text)))
+    }
+
+    fn action(self, trigger: &Trigger) -> Option<String> {
+        let function = self.context.catalog.object(trigger.function)?;
+        let arguments =
+            Vec::from_iter(trigger.arguments.iter().map(|it| format!("'{}'", it.replace('\'', "''"))));
+        Some(format!(
+            "EXECUTE FUNCTION {}({})",
+            self.context.object_name(function, &function.name),
+            arguments.join(", ")
+        ))
+    }
+
+    fn trigger(self, table: &catalog::Table, trigger: &Trigger) -> Option<String> {
+        let columns = Vec::from_iter(table.names(&trigger.columns).into_iter().map(quote)).join(", ");
+        let events = trigger.events.iter().map(|&event| match event {
+            Event::Update if !columns.is_empty() => format!("UPDATE OF {columns}"),
+            _ => event.keyword().into(),
+        });
+        Some(format!(
+            "CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}{}",
+            quote(&trigger.name),
+            trigger.moment.timing(),
+            Vec::from_iter(events).join(" OR "),
+            if self.pretty {
+                self.context.visible_name(Relation::Table(table))
+            } else {
+                self.context.qualified_name(table.schema, &table.name)
+            },
+            trigger.moment.level(),
+            self.when(table, trigger).map(|it| format!("WHEN ({it}) ")).unwrap_or_default(),
+            self.action(trigger)?
+        ))
+    }
+}
