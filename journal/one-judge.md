@@ -25,6 +25,7 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | An observer's wins add up across short gaps | 1 seed replaced a node in a spell of 600 ms | The complaint itself must have lasted |
 | Any observer may find the sequencer lagging | 4 of 60 seeds sealed a term while the bucket took 1.5 s for all, and a payment waited 20 s | An observer first shows that a write of its own is prompt. Between two nodes that both complain, only 8 s of lag counts |
 | A node with no term yet passes over a first in line that is silent for 500 ms | 4 seeds got a second sequencer | It waits for the judge too |
+| Only the time that an observer waits counts towards its 14 s | 1 seed kept a node that froze for one second in two, and a payment waited 30 s | The whole episode counts, up to three times the wait |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 
 **What is not in the judge.** A port that refuses (`rpc/witness.rs`) needs no patience, and must work for any number of nodes at once. A log on a slow server is still fled by `shard/placement.rs`. The lease stays as the last resort.

@@ -29,14 +29,24 @@ pub type Finding = (IncarnationId, Symptom, Duration);
 struct Subject {
     /// The wait for late answers that it has yet to make up for.
     late_for: Duration,
+    /// When it last had nothing to make up for.
+    even_at: Instant,
     late_at: Instant,
     is_late: bool,
     lagging_since: Option<Instant>,
 }
 
 impl Subject {
+    /// A node that keeps us waiting for half of the time can hardly complete a payment, so the other half counts too.
+    fn stuck_for(&self, now: Instant) -> Duration {
+        if self.is_late { (now - self.even_at).min(3 * self.late_for) } else { Duration::ZERO }
+    }
+
     /// `overdue` is how long we have waited for its next answer, if that is too long.
     fn count_lateness(&mut self, now: Instant, elapsed: Duration, overdue: Option<Duration>) {
+        if self.late_for.is_zero() {
+            self.even_at = Instant(now.0.saturating_sub(overdue.unwrap_or_default().min(HANG_UP_AFTER)));
+        }
         self.late_for = match overdue {
             Some(_) if self.is_late => self.late_for + elapsed,
             Some(wait) => self.late_for + wait.min(HANG_UP_AFTER),
@@ -121,11 +131,7 @@ impl Observer {
             subject.count_lateness(now, slept, Some(self.peers.ping_wait(node, now)).filter(|&it| it > slow));
             if !subject.late_for.is_zero() && now - subject.late_at < HANG_UP_AFTER {
                 // One that is answering again is not convicted, but its own word stays in doubt.
-                findings.push((
-                    node,
-                    Symptom::Late,
-                    if subject.is_late { subject.late_for } else { Duration::ZERO },
-                ));
+                findings.push((node, Symptom::Late, subject.stuck_for(now)));
             }
             let load = self.peers.last_load(node);
             // An idle observer has not noticed if the bucket has just become slow for all, and a seal then takes long.
