@@ -122,7 +122,7 @@ fn a_sequencer_is_avoided_on_the_word_of_most_observers() {
         ("the third in a row", silent(0.4).with(|it| it.deposed = 2), NOTHING),
         ("slow decisions", nodes(9).see(1..=3, Lagging, 0.0), AVOID),
         ("slow among the slow", nodes(3).see(1..=2, Lagging, 3.0).complain(0..=2, SlowRequests, 4.0), NOTHING),
-        ("slow to the only prompt observer", nodes(3).see(1..=1, Lagging, 0.0).complain(2..=2, SlowRequests, 4.0), AVOID),
+        ("slow to the only prompt observer", nodes(3).see(1..=1, Lagging, 0.0).complain(0..=0, SlowRequests, 4.0).complain(2..=2, SlowRequests, 4.0), AVOID),
     ]);
 }
 
