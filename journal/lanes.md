@@ -76,6 +76,9 @@ Interactive steps take neither short way. Nothing keeps a hot database's writes 
 We expected the session, gateway and dispatch to fall from 88 µs to under 30, and they fell to 72 in the run above. We had counted only misses of data.
 On a lightly loaded node the code is cold too: scanning 300 bytes took 7 µs.
 
+Shapes first made seeds replay inexactly. The memory of a new shape was counted as its statement's, which then seemed too large to be plain, so a run depended on
+what its thread had run before. A shape now costs its statement the same steps as scanning, and none of its own memory.
+
 The pacing after a mass restart applied to every node's first minute, and so to most benchmarks. It now applies only after such a restart.
 
 ## How it is kept right

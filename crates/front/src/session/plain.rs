@@ -181,15 +181,15 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         } else if !self.session.statements.would_take(name) || self.parsed(name).is_some() {
             return None;
         }
-        let (scanned, bytes) = self.session.scan_briefly(text, types.len())?.ok()?;
+        let (scanned, _) = self.session.scan_briefly(text, types.len())?.ok()?;
         let [statement] = <[_; 1]>::try_from(scanned).ok()?;
-        let statement =
-            statement.ok().filter(|_| self.script.parsed.len() < MOST_STATEMENTS && bytes < MOST_BYTES)?;
+        let statement = statement.ok().filter(|_| self.script.parsed.len() < MOST_STATEMENTS)?;
         if matches!(&statement, Scanned::Query(query) if query.parameters > MOST_BYTES / 32) {
             return None;
         }
         self.has_snapshot |= super::modes::plans_on_snapshot(Some(&statement));
-        let scanned = (Some(statement), bytes.saturating_sub(2 * text.len()));
+        // A plain statement takes little beyond its text and literals.
+        let scanned = (Some(statement), 0);
         self.script.parsed.push(self.session.parsed(name, text, scanned, types).ok()?);
         self.script.replies.parse_complete();
         Some(())

@@ -195,7 +195,6 @@ const MAX_STATEMENTS: usize = 250_000;
 /// Asking PostgreSQL's grammar takes tens of microseconds, even of two words.
 const STEPS_TO_BLAME: usize = 2500;
 const STEPS_TO_BLAME_A_TOKEN: usize = 20;
-const BYTES_OF_A_TOKEN: usize = 3;
 /// Buffers that a huge statement grew are given back.
 const KEPT_TOKENS: usize = 256;
 
@@ -237,20 +236,21 @@ impl Scanner {
         if text.is_empty() {
             return Ok(None);
         } else if let Some((scanned, length)) = self.shapes.find(setting, text) {
-            account::spend(length.min(shapes::LONGEST_BYTES) / BYTES_OF_A_TOKEN)?;
             *rest = &text[length..];
             return Ok(Some(Ok(scanned)));
         } else if !Lexer::new(text).next_statement(&mut self.tokens)? {
             return Ok(None);
         }
         account::spend(self.tokens.len())?;
-        let span = self.tokens[0].start..self.tokens[self.tokens.len() - 1].end;
-        *rest = &text[span.end..];
+        *rest = &text[self.tokens[self.tokens.len() - 1].end..];
         self.template.holes.clear();
         let scanned = self.statement(text, declared).map_err(|error| self.blame(text, error));
-        Ok(Some(
-            scanned.inspect(|scanned| self.shapes.learn(setting, text, span, &self.template.holes, scanned)),
-        ))
+        if let Ok(scanned) = &scanned {
+            account::uncharged(|| {
+                self.shapes.learn(setting, text, &self.tokens, &self.template.holes, scanned)
+            });
+        }
+        Ok(Some(scanned))
     }
 
     /// What the scanner cannot read of the statements that it parses itself may be valid all the same.

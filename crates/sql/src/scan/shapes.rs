@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use syntax::keyword::Keyword;
+use syntax::{keyword::Keyword, lexer::Token};
 
 use super::{Control, Scanned};
 use crate::Arguments;
@@ -73,6 +73,7 @@ struct Node {
     children: Vec<(Option<Hole>, Node)>,
     /// After [`Hole::End`]. It has no literals and no database.
     scanned: Option<Box<Scanned>>,
+    tokens: usize,
 }
 
 impl Node {
@@ -129,6 +130,8 @@ impl Shapes {
         let (mut at, mut literals, mut database) = (0, Arguments::default(), None);
         let mut scanned = loop {
             if let Some(scanned) = &node.scanned {
+                // As much as scanning costs, so that nothing depends on what has been met before.
+                account::spend(node.tokens).ok()?;
                 break Scanned::clone(scanned);
             }
             let rest = &text.as_bytes()[at..];
@@ -160,16 +163,16 @@ impl Shapes {
         Some((scanned, at))
     }
 
-    /// Keeps the statement at `span` of the text, unless its values or its database may have mattered to the scanner.
+    /// Keeps the statement that has these tokens, unless its values or its database may have mattered to the scanner.
     pub fn learn(
         &mut self,
         setting: Setting,
         text: &str,
-        span: Range<usize>,
+        tokens: &[Token],
         holes: &[(Hole, Range<usize>)],
         scanned: &Scanned,
     ) {
-        let text = text.as_bytes();
+        let (text, span) = (text.as_bytes(), tokens[0].start..tokens[tokens.len() - 1].end);
         let holes = || holes.iter().cloned().chain([(Hole::End, span.end..span.end)]);
         let is_filled = |(hole, at): (Hole, Range<usize>)| {
             hole.fill(&text[at.start..]).is_some_and(|it| it == at.len() || hole == Hole::End)
@@ -196,6 +199,7 @@ impl Shapes {
         for (hole, at) in holes() {
             node = node.extend_after(hole, &text[at.end..ends.next().unwrap_or(span.end)]);
         }
+        node.tokens = tokens.len();
         node.scanned.get_or_insert_with(|| {
             self.bytes += 2 * span.len() + size_of::<Scanned>() + 4 * size_of::<Node>() * holes().count();
             let mut scanned = Box::new(scanned.clone());
