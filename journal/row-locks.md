@@ -34,6 +34,9 @@ Both goals for workers are missed. A job takes two writes of the log with confir
  Also skipping rows whose commit has not settled lets a worker stay on a settled version.
 By itself, on that earlier build, that took leased reads from 131 to 194, and confirmed ones from 107 to 104.
 
+`bench --nodes 3 --merchants 500 --rate 800 --duration 15s --interactive` ran once on each build, both unoptimised, on a busy machine, and with other changes between them.
+Retries fell from 49 to none, and the payments' p99 from 547 to 483 ms. That shows only that locks did not make it worse.
+
 ## What went wrong
 
 - Comparing only the *answer* on the tip missed `SELECT id ... FOR UPDATE` followed by a read of the balance. Locked rows are now compared by all their columns.
@@ -41,6 +44,9 @@ By itself, on that earlier build, that took leased reads from 131 to 194, and co
 - A commit that changed nothing left its rows "unsettled" for ever, and SKIP LOCKED skipped them. The comparison with PostgreSQL found that.
 - It also found that COMMIT waited for the locks of statements that had been rolled back, since the replay lists them.
 - A deadlock's error was withheld like any answer that would reveal a second shard, and came out as 40001.
+- A role that could only insert could lock a table against every writer. Locks now need the privileges that PostgreSQL asks for.
+- Under faults, one run gave 40P01 although every transaction locked in one order. The likely cause is a holder whose last notice was lost, which makes its session's next transaction seem to wait for itself.
+  A waiter now asks whether the foremost holder has ended before it looks for a cycle. No test reproduces that run.
 
 ## What is left
 
