@@ -26,6 +26,8 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | Any observer may find the sequencer lagging | 4 of 60 seeds sealed a term while the bucket took 1.5 s for all, and a payment waited 20 s | An observer first shows that a write of its own is prompt. Between two nodes that both complain, only 8 s of lag counts |
 | A node with no term yet passes over a first in line that is silent for 500 ms | 4 seeds got a second sequencer | It waits for the judge too |
 | Only the time that an observer waits counts towards its 14 s | 1 seed kept a node that froze for one second in two, and a payment waited 30 s | The whole episode counts, up to three times the wait |
+| Observers try a request only once the brake is off | 1 of 20 seeds kept a node that stayed sick after an outage for 20 s | They begin 4 s after the others' last complaint |
+| Only observers who reach most nodes may depose a sequencer | With two of four vanished, its payments stayed in doubt for 14 s, and 1 of 150 seeds missed a limit | Two who hear each other may, after 1.5 s |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 
 **What is not in the judge.** A port that refuses (`rpc/witness.rs`) needs no patience, and must work for any number of nodes at once. A log on a slow server is still fled by `shard/placement.rs`. The lease stays as the last resort.

@@ -172,7 +172,11 @@ impl Court {
             testimony.findings.retain(|&(node, ..)| observer.observes(node) && !roster.is_cordoned(self.me));
             let gist =
                 Vec::from_iter(reports(&testimony, now).map(|it| (it.subject, it.symptom, it.standing)));
-            if gist != told || !gist.is_empty() && now - told_at > FRESH / 5 {
+            let is_urgent = |it: &Complaint| {
+                it.symptom == Symptom::CutFromBucket && it.stuck_for.abs_diff(SILENT_FOR) < SLOW
+            };
+            let every = if testimony.complaints.iter().any(is_urgent) { Duration::ZERO } else { FRESH / 5 };
+            if gist != told || !gist.is_empty() && now - told_at > every {
                 self.tell_peers(&Notice::Testimony(Arc::new(testimony)));
                 (told, told_at) = (gist, now);
             }

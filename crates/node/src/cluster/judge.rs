@@ -145,7 +145,12 @@ impl<'a> Case<'a> {
         // Its observers may be content while a cut between us two holds our shards in doubt.
         let is_cut_from_us =
             self.silence(node).is_some_and(|it| it.standing == Well && it.stuck_for >= SILENT_FOR + 4 * wait);
+        // Observers who hear each other are no outcasts, though half of the cluster may have vanished.
+        let has_company = observers_of(self.cx.roster, node).filter(|&it| it != me).any(|observer| {
+            self.find(observer, node, &[Silent]).is_some_and(|it| self.cx.now - it.heard_at < FRESH)
+        });
         is_cut_from_us
+            || has_company && self.is_convicted(node, &[Silent], SILENT_FOR + 4 * wait, Alone)
             || self.is_convicted(node, &[Silent, Unreached], wait, standing)
             || self.is_convicted(node, &[Lagging], wait, Alone)
             || self.is_convicted(node, &[Lagging], SLOW_FOR, Alone)
