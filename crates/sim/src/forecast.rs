@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use host::Stream;
 use lab::{
     bucket::Capacity,
-    client::{Answer, Connection},
+    client::{Answer, Connection, Failure},
 };
 use stores::Latency;
 
@@ -42,6 +42,12 @@ pub struct Forecast {
     /// The mean time that a message takes from one machine to another
     #[arg(long, default_value_t = 100)]
     hop_micros: u64,
+    /// The most transactions that clients have under way. The rest wait for a connection
+    #[arg(long)]
+    connections: Option<usize>,
+    /// Restart every node as the measuring begins, and show the commits in each second
+    #[arg(long)]
+    restart: bool,
     #[command(flatten)]
     capacity: Capacity,
     #[arg(long, default_value_t = 0)]
@@ -52,6 +58,8 @@ pub struct Figures {
     /// Of reads, writes and payments, each in order.
     waits: [Vec<Duration>; 3],
     refused: usize,
+    /// Empty unless the nodes were restarted.
+    commits_by_second: Vec<usize>,
     requests: Census,
     uploaded_bytes: usize,
     time: Duration,
@@ -84,6 +92,14 @@ impl fmt::Display for Figures {
             write!(f, "{kind} {median}/{p99}/{p999}, ")?;
         }
         writeln!(f, "in ms at p50/p99/p99.9. {} tries were refused", self.refused)?;
+        if !self.commits_by_second.is_empty() {
+            let longest = self.waits.iter().flatten().max().copied().unwrap_or_default();
+            writeln!(
+                f,
+                "Commits in each second: {:?}. The longest wait was {longest:.1?}",
+                self.commits_by_second
+            )?;
+        }
         for ((verb, kind), count) in self.requests.iter().filter(|(_, count)| **count as f64 >= seconds) {
             write!(f, "{verb:?} {} {:.0}, ", kind.trim_matches('/'), *count as f64 / seconds)?;
         }
@@ -124,23 +140,43 @@ impl Forecast {
             world.sleep_until(due).await;
             (due < from + time).then_some((Ok(due), due))
         });
-        let load = arrivals.try_for_each_concurrent(None, async |due| {
+        let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
+        let load = arrivals.try_for_each_concurrent(self.connections, async |due| {
             let kind = clients.transact().await?;
             waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
+            if let Some(count) = commits.borrow_mut().get_mut((world.now() - from).as_secs() as usize) {
+                *count += usize::from(world.now() > from);
+            }
             Ok::<_, String>(())
         });
         let totals_at = async |moment| {
             world.sleep_until(moment).await;
             (cluster.bucket.census(), cluster.bucket.bytes_written(), clients.refused.get())
         };
-        let (load, before, after) = futures::join!(load, totals_at(from), totals_at(from + time));
+        let restart = async {
+            world.sleep_until(from).await;
+            for node in cluster.machines().filter(|_| self.restart) {
+                cluster.kill(node);
+                cluster.start(node);
+                clients.idle.borrow_mut()[node].clear();
+            }
+        };
+        let (load, before, after, ()) =
+            futures::join!(load, totals_at(from), totals_at(from + time), restart);
         load?;
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.audit(merchant)).await?;
 
         let (mut waits, mut requests) = (waits.take(), after.0);
         waits.iter_mut().for_each(|waits| waits.sort_unstable());
         requests.iter_mut().for_each(|(kind, count)| *count -= before.0.get(kind).unwrap_or(&0));
-        Ok(Figures { waits, refused: after.2 - before.2, requests, uploaded_bytes: after.1 - before.1, time })
+        Ok(Figures {
+            waits,
+            commits_by_second: commits.take(),
+            refused: after.2 - before.2,
+            requests,
+            uploaded_bytes: after.1 - before.1,
+            time,
+        })
     }
 }
 
@@ -149,8 +185,8 @@ struct Clients<'a> {
     idle: RefCell<Vec<Vec<Client>>>,
     /// The sum of the merchants' weights, up to each.
     weights: Vec<f64>,
-    /// What each merchant should have.
-    cents: RefCell<Vec<i64>>,
+    /// What each merchant should have, and how far transactions with unknown outcomes may have moved that.
+    cents: RefCell<Vec<(i64, u64)>>,
     refused: Cell<usize>,
 }
 
@@ -162,7 +198,8 @@ impl<'a> Clients<'a> {
             *sum += f64::from(rank).powf(-ZIPF);
             Some(*sum)
         }));
-        let (idle, cents) = (Vec::from_iter(cluster.machines().map(|_| Vec::new())), vec![0; weights.len()]);
+        let (idle, cents) =
+            (Vec::from_iter(cluster.machines().map(|_| Vec::new())), vec![(0, 0); weights.len()]);
         Self { cluster, idle: idle.into(), weights, cents: cents.into(), refused: Cell::new(0) }
     }
 
@@ -175,32 +212,46 @@ impl<'a> Clients<'a> {
         self.weights.partition_point(|&sum| sum < draw)
     }
 
-    /// Through any node, until it is not refused.
-    async fn send(&self, sql: &str) -> Result<Vec<Answer>, String> {
-        loop {
-            let node = self.cluster.dice.within(self.cluster.machines());
-            let idle = self.idle.borrow_mut()[node].pop();
-            let mut client = match idle {
-                Some(client) => client,
-                None => self.cluster.log_in(node).await.map_err(|failure| failure.to_string())?,
-            };
-            let answers = client.query(sql).await;
+    async fn attempt(&self, sql: &str) -> Result<Vec<Answer>, Failure> {
+        let node = self.cluster.dice.within(self.cluster.machines());
+        let idle = self.idle.borrow_mut()[node].pop();
+        let mut client = match idle {
+            Some(client) => client,
+            None => self.cluster.log_in(node).await.map_err(|it| Failure::NeverSent(it.to_string()))?,
+        };
+        let answers = client.query(sql).await;
+        if matches!(answers, Ok(_) | Err(Failure::Refused(_))) {
             self.idle.borrow_mut()[node].push(client);
-            match answers {
+        }
+        answers
+    }
+
+    /// Through any node, until it commits. `legs` is what it adds to each merchant.
+    async fn send(&self, sql: &str, legs: &[(usize, i64)]) -> Result<Vec<Answer>, String> {
+        let mut pause = millis(20);
+        loop {
+            match self.attempt(sql).await {
+                Err(Failure::NeverSent(_)) => {}
                 Err(failure) if failure.code() == Some("40001") => self.refused.update(|count| count + 1),
+                Err(failure) if matches!(failure, Failure::Unknown(_)) || failure.code() == Some("40003") => {
+                    for &(merchant, cents) in legs {
+                        self.cents.borrow_mut()[merchant].1 += cents.unsigned_abs();
+                    }
+                }
                 answers => return answers.map_err(|failure| format!("{sql}: {failure}")),
             }
-            self.cluster.sleep(self.cluster.dice.up_to(millis(20))).await;
+            self.cluster.sleep(self.cluster.dice.up_to(pause)).await;
+            pause = millis(500).min(2 * pause);
         }
     }
 
     async fn create(&self, merchant: usize) -> Result<(), String> {
         let table = format!("CREATE TABLE m{merchant}.books AS SELECT 0::bigint AS cents, ''::text AS note");
-        self.send(&format!("CREATE DATABASE m{merchant}; {table}")).await.map(drop)
+        self.send(&format!("CREATE DATABASE m{merchant}; {table}"), &[]).await.map(drop)
     }
 
     async fn balance(&self, merchant: usize) -> Result<Option<i64>, String> {
-        let answers = self.send(&format!("SELECT cents FROM m{merchant}.books")).await?;
+        let answers = self.send(&format!("SELECT cents FROM m{merchant}.books"), &[]).await?;
         Ok(answers[0].rows.first().and_then(|row| row.integer(0)))
     }
 
@@ -218,13 +269,14 @@ impl<'a> Clients<'a> {
             let note = String::from_iter((0..12).map(|_| format!("{:016x}", self.cluster.dice.bits())));
             format!("UPDATE m{merchant}.books SET cents = cents + {cents}, note = '{note}';")
         };
-        self.send(&String::from_iter(legs.iter().map(update))).await?;
-        legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant] += cents);
+        self.send(&String::from_iter(legs.iter().map(update)), &legs).await?;
+        legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);
         Ok(legs.len())
     }
 
     async fn audit(&self, merchant: usize) -> Result<(), String> {
-        let (found, expected) = (self.balance(merchant).await?, Some(self.cents.borrow()[merchant]));
-        (found == expected).then_some(()).ok_or_else(|| format!("m{merchant} has {found:?} of {expected:?}"))
+        let (found, (expected, doubt)) = (self.balance(merchant).await?, self.cents.borrow()[merchant]);
+        let is_right = found.is_some_and(|found| found.abs_diff(expected) <= doubt);
+        is_right.then_some(()).ok_or_else(|| format!("m{merchant} has {found:?} of {expected}"))
     }
 }
