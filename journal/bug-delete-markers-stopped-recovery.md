@@ -35,7 +35,7 @@ The time marks were not in the report. A day of `SELECT now()` on one node would
 | Only what logs say of a term | A node that paid once, hours ago, names a position from then. And nothing says where truncation points are |
 | Search with listings that are cut off by a longer prefix | Deleted and unwritten stretches are both empty, so only their timing tells them apart |
 | Number keys downwards | A listing still runs on into the markers unless its page is full, and old clusters' keys run upwards |
-| **A signpost: one key, rewritten every 256 positions** | One PUT in 256, and one more round trip before a log's first truncation point is read |
+| **A signpost: one key, rewritten every 256 positions** | One PUT in 256. Waiting for it added a round trip to every failover, so it is read beside a listing from the best position that we know, and the first to end counts |
 
 A signpost is only a hint. A listing that shows no object is repeated 64, 4,096, ... positions lower, and in the end from the start.
 `models/decision_log.py` lets a listing begin anywhere, and catches `empty-is-nothing`.

@@ -39,6 +39,9 @@ So on thin logs a third of the bill costs 25 ms. We took that, since the protoco
 A client that is alone, whose last batch held one item and has been stored, waits for no company. That adds 2 PUTs a second to the three nodes.
 A few clients in a closed loop do wait longer than before.
 
+Together with carrying, 200 nodes at 60,000 tx/s went from 111, 164 and 184 ms at $131 an hour to 135, 172 and 194 ms at $81. The aim was $80, and that run is too short for snapshots.
+Eight nodes went from 91, 148 and 164 ms at $17 to 81, 120 and 136 ms at $20, and from 17 to 46 MB/s of uploads.
+
 ## Not built
 
 - **Confirming reads with a GET.** Reads have 120 ms to spare, and a log that has any writes would send its PUTs all the same, so it would add to the bill.

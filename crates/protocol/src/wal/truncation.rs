@@ -125,9 +125,10 @@ pub(crate) async fn newest(
     let last_of =
         |listed: Vec<Listed>| listed.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some());
     let last_after = async |after: Option<&str>| last_of(bucket.list(&folder, after).await);
-    let from = if known > 0 { known } else { signpost::read(bucket, &folder).await };
+    // Points are deleted slowly, so we need not wait for the signpost before we try from the first.
+    let from = known.max(1);
     loop {
-        let Some(last) = last_of(signpost::list_from(bucket, &folder, from, |_| true).await) else {
+        let Some(last) = last_of(signpost::list_end(bucket, &folder, from, |_| true).await) else {
             return Ok(TruncationPoint::default());
         };
         let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
