@@ -57,3 +57,18 @@ A damaged batch keeps only its own databases out, as before, unless it lies afte
   That gave 18 to 22 s. The rest came from the wider gaps, which let writers in for longer, so batches that are sent while the log is late now count as unsent. The log is held up for 12 to 14 s, as it was.
 - **Sets of positions were 64 bits,** which was enough for 16 in flight. With 64, the answer to a very late PUT could mark as stored a batch in flight that lay 64 past one that it carried.
   That batch was then acknowledged, and lost if the node died. No storm had found it; reading the change again did. The sets now have 128 bits, and `a_carrier_is_answered_late` steers into it.
+
+## On a link with little to spare
+
+We measured this last, and should have done so first. The same load needs 1.9 MB/s, or 4.4 with all that can be carried. Payments' p99 in ms, with `--bandwidth`:
+
+| | 3 MB/s | 4 MB/s | 5 MB/s |
+|---|---|---|---|
+| Without carrying | 169 | | 165 |
+| Stopping only when three PUTs are 240 ms late | 17,298 | | 574 |
+| Also when twenty in a row take half as long again as the quickest, and 25 ms more. 15 s | 697 | 336 | 335 |
+| Resuming bit by bit, over a minute. 70 s | 659 | 271 | 191 |
+| **The quickest time may rise only during a rest.** 70 s | 258 | 196 | |
+
+The rests grow fourfold, up to five minutes. So a link that is two thirds full without carrying is still slower for it, while a node finds that out.
+The first time, when a load begins on such a link, falls in these runs' warm-up and is not counted.

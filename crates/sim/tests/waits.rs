@@ -31,3 +31,9 @@ fn a_quiet_cluster_pays_for_few_requests() {
     let figures = forecast("--rate 200 --seconds 100", 250, 250);
     assert!(figures.dollars_an_hour() * 730.0 <= 1250.0, "{figures}");
 }
+
+/// The link has room for the load twice over, and not for all that could be carried.
+#[test]
+fn carrying_gives_way_on_a_narrow_link() {
+    forecast("--rate 5000 --seconds 15 --bandwidth 4MB", 250, 250);
+}

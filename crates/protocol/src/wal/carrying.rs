@@ -19,6 +19,11 @@ use crate::names::Position;
 /// One or two overdue positions are bad luck. This many, with none stored after them, are a queue.
 const QUEUE: usize = 3;
 
+/// A shorter queue shows in that no PUT is quick any more. Half of them should be, so this is one chance in a million.
+const SLOW_IN_A_ROW: u64 = 20;
+const SHORT_QUEUE: Duration = Duration::from_millis(25);
+/// After a rest we carry more bit by bit, over this time, so that the next queue is found while it is short.
+const RESUMING: Duration = Duration::from_secs(60);
 const LONGEST_REST: Duration = Duration::from_secs(300);
 /// If the link is cut to a trickle, this much more must cross it before the log can go on.
 const MOST_IN_FLIGHT: usize = 256 << 10;
@@ -34,6 +39,9 @@ pub(super) struct Exposed<'a> {
 #[derive(Default)]
 pub(super) struct Carrier {
     most_bytes: usize,
+    /// The least that a PUT takes, and when we last looked. It rises only while we rest, or it would follow our own queue.
+    floor: Option<(Duration, Instant)>,
+    slow_in_a_row: u64,
     rest: Duration,
     rests_until: Instant,
     /// The position after the highest that is stored.
@@ -71,7 +79,14 @@ impl Carrier {
         (positions, bodies)
     }
 
-    pub fn note_stored(&mut self, position: Position) {
+    pub fn note_stored(&mut self, position: Position, took: Duration, now: Instant) {
+        let rise = |since| if now < self.rests_until { (now - since) / 100 } else { Duration::ZERO };
+        let floor = self.floor.map_or(took, |(floor, at)| took.min(floor + rise(at)));
+        self.floor = Some((floor, now));
+        self.slow_in_a_row = if took > floor * 3 / 2 + SHORT_QUEUE { self.slow_in_a_row + 1 } else { 0 };
+        if self.slow_in_a_row >= SLOW_IN_A_ROW {
+            self.rest(now);
+        }
         self.stored_below = self.stored_below.max(position.next());
         self.loads.retain(|&(other, _)| other != position);
     }
@@ -79,14 +94,17 @@ impl Carrier {
     /// If the queue is back soon after a rest, we are probably its cause.
     fn rest(&mut self, now: Instant) {
         if now >= self.rests_until {
-            let is_back = now - self.rests_until < 2 * LONGEST_WAIT;
-            self.rest = (2 * self.rest * u32::from(is_back)).clamp(LONGEST_WAIT, LONGEST_REST);
+            let is_back = now - self.rests_until < 2 * RESUMING;
+            self.rest = (4 * self.rest * u32::from(is_back)).clamp(LONGEST_WAIT, LONGEST_REST);
         }
         self.rests_until = now + self.rest;
     }
 
     pub fn room(&self, own_bytes: usize, now: Instant) -> usize {
-        let spare = MOST_IN_FLIGHT - self.loads.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        if now < self.rests_until { 0 } else { self.most_bytes.saturating_sub(own_bytes).min(spare) }
+        let share =
+            if self.rest.is_zero() { 1.0 } else { (now - self.rests_until).div_duration_f64(RESUMING) };
+        let in_flight = self.loads.iter().map(|(_, bytes)| bytes).sum();
+        let spare = ((MOST_IN_FLIGHT as f64 * share.min(1.0)) as usize).saturating_sub(in_flight);
+        self.most_bytes.saturating_sub(own_bytes).min(spare)
     }
 }

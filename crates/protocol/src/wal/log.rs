@@ -564,7 +564,7 @@ impl Log {
         let exposed = state.exposed.without(position).except(carries);
         state.exposed = exposed;
         state.pacer.stored(now - sent_at);
-        state.carrier.note_stored(position);
+        state.carrier.note_stored(position, now - sent_at, now);
         for Flight { written, waiting, .. } in &mut state.flights {
             ready.extend(waiting.reads.take_if(|_| written.batch.position <= position));
             ready.extend(waiting.entries.extract_if(.., |fate| fate.needs().among(exposed).is_empty()));
