@@ -78,6 +78,7 @@ On a lightly loaded node the code is cold too: scanning 300 bytes took 7 µs.
 
 Shapes first made seeds replay inexactly. The memory of a new shape was counted as its statement's, which then seemed too large to be plain, so a run depended on
 what its thread had run before. A shape now costs its statement the same steps as scanning, and none of its own memory.
+That was not enough: its shared template made a prepared statement lighter, and so the page cache larger. Such statements now have a weight by formula.
 
 The pacing after a mass restart applied to every node's first minute, and so to most benchmarks. It now applies only after such a restart.
 

@@ -29,6 +29,8 @@ const LONG_TO_PARSE_BYTES: usize = 4 << 10;
 /// Ample for such text, unless it makes the parser go back again and again.
 const BRIEF_PARSE_STEPS: u64 = 100_000;
 const BYTES_PARSED_PER_WORK: u32 = 4;
+/// What a [compact](Scanned::is_compact) statement takes beyond its text: its place in a list that may be half empty, and three small buffers.
+const COMPACT_BYTES: usize = 2 * size_of::<Scanned>() + 200;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
 const AFTER_HANG_UP: Duration = Duration::from_millis(50);
@@ -45,6 +47,10 @@ type Measured = (Vec<Result<Scanned>>, usize);
 fn scan_and_measure(scanner: &mut Scanner, text: &str, declared: usize) -> Result<Measured> {
     let mut scanned = Vec::new();
     let (outcome, bytes) = account::measure(|| scanner.scan(text, declared, &mut scanned));
+    // A statement that has a shape shares its template, which must not show.
+    let is_usual = |it: &Result<Scanned>| it.as_ref().is_ok_and(Scanned::is_compact);
+    let bytes =
+        if scanned.iter().all(is_usual) { scanned.len() * COMPACT_BYTES + 2 * text.len() } else { bytes };
     outcome.map(|()| (scanned, bytes))
 }
 

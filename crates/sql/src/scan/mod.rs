@@ -49,6 +49,19 @@ pub enum Scanned {
     Control(Control),
 }
 
+impl Scanned {
+    /// Whether it holds no memory but for its template, its literals and a name.
+    pub fn is_compact(&self) -> bool {
+        match self {
+            Self::Query(Query { may_change_schema, names, cursor, .. }) => {
+                !(*may_change_schema || names.catalog) && names.schemas.is_empty() && cursor.is_none()
+            }
+            Self::Control(control) => matches!(control, Control::Begin { .. } | Control::Commit { .. }),
+            Self::Copy(_) => false,
+        }
+    }
+}
+
 /// A statement for a database's owner to run.
 #[derive(Clone, Debug)]
 pub struct Query {

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use syntax::{keyword::Keyword, lexer::Token};
 
-use super::{Control, Scanned};
+use super::Scanned;
 use crate::Arguments;
 
 /// Of one statement's text, and of all that a scanner keeps.
@@ -177,15 +177,8 @@ impl Shapes {
         let is_filled = |(hole, at): (Hole, Range<usize>)| {
             hole.fill(&text[at.start..]).is_some_and(|it| it == at.len() || hole == Hole::End)
         };
-        let is_general = match scanned {
-            Scanned::Query(query) => {
-                !(query.may_change_schema || query.names.catalog)
-                    && query.cursor.is_none()
-                    && query.names.qualifier.is_some() == holes().any(|it| it.0 == Hole::Database)
-            }
-            Scanned::Control(control) => matches!(control, Control::Begin { .. } | Control::Commit { .. }),
-            Scanned::Copy(_) => false,
-        };
+        let is_qualified = matches!(scanned, Scanned::Query(query) if query.names.qualifier.is_some());
+        let is_general = scanned.is_compact() && is_qualified == holes().any(|it| it.0 == Hole::Database);
         if !is_general || span.len() > LONGEST_BYTES || !holes().all(is_filled) {
             return;
         }
