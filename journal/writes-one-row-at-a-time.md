@@ -37,6 +37,8 @@ before. In a profile, all of `sqlite3VdbeExec` was 6%, less than copying pages. 
 not have saved enough to be worth building for the comparison. Expressions that are only calls on arguments and on the row at hand,
 which most `VALUES` and `CHECK`s are, never go through SQLite.
 
+Since then, an `UPDATE` that changes no key and reads nothing else [has become one statement](compiled-plans.md), which calls us for each row.
+
 The real price is memory: an `UPDATE` or `DELETE` holds its rows until it has found them all, up to 256 MiB.
 
 ## What came free

@@ -2,6 +2,7 @@
 //!
 //! None of these becomes its SQLite namesake. Each becomes a query for the rows concerned, which the
 //! runner then changes one at a time, keeping constraints in PostgreSQL's way and order.
+//! A plain UPDATE also has [a shorter way](super::in_place).
 
 use sqlparser::ast::{self, AssignmentTarget, Expr, ObjectName, SelectItem, SetExpr, Statement};
 use values::{Result, Type, fail};
