@@ -124,6 +124,19 @@ const TUNING: [&str; 14] = [
 /// All the names in its `pg_settings`. One that we lack is refused, and any other name is a mistake.
 const POSTGRES_SETTINGS: &str = include_str!("settings.txt");
 
+/// Whether a switch, a cost or an amount of memory is spelt as one. Ranges are not checked, since none changes anything here.
+fn fits_tuning(name: &str, value: &str) -> bool {
+    let is_number = |text: &str| text.trim().parse::<f64>().is_ok_and(|number| number >= -1.0);
+    match name {
+        _ if name.starts_with("enable_") => values::Type::Bool.parse_text(value, &Default::default()).is_ok(),
+        _ if name.ends_with("_cost") => is_number(value),
+        _ if name.ends_with("work_mem") => ["", "B", "kB", "MB", "GB", "TB"]
+            .iter()
+            .any(|unit| value.trim().strip_suffix(unit).is_some_and(is_number)),
+        _ => true,
+    }
+}
+
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
     KNOWN.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
@@ -318,12 +331,8 @@ impl Settings {
                 return Err(error.with_hint("It is the whole cluster's. Use ALTER SYSTEM SET."));
             }
             None if !name.contains('.') && !is_tuning(name) => return Err(unrecognized(name)),
-            None if name.starts_with("enable_")
-                && is_tuning(name)
-                && values::Type::Bool.parse_text(&value, &Default::default()).is_err() =>
-            {
-                return Err(invalid(name, &value));
-            }
+            None if is_tuning(name) && !fits_tuning(name, &value) => return Err(invalid(name, &value)),
+            Some((_, _, Kind::Free)) if !fits_tuning(name, &value) => return Err(invalid(name, &value)),
             None if !name.split('.').all(is_word) => {
                 fail!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")
             }
@@ -442,6 +451,10 @@ impl Settings {
                 Ok(())
             }
             Some((_, _, Kind::Only(_))) => Ok(()),
+            None if name.ends_with("_cost") && is_tuning(name) && initial.get(name).is_err() => {
+                Arc::make_mut(&mut self.values).by_name.remove(name);
+                Ok(())
+            }
             None if name.starts_with("enable_") && is_tuning(name) => {
                 let default = on_or_off(!name.starts_with("enable_partitionwise"));
                 self.set(name, &[initial.get(name).unwrap_or(default.into())])
