@@ -1,7 +1,9 @@
-//! Composite types. A value is its text, spelt as PostgreSQL would write it, and is taken apart again for each use of a field.
+//! Composite types. A value is its text, spelt as PostgreSQL would write it in UTC, and is taken apart again for each use of a field.
+
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use values::{Coercion, Env, Result, SqlError, Type, Typmod, Value, Zone, fail};
+use values::{Coercion, Env, Record, Result, SqlError, Type, Typmod, Value, Zone, fail};
 
 use crate::{
     Catalog, Column, Id,
@@ -42,18 +44,7 @@ pub fn split(text: &str) -> Result<Vec<Option<String>>> {
 }
 
 pub fn spell(fields: &[Value]) -> Result<Value> {
-    let mut text = String::new();
-    for field in fields {
-        text.push(if text.is_empty() { '(' } else { ',' });
-        let Value::Text(field) = field else { continue };
-        account::spend(1 + field.len() / 4)?;
-        account::afford(text.len() + 2 * field.len())?;
-        match field.is_empty() || field.contains(|letter| is_space(letter) || "\"\\(),".contains(letter)) {
-            true => text += &format!("\"{}\"", field.replace('\\', "\\\\").replace('"', "\"\"")),
-            false => text += field,
-        }
-    }
-    Ok((text + ")").into())
+    values::spell_row(fields.iter().map(|field| (!field.is_null()).then(|| field.text()))).map(Value::from)
 }
 
 impl Catalog {
@@ -62,32 +53,61 @@ impl Catalog {
             .filter_map(|it| if let Body::Composite(own) = &it.body { Some((it, own)) } else { None })
     }
 
-    /// None unless it is a composite type.
-    pub fn fields(&self, ty: Type) -> &[Column] {
-        let Type::Composite(id) = ty else { return &[] };
-        self.composites().find(|(object, _)| object.id == id).map_or(&[], |(_, own)| &own.fields)
-    }
-
-    /// The same, if it can have values. Their text must need no checks but its fields' own, and read the same in every session.
-    pub fn fields_of_value(&self, ty: Type) -> Result<&[Column]> {
-        let is_odd = |field: &&Column| {
-            let ty = field.ty.element().unwrap_or(field.ty);
-            field.domain.is_some()
-                || matches!(ty, Type::Timestamptz | Type::TstzRange | Type::Interval | Type::Composite(_))
-        };
-        match self.fields(ty).iter().find(is_odd) {
-            None => Ok(self.fields(ty)),
-            Some(field) => Err(SqlError::unsupported(
-                format_args!("a composite value with a field such as \"{}\"", field.name),
-                "A field cannot be a timestamptz, an interval, a domain or a composite. Use columns, or jsonb.",
-            )),
+    /// None unless it is a composite type, or that of a relation's rows.
+    pub fn fields(&self, ty: Type) -> Cow<'_, [Column]> {
+        let Type::Composite(id) = ty else { return Cow::default() };
+        match ty.relation().and_then(|id| self.find_id(id)).map(|relation| relation.columns()) {
+            Some(all) if all.iter().any(|it| it.dropped) => {
+                all.iter().filter(|it| !it.dropped).cloned().collect()
+            }
+            Some(all) => all.into(),
+            None => {
+                self.composites().find(|(it, _)| it.id == id).map_or(&[][..], |(_, own)| &own.fields).into()
+            }
         }
     }
 
-    /// Checks what a client wrote, and spells it as it is kept.
+    /// Whether every session is sure to spell its values as they are held.
+    pub fn is_spelt_alike(&self, ty: Type) -> bool {
+        let varies = |field: &Column| {
+            matches!(
+                field.ty.element().unwrap_or(field.ty),
+                Type::Timestamptz | Type::TstzRange | Type::Interval | Type::Composite(_)
+            )
+        };
+        !self.fields(ty.element().unwrap_or(ty)).iter().any(varies)
+    }
+
+    /// A value of this type as one of the [opened](Type::opened) type.
+    pub fn open(&self, ty: Type, value: &Value) -> Result<Value> {
+        match (ty, value) {
+            (Type::CompositeArray(id), Value::Array(items)) => items
+                .iter()
+                .map(|it| self.open(Type::Composite(id), it))
+                .collect::<Result<_>>()
+                .map(Value::Array),
+            (Type::Composite(_), Value::Text(text)) => {
+                let field = |(Column { name, ty, .. }, text): (&Column, Option<String>)| {
+                    let value = text.map(|text| ty.parse_text(&text, &Env::default())).transpose()?.into();
+                    Ok((name.clone(), *ty, self.open(*ty, &value)?))
+                };
+                Record::of(self.fields(ty).iter().zip(split(text)?).map(field).collect::<Result<_>>()?)
+            }
+            _ => value.copy(),
+        }
+    }
+
+    /// Checks what a client wrote, and spells it as it is kept. It must need no checks but its fields' own, and read the
+    /// same in every session.
     pub fn read_composite(&self, ty: Type, text: &str) -> Result<Value> {
         const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-        let (fields, written, env) = (self.fields_of_value(ty)?, split(text)?, Env::default());
+        let (fields, written, env) = (self.fields(ty), split(text)?, Env::default());
+        if fields.iter().any(|field| field.domain.is_some()) {
+            return Err(SqlError::unsupported(
+                "the text of a row that has a field of a domain",
+                "Write ROW(...).",
+            ));
+        }
         if written.len() != fields.len() {
             fail!(INVALID_TEXT, "malformed record literal: \"{text:.200}\"");
         }
@@ -95,11 +115,12 @@ impl Catalog {
             let Some(text) = text else { return Ok(Value::Null) };
             let mut value = ty.parse_text(&text, &env)?;
             self.finish_reading(*ty, &mut value)?;
-            let later = Env::new(YEAR_MICROSECONDS + 1, Zone::UTC, 0);
-            if ty.holds_moments() && ty.parse_text(&text, &later)? != value {
+            let elsewhere =
+                || Zone::named("Pacific/Chatham").map(|zone| Env::new(YEAR_MICROSECONDS + 1, zone, 0));
+            if ty.holds_moments() && ty.parse_text(&text, &elsewhere()?)? != value {
                 return Err(SqlError::unsupported(
                     format_args!("'{text}' in a composite's text"),
-                    "Write ROW(...).",
+                    "Write ROW(...), or a time with its offset.",
                 ));
             } else if *typmod != Typmod::NONE {
                 value = values::cast(*ty, *ty, *typmod, Coercion::Assignment)?.call(&[value], &env)?;

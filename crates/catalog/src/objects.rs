@@ -138,9 +138,23 @@ impl Catalog {
     pub fn type_with_oid(&self, oid: Id) -> Option<Declared> {
         match Type::from_oid(oid).map(Declared::plain) {
             Some(own) if own.ty.defined_oid().is_none() && own.ty.name() != "citext" => Some(own),
+            Some(rows) if let Some(relation) = rows.ty.relation() => self.find_id(relation).map(|_| rows),
             Some(defined) => self.definer_of(defined).map(|_| defined),
             None => self.object(oid).filter(|object| object.kind() == Object::Domain)?.as_type(),
         }
+    }
+
+    /// The same as [`Self::data_type`], where a table's rows may be meant too, since no value is stored.
+    pub fn type_of_value(&self, written: &DataType, path: &[Id]) -> Result<Declared> {
+        self.data_type(written, path).or_else(|error| {
+            let Some((name, is_array)) = syntax::own_type(written) else { return Err(error) };
+            let relation =
+                self.find(&name, path).filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)));
+            let row = relation.map(|relation| Type::rows_of(relation.id()));
+            row.and_then(|row| if is_array { row.array() } else { Some(row) })
+                .map(Declared::plain)
+                .ok_or(error)
+        })
     }
 
     /// PostgreSQL's own types come first.
@@ -155,7 +169,7 @@ impl Catalog {
             // Every table's row is a type too.
             let is_row = matches!(self.find(&name, path), Some(Relation::Table(_) | Relation::View(_)));
             return match name.schema {
-                _ if is_row => syntax::refuse("a row as a value"),
+                _ if is_row => syntax::refuse("the type of a table's rows in this definition"),
                 Some(_) => fail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
                 None => Err(error),
             };
@@ -166,7 +180,7 @@ impl Catalog {
         match (is_array, declared.ty.array().filter(|_| declared.domain.is_none())) {
             (false, _) => Ok(declared),
             (true, Some(array)) => Ok(Declared::plain(array)),
-            (true, None) => syntax::refuse("an array of a domain or of a composite type"),
+            (true, None) => syntax::refuse("an array of a domain"),
         }
     }
 
@@ -196,6 +210,8 @@ impl Catalog {
         let (Some(id), false) = (ty.defined_oid(), value.is_null()) else { return Ok(()) };
         if let Type::Composite(_) = ty {
             return self.read_composite(ty, value.text()).map(|read| *value = read);
+        } else if let (Type::CompositeArray(_), Value::Array(items)) = (ty, &mut *value) {
+            return items.iter_mut().try_for_each(|item| self.finish_reading(Type::Composite(id), item));
         }
         let (labels, items) =
             (self.labels(ty), if ty.is_array() { value.array() } else { std::slice::from_ref(value) });
@@ -232,8 +248,14 @@ impl Catalog {
         let mut named = String::from(pieces.next().unwrap_or_default());
         for piece in pieces {
             let rest = piece.trim_start_matches(|letter: char| letter.is_ascii_digit());
-            match piece[..piece.len() - rest.len()].parse().ok().and_then(|id| self.object(id)) {
+            let oid = piece[..piece.len() - rest.len()].parse().ok();
+            match oid.and_then(|id| self.object(id)) {
                 Some(object) => named.extend([&name(object), rest]),
+                None if let Some(relation) =
+                    oid.and_then(|oid| self.find_id(Type::Composite(oid).relation()?)) =>
+                {
+                    named.extend([&values::quote_identifier(relation.name()), rest])
+                }
                 None => named.extend(["enum#", piece]),
             }
         }

@@ -219,7 +219,7 @@ impl Answer {
                 match (text, formats.of(at)) {
                     (Some(text), Format::Binary) => {
                         let ty = values::Type::try_from(column.oid)?;
-                        if let values::Type::Composite(_) = ty {
+                        if ty.holds_composites() {
                             return crate::syntax::refuse("the binary form of a composite value");
                         }
                         let value = ty.read_text(text, &Default::default())?;

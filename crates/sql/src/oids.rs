@@ -134,7 +134,7 @@ pub(crate) fn with_own_types(
 pub(crate) fn write_binary(ty: Type, value: &Value, out: &mut Vec<u8>, shown: impl FnOnce(Id) -> Id) {
     let start = out.len();
     ty.write_binary(value, out);
-    if let Type::EnumArray(element) = ty {
+    if let Type::EnumArray(element) | Type::CompositeArray(element) = ty {
         out[start + 8..start + 12].copy_from_slice(&shown(element).to_be_bytes());
     }
 }

@@ -406,15 +406,11 @@ fn check(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
         }
         // Such a column holds its name, and its binary form would be its oid.
         (formats, _)
-            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate()).any(
-                |(at, (column, ty))| {
-                    (column.oid != ty.oid() || matches!(ty, values::Type::Composite(_)))
-                        && formats.of(at) == Format::Binary
-                },
-            ) =>
+            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate())
+                .any(|(at, (column, ty))| column.oid != ty.oid() && formats.of(at) == Format::Binary) =>
         {
             Err(SqlError::unsupported(
-                "the binary form of a composite value, or of a regclass or its kin,",
+                "the binary form of a regclass or its kin",
                 "Cast it to text or to oid.",
             ))
         }

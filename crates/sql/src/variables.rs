@@ -21,7 +21,7 @@ pub enum Datum {
 #[derive(PartialEq)]
 pub struct Shape {
     pub fields: Vec<(String, Declared)>,
-    /// Set if it is a composite type's.
+    /// Set if it is a composite type's, or a relation's.
     pub ty: Option<Type>,
 }
 
@@ -51,14 +51,17 @@ impl Datum {
     pub fn null(catalog: &Catalog, declared: Declared) -> Self {
         match declared.ty {
             ty @ Type::Composite(_) if declared.domain.is_none() => {
-                Self::Row(Some(Shape::of(catalog.fields(ty), Some(ty))), None)
+                Self::Row(Some(Shape::of(&catalog.fields(ty), Some(ty))), None)
             }
             _ => Self::Scalar(declared, Value::Null),
         }
     }
 
     pub fn null_row_of(catalog: &Catalog, relation: Id) -> Self {
-        Self::Row(catalog.find_id(relation).map(|relation| Shape::of(relation.columns(), None)), None)
+        Self::Row(
+            catalog.find_id(relation).map(|found| Shape::of(found.columns(), Some(Type::rows_of(relation)))),
+            None,
+        )
     }
 
     /// What a function returns, or each row of that.
@@ -77,6 +80,18 @@ impl Datum {
             Returns::RowOf(relation) | Returns::RowsOf(relation) => Self::null_row_of(catalog, *relation),
             Returns::Record | Returns::Records | Returns::Trigger => row(&function.outputs),
         }
+    }
+
+    /// Takes a value that is a record apart.
+    pub fn spread(self) -> Result<Self> {
+        let Self::Scalar(_, Value::Record(record)) = &self else { return Ok(self) };
+        let fields = record
+            .fields()
+            .iter()
+            .map(|(name, ty, _)| (name.clone(), Declared::plain(ty.opened())))
+            .collect();
+        let row = record.fields().iter().map(|(_, _, value)| value.copy()).collect::<Result<_>>()?;
+        Ok(Self::Row(Some(Arc::new(Shape { fields, ty: None })), Some(row)))
     }
 
     /// The types of its fields, or else its own.

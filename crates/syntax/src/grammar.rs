@@ -93,6 +93,15 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         if let Token::CustomBinaryOperator(operator) = &tokens[at].token {
             edits.extend(part_signs(operator).map(|parted| (at..at + 1, parted)));
         }
+        // The parser takes a star only after a name.
+        if let [.., end, dot, star] = &mut tokens[..=at]
+            && matches!(
+                (&end.token, &dot.token, &star.token),
+                (Token::RParen | Token::RBracket, Token::Period, Token::Mul)
+            )
+        {
+            star.token = Token::make_word("*", Some(EXPRESSION_QUOTE));
+        }
         let is_name = is_only_a_name(&tokens[at..]);
         let Token::Word(word) = &mut tokens[at].token else { continue };
         if is_name {
@@ -156,6 +165,11 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
 
 /// The quote of a name that stands for an expression. No client can write it.
 const EXPRESSION_QUOTE: char = '`';
+
+/// Whether a field's name stands for the star of `(row).*`.
+pub fn is_star(field: &Ident) -> bool {
+    field.quote_style == Some(EXPRESSION_QUOTE)
+}
 
 /// The parser takes only names after ON CONFLICT, so each expression there is passed through it as one.
 fn quote_conflict_keys(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {

@@ -117,8 +117,13 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
             (previous, &token.token),
             (Token::Word(_), Token::Period) | (Token::Period, Token::Word(_))
         );
+        // The arms of a CASE lie side by side. Only the operators in them can make the tree higher.
+        let begins_arm = |token| is_one_of(token, &[Keyword::WHEN, Keyword::THEN]);
+        let is_of_arm = begins_arm(&token.token)
+            || (begins_arm(previous) && matches!(token.token, Token::LParen | Token::Placeholder(_)));
         previous = &token.token;
-        level.since_comma += if is_dimension { TOKENS_PER_DIMENSION } else { usize::from(!is_in_name) };
+        level.since_comma +=
+            if is_dimension { TOKENS_PER_DIMENSION } else { usize::from(!is_in_name && !is_of_arm) };
         level.longest = level.longest.max(level.since_comma + level.joins * TOKENS_PER_JOIN);
         match &token.token {
             Token::Comma => level.since_comma = 0,
@@ -129,6 +134,7 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
             word if is_one_of(word, &[UNION, EXCEPT, INTERSECT, MINUS]) => {
                 level.set_operators += TOKENS_PER_SET_OPERATOR;
             }
+
             _ => {}
         }
     }

@@ -42,7 +42,7 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
                 Assignment
             }
         }
-        (Int2 | Int4 | Int8, Oid) => Implicit,
+        (Int2 | Int4 | Int8, Oid) | (Composite(_), Record) | (Record, Composite(_)) => Implicit,
         (Oid, Int4 | Int8) | (Int4 | Int8 | Numeric, Money) | (Money, Numeric) => Assignment,
         (Int4, Bool | Char) | (Bool | Char, Int4) => Explicit,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
@@ -66,9 +66,9 @@ pub(crate) fn is_stable(from: Type, to: Type) -> bool {
     match (from.element().unwrap_or(from), to.element().unwrap_or(to)) {
         (from, to) if from == to => false,
         (Date | Timestamp, Date | Time | Timestamp) | (Time | Interval, Time | Interval) => false,
-        (from, to) => [from, to]
-            .iter()
-            .any(|ty| ty.holds_moments() || matches!(ty, Interval | Money) || ty.subtype().is_some()),
+        (from, to) => [from, to].iter().any(|ty| {
+            ty.holds_moments() || matches!(ty, Interval | Money | Record) || ty.subtype().is_some()
+        }),
     }
 }
 

@@ -8,7 +8,7 @@
 
 use std::{borrow::Cow, cmp::Ordering};
 
-use crate::{Env, Result, Type, Value, fail, numeric};
+use crate::{Env, Result, Type, Value, fail, numeric, record};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell<'a> {
@@ -34,7 +34,10 @@ impl Type {
     /// Whether its cell is its text in every session, and yet would have to be parsed to be a value.
     pub fn is_stored_as_shown(self) -> bool {
         let element = self.element().unwrap_or(self);
-        self == Self::Numeric || (self.is_array() && !element.holds_moments() && element != Self::Interval)
+        self == Self::Numeric
+            || (self.is_array()
+                && !element.holds_moments()
+                && !matches!(element.opened(), Self::Interval | Self::Record))
     }
 
     /// What SQLite must be told wherever it compares, sorts, groups or indexes this type.
@@ -48,6 +51,7 @@ impl Type {
                 | Self::Inet
                 | Self::Cidr
                 | Self::Citext
+                | Self::Record
                 | Self::Array(_)
         );
         ((needed || self.subtype().is_some()) && self.is_ordered()).then_some(Collation(self))
@@ -63,6 +67,7 @@ impl Type {
             Value::Float(value) => Cell::Real(*value),
             Value::Text(text) => Cell::Text(text.into()),
             Value::Bytes(bytes) => Cell::Blob(bytes),
+            _ if self.holds_records() => Cell::Text(record::to_cell(value).into()),
             _ => Cell::Text(self.to_text(value, &Env::default()).into()),
         }
     }
@@ -87,6 +92,7 @@ impl Type {
                 | Self::Cidr,
                 Cell::Text(text),
             ) => Value::Text(text.into()),
+            (_, Cell::Text(text)) if self.holds_records() => record::from_cell(&text)?,
             (_, Cell::Text(text)) => self.parse_text(&text, &Env::default())?,
             (_, cell) => fail!(INTERNAL, "{cell:?} does not hold a value of type {self}"),
         })
@@ -99,7 +105,9 @@ pub struct Collation(Type);
 
 impl Collation {
     pub fn all() -> impl Iterator<Item = Self> {
-        Type::all().chain([Type::Citext, Type::Array(&Type::Citext)]).filter_map(Type::collation)
+        Type::all()
+            .chain([Type::Citext, Type::Array(&Type::Citext), Type::Record, Type::Array(&Type::Record)])
+            .filter_map(Type::collation)
     }
 
     /// A plain identifier. The `sqlite3` shell knows `decimal`, so it can query exported databases.
@@ -116,11 +124,11 @@ impl Collation {
         account::spend_on(left.len() + right.len())?;
         let read = |text: &str| self.0.from_cell(Cell::Text(text.into()));
         Ok(match self.0 {
-            _ if left == right => Ordering::Equal,
+            _ if left == right && !self.0.holds_records() => Ordering::Equal,
             Type::Numeric if numeric::is_spelling(left) && numeric::is_spelling(right) => {
                 numeric::compare_spellings(left, right)
             }
-            other => other.compare(&read(left)?, &read(right)?),
+            other => other.try_compare(&read(left)?, &read(right)?, true)?,
         })
     }
 }

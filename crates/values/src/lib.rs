@@ -20,6 +20,7 @@ mod json;
 mod network;
 mod numeric;
 mod range;
+mod record;
 mod resolve;
 mod routine;
 mod time;
@@ -37,6 +38,7 @@ pub use functions::{
 };
 pub use numeric::{Decimal, Numeric};
 pub use range::Range;
+pub use record::{Record, spell_row};
 pub use resolve::{choose_overload, is_builtin};
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility, decide};
 pub use time::{Interval, Zone};

@@ -50,6 +50,7 @@ impl Slot {
             "any" => Self::Any,
             "anyelement" => Self::Element,
             "anynonarray" => Self::NonArray,
+            "record" => Self::Is(Type::Record),
             "anyenum" => Self::Enum,
             "anyarray" => Self::Array,
             "anyrange" => Self::Range,
@@ -209,8 +210,8 @@ impl<Body: Copy> Table<Body> {
     /// The name and arguments of each overload that runs, with `element` wherever any type will do.
     pub fn overloads(&'static self, element: Type) -> impl Iterator<Item = (&'static str, Vec<Type>)> {
         let concrete = move |slot: &Slot| match *slot {
+            Slot::Enum | Slot::Is(Type::Record) => None,
             Slot::Is(ty) => Some(ty),
-            Slot::Enum => None,
             Slot::Array | Slot::CompatibleArray => element.array(),
             Slot::Range => element.range(),
             _ => Some(element),
@@ -228,14 +229,14 @@ impl<Body: Copy> Table<Body> {
     }
 
     pub fn resolve(&'static self, name: &str, args: &[Type]) -> Result<Routine<Body>> {
-        if args.len() > MAX_ARGUMENTS && !matches!(name, "array" | "greatest" | "least" | "json_row") {
+        if args.len() > MAX_ARGUMENTS
+            && !matches!(name, "array" | "greatest" | "least" | "json_row" | "record_of")
+        {
             fail!(TOO_MANY_ARGUMENTS, "cannot pass more than {MAX_ARGUMENTS} arguments to a function");
         }
-        if args.iter().any(|ty| matches!(ty, Type::Composite(_))) {
-            return Err(crate::SqlError::unsupported(
-                format_args!("{name} of a composite value"),
-                "Use its fields, as in (price).amount.",
-            ));
+        if args.iter().any(|ty| ty.holds_composites()) && !only_carries(name, args) {
+            let routine = self.resolve(name, &Vec::from_iter(args.iter().map(|ty| ty.opened())))?;
+            return if routine.result.holds_records() { Err(refusal(name, args)) } else { Ok(routine) };
         }
         let Some((name, indexes)) = self.names.get_key_value(name) else {
             return Err(if is_builtin(name) || crate::Extension::of_function(name).is_some() {
@@ -347,6 +348,13 @@ fn leaning<Body>(candidates: &[&Overload<Body>], at: usize) -> Option<(Category,
         slots().all(|slot| slot.category() == first).then_some(first)?
     };
     Some((category, slots().any(|slot| slot.category() == category && slot.is_preferred())))
+}
+
+/// Whether a routine hands its arguments on without looking inside them.
+fn only_carries(name: &str, args: &[Type]) -> bool {
+    const NAMES: &str = "array array_agg array_append array_cat array_dims array_length array_lower array_ndims array_prepend \
+        array_upper cardinality generate_subscripts slice subscript unnest";
+    NAMES.split(' ').any(|own| own == name) || (name == "||" && args.iter().any(|ty| ty.is_array()))
 }
 
 fn is_operator(name: &str) -> bool {

@@ -88,7 +88,7 @@ impl<Body> Routine<Body> {
     pub fn symbol(&self) -> String {
         let spell = |ty: &Type| match ty {
             Type::Char | Type::Array(Type::Char) => ty.to_string().replace('"', "'"),
-            Type::Enum(_) | Type::EnumArray(_) | Type::Composite(_) => format!("#{}", ty.oid()),
+            _ if ty.defined_oid().is_some() || ty.holds_records() => format!("#{}", ty.oid()),
             _ => format!("{}{}", ty.name(), if ty.is_array() { "[]" } else { "" }),
         };
         let mut parts: Vec<_> = self.args.iter().map(spell).collect();

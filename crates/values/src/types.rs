@@ -55,12 +55,16 @@ pub enum Type {
     /// The oid of one database's enum. Its values are their labels, and only that database's catalog knows which
     /// there are and in what order.
     Enum(u32),
-    /// The same for a composite type, whose values are their text. No function or operator takes one.
+    /// The same for a composite type, or the type of a table's rows. Its values are their text, as it is spelt in UTC.
+    /// A routine that looks inside one takes it [opened](Type::opened).
     Composite(u32),
+    /// A row of any fields.
+    Record,
     /// One dimension, counted from 1. Make one with [`Type::array`].
     Array(&'static Type),
     /// The same, with its element's oid.
     EnumArray(u32),
+    CompositeArray(u32),
 }
 
 /// The groups within which PostgreSQL looks for a common type. The discriminant is `typcategory`.
@@ -115,7 +119,9 @@ const ENUM: Facts = Facts {
     sql_name: "enum",
 };
 
-/// From here on, each even oid is a composite type's.
+/// The type of a relation's rows has the relation's oid with the first of these bits, and that of their arrays has both.
+const OF_ROWS: [u32; 2] = [1 << 29, 1 << 28];
+/// From here on, each even oid is a composite type's and the next is that of its arrays.
 const FIRST_COMPOSITE: u32 = 3 << 29;
 const COMPOSITE: Facts = Facts { ty: Type::Composite(0), length: -1, category: Category::Composite, ..ENUM };
 
@@ -138,7 +144,7 @@ macro_rules! facts {
                     },)+
                     Self::Array(element) => element.facts(),
                     Self::Enum(_) | Self::EnumArray(_) => &ENUM,
-                    Self::Composite(_) => &COMPOSITE,
+                    Self::Composite(_) | Self::CompositeArray(_) => &COMPOSITE,
                 }
             }
         }
@@ -181,12 +187,13 @@ facts! {
     TsRange    3908 3909 -1 Range    "tsrange"     "tsrange";
     TstzRange  3910 3911 -1 Range    "tstzrange"   "tstzrange";
     Citext    16300 16301 -1 String  "citext"      "citext";
+    Record     2249 2287 -1 Pseudo   "record"      "record";
 }
 
 impl Type {
-    /// Every type that all databases have, but the arrays.
+    /// Every type that all databases have, but the arrays and `record`.
     pub fn scalars() -> impl Iterator<Item = Self> {
-        SCALARS.iter().map(|facts| facts.ty).filter(|&ty| ty != Self::Citext)
+        SCALARS.iter().map(|facts| facts.ty).filter(|&ty| ty != Self::Citext && ty != Self::Record)
     }
 
     pub fn all() -> impl Iterator<Item = Self> {
@@ -202,9 +209,37 @@ impl Type {
         Self::Composite(FIRST_COMPOSITE + 2 * number)
     }
 
+    pub fn rows_of(relation: u32) -> Self {
+        Self::Composite(relation | OF_ROWS[0])
+    }
+
+    /// For the type of a relation's rows, or an array of them.
+    pub fn relation(self) -> Option<u32> {
+        self.defined_oid().filter(|&oid| oid < FIRST_ENUM).map(|oid| oid & !OF_ROWS[0])
+    }
+
+    pub fn holds_composites(self) -> bool {
+        matches!(self, Self::Composite(_) | Self::CompositeArray(_))
+    }
+
+    pub fn holds_records(self) -> bool {
+        matches!(self, Self::Record | Self::Array(Self::Record))
+    }
+
+    /// With `record` in place of any composite type.
+    pub fn opened(self) -> Self {
+        match self {
+            Self::Composite(_) => Self::Record,
+            Self::CompositeArray(_) => Self::Array(&Self::Record),
+            other => other,
+        }
+    }
+
     /// For a composite type, an enum, or an array of one.
     pub const fn defined_oid(self) -> Option<u32> {
-        if let Self::Enum(oid) | Self::EnumArray(oid) | Self::Composite(oid) = self {
+        if let Self::Enum(oid) | Self::EnumArray(oid) | Self::Composite(oid) | Self::CompositeArray(oid) =
+            self
+        {
             Some(oid)
         } else {
             None
@@ -214,7 +249,8 @@ impl Type {
     pub const fn oid(self) -> u32 {
         match self {
             Self::Enum(oid) | Self::Composite(oid) => oid,
-            Self::EnumArray(element) => element + 1,
+            Self::CompositeArray(element @ ..FIRST_ENUM) => element | OF_ROWS[1],
+            Self::EnumArray(element) | Self::CompositeArray(element) => element + 1,
             Self::Array(_) => self.facts().array_oid,
             _ => self.facts().oid,
         }
@@ -222,9 +258,16 @@ impl Type {
 
     pub fn from_oid(oid: u32) -> Option<Self> {
         if oid >= FIRST_COMPOSITE {
-            return oid.is_multiple_of(2).then_some(Self::Composite(oid));
+            return Some(if oid.is_multiple_of(2) {
+                Self::Composite(oid)
+            } else {
+                Self::CompositeArray(oid - 1)
+            });
         } else if oid >= FIRST_ENUM {
             return Some(if oid.is_multiple_of(2) { Self::Enum(oid) } else { Self::EnumArray(oid - 1) });
+        } else if oid >= OF_ROWS[0] {
+            let element = oid & !OF_ROWS[1];
+            return Some(if oid == element { Self::Composite(oid) } else { Self::CompositeArray(element) });
         }
         let facts = SCALARS.iter().find(|facts| facts.oid == oid || facts.array_oid == oid)?;
         if facts.oid == oid { Some(facts.ty) } else { facts.ty.array() }
@@ -243,6 +286,7 @@ impl Type {
             return Self::from_name(element.trim_end_matches("[]"))?.array();
         }
         match name {
+            "record" => None,
             "int" => Some(Self::Int4),
             "decimal" | "dec" => Some(Self::Numeric),
             "float" => Some(Self::Float8),
@@ -279,6 +323,8 @@ impl Type {
     pub fn array(self) -> Option<Self> {
         if let Self::Enum(oid) = self {
             return Some(Self::EnumArray(oid));
+        } else if let Self::Composite(oid) = self {
+            return Some(Self::CompositeArray(oid));
         }
         let facts = self.facts();
         (!self.is_array() && facts.array_oid != 0).then_some(Self::Array(&facts.ty))
@@ -288,6 +334,7 @@ impl Type {
         match self {
             Self::Array(element) => Some(*element),
             Self::EnumArray(element) => Some(Self::Enum(element)),
+            Self::CompositeArray(element) => Some(Self::Composite(element)),
             _ => None,
         }
     }
@@ -308,7 +355,7 @@ impl Type {
     }
 
     pub const fn is_array(self) -> bool {
-        matches!(self, Self::Array(_) | Self::EnumArray(_))
+        matches!(self, Self::Array(_) | Self::EnumArray(_) | Self::CompositeArray(_))
     }
 
     pub fn is_integer(self) -> bool {

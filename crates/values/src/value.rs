@@ -6,8 +6,8 @@ use account::Metered;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Interval, Numeric, Result, Type, error::check_size, functions::text::lower, json::Json, network::Network,
-    range::Range,
+    Interval, Numeric, Record, Result, Type, error::check_size, functions::text::lower, json::Json,
+    network::Network, range::Range,
 };
 
 /// `==` asks whether two values are written the same. SQL's equality is [`Type::compare`].
@@ -29,6 +29,7 @@ pub enum Value {
     Bytes(Vec<u8>),
     Array(Vec<Value>),
     Range(Box<Range>),
+    Record(Box<Record>),
 }
 
 /// Statements are typed before they run, so a value of the wrong kind is a broken invariant.
@@ -55,6 +56,7 @@ impl Value {
         bytes: Self::Bytes(value) => value, &[u8];
         array: Self::Array(value) => value, &[Value];
         range: Self::Range(value) => value, &Range;
+        record: Self::Record(value) => value, &Record;
     }
 
     /// Roughly the bytes that it takes in memory.
@@ -64,6 +66,7 @@ impl Value {
             + match self {
                 Self::Text(text) => text.len(),
                 Self::Bytes(bytes) => bytes.len(),
+                Self::Record(record) => record.size(),
                 Self::Numeric(Numeric::Finite(decimal)) => decimal.size(),
                 Self::Array(items) => items.iter().map(Self::size).sum(),
                 Self::Range(range) => range.bounds().iter().map(|bound| bound.value.size()).sum(),
@@ -132,6 +135,22 @@ impl Type {
         )
     }
 
+    /// [`Type::compare`], which fails for two rows that have no order.
+    pub(crate) fn try_compare(self, left: &Value, right: &Value, needs_order: bool) -> Result<Ordering> {
+        match (left, right) {
+            (Value::Record(left), Value::Record(right)) => left.compare(right, needs_order),
+            (Value::Array(left), Value::Array(right)) if self.holds_records() => {
+                let mut orders = left
+                    .iter()
+                    .zip(right)
+                    .metered()
+                    .map(|(a, b)| Self::Record.try_compare(a, b, needs_order));
+                orders.find(|order| *order != Ok(Ordering::Equal)).unwrap_or(Ok(left.len().cmp(&right.len())))
+            }
+            _ => Ok(self.compare(left, right)),
+        }
+    }
+
     /// The order of `ORDER BY`: NULL comes last, after NaN.
     pub fn compare(self, left: &Value, right: &Value) -> Ordering {
         match (left, right) {
@@ -155,6 +174,7 @@ impl Type {
                 _ => left.as_str().cmp(right.text()),
             },
             (Value::Bytes(left), _) => left.as_slice().cmp(right.bytes()),
+            (Value::Record(left), _) => left.compare(right.record(), false).unwrap_or(Ordering::Less),
             (Value::Range(left), _) => left.compare(right.range()),
             (Value::Array(left), _) => {
                 let element = self.element().expect("an array has an array type");

@@ -148,6 +148,14 @@ impl Binder<'_> {
                 let name = self.builtin(alias.output(value.ty), vec![value])?;
                 self.coerce(name, ty, context)
             }
+            _ if value.ty.holds_records() && ty.holds_composites() => self.named_row(value, ty, context),
+            // The text of a row depends on the session, as that of its fields does.
+            _ if value.ty.holds_composites()
+                && values::can_cast(value.ty, ty, context)
+                && (ty.holds_records() || !self.catalog.is_spelt_alike(value.ty)) =>
+            {
+                self.opened(value).and_then(|record| self.coerce(record, ty, context))
+            }
             _ if ty.defined_oid().is_some() => {
                 let cast = self.convert(values::cast(value.ty, ty, Typmod::NONE, context)?, value);
                 self.checked_as_defined(cast)
@@ -326,14 +334,16 @@ impl Binder<'_> {
         if array.elem.iter().any(|element| matches!(element, Expr::Array(_))) {
             return refuse("an array of arrays");
         }
-        let elements = self.expressions(&array.elem)?;
+        let bind =
+            |expr| self.row_for(expr, element, Coercion::Explicit)?.map_or_else(|| self.expression(expr), Ok);
+        let elements = array.elem.iter().map(bind).collect::<Result<Vec<_>>>()?;
         if elements.iter().any(|value| value.ty.element().is_some()) {
             return refuse("an array of arrays");
         }
         let elements = elements.into_iter().map(|value| self.coerce(value, element, Coercion::Explicit));
         let array = match elements.collect::<Result<Vec<_>>>()? {
             none if none.is_empty() => Typed::constant(Value::Array(Vec::new()), ty),
-            elements => self.function("array", elements)?,
+            elements => self.array_from(elements)?,
         };
         self.conform(array, declared, Coercion::Explicit).map(|value| Some(value.into()))
     }

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, Expr, InTarget};
 use values::{Coercion, Function, Native, Result, Type, Value, fail};
 
 use super::{
-    Binder, Typed,
+    Binder, Field, Typed,
     clauses::Call,
     coerce::{call_arguments, types},
     constants::folded,
@@ -79,6 +79,9 @@ impl Binder<'_> {
             Expr::Function(row) if let Some(members @ [_, _, ..]) = arguments_of("row", row)?.as_deref() => {
                 self.expressions(members.iter().copied())
             }
+            Expr::Function(row) if arguments_of("row", row)?.is_some() => {
+                refuse("comparing a row of one field")
+            }
             _ => Ok(vec![self.expression(expr)?]),
         }
     }
@@ -105,7 +108,14 @@ impl Binder<'_> {
         right: Vec<Typed>,
     ) -> Result<(Vec<Typed>, Vec<Typed>)> {
         if (left.len() == 1) != (right.len() == 1) {
-            return refuse("a row as a value");
+            let [left, right] = [left, right].map(|row| match &row[..] {
+                [value] if value.ty.opened() == Type::Record => Ok(row),
+                [_, _, ..] if row.iter().all(|member| member.ty != Type::Unknown) => {
+                    Ok(vec![self.anonymous(row.into_iter().map(|member| Field::new("", member)).collect())?])
+                }
+                _ => refuse("comparing a row with this value"),
+            });
+            return self.comparable(left?, name, right?);
         } else if left.len() != right.len() {
             fail!(SYNTAX_ERROR, "unequal number of entries in row expressions");
         }
@@ -155,6 +165,9 @@ impl Binder<'_> {
         let (left, right) = if needs_equality { self.comparable(left, "=", right)? } else { (left, right) };
         let value = boolean(format!("({} {test} {})", collated_row(&left), collated_row(&right)));
         Ok(match (&left[..], &right[..]) {
+            ([left], [right]) if (left.ty, right.ty) == (Type::Record, Type::Record) => {
+                negate(self.function("records_differ", vec![left.clone(), right.clone()])?, test == "IS")
+            }
             ([left], [right]) => value.testing(test, Construct::Same(left.ty), [left, right]),
             _ => value,
         })

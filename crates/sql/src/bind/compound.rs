@@ -12,6 +12,9 @@ use super::{
 };
 use crate::syntax::{self, refuse};
 
+/// SQLite takes 500 in one chain.
+const MOST_TERMS: usize = 400;
+
 impl Binder<'_> {
     /// A chain of them, which SQLite also takes from left to right.
     pub(super) fn set_operations(&mut self, mut body: &SetExpr) -> Result<Query> {
@@ -26,7 +29,7 @@ impl Binder<'_> {
         };
         let mut result = arm(self, body)?;
         let mut compound = String::new();
-        for (operator, quantifier, right) in chain.into_iter().rev() {
+        for (at, (operator, quantifier, right)) in chain.into_iter().rev().enumerate() {
             let mut right = arm(self, right)?;
             let (before, counted) =
                 (result.values(), *quantifier == SetQuantifier::All && *operator != SetOperator::Union);
@@ -37,6 +40,7 @@ impl Binder<'_> {
             }
             // The chain goes on unless the rows so far must be cast first.
             if compound.is_empty()
+                || at % MOST_TERMS == 0
                 || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
             {
                 compound = result.sql();

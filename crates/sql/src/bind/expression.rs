@@ -223,7 +223,10 @@ impl Binder<'_> {
             }
             Expr::Exists { subquery, negated } => self.exists(subquery, *negated),
             Expr::Subquery(query) => self.scalar_subquery(query),
-            Expr::Function(function) => self.call(&Call::of(function)?),
+            Expr::Function(function) => match Call::of(function)? {
+                call if call.is_keyword("row") => self.row_as_value(expr),
+                call => self.call(&call),
+            },
             other => self.special_call(other),
         }
     }
@@ -289,7 +292,7 @@ impl Binder<'_> {
         }
         let value = self.expression(operand)?;
         match value.ty {
-            Type::Composite(_) => self.row_null_test(&value, test).map(boolean),
+            Type::Composite(_) | Type::Record => self.row_null_test(&value, test).map(boolean),
 
             _ => Ok(value.null_test(test)),
         }
@@ -352,16 +355,36 @@ impl Binder<'_> {
         Ok(Typed { nullable: true, ..output.moved_to(self.once(sql, runs_once)) })
     }
 
+    pub(super) fn accessed(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {
+        if chain.is_empty() {
+            self.expression(root)
+        } else {
+            self.nested(1, |binder| binder.access(root, chain))
+        }
+    }
+
     fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {
+        if let [before @ .., AccessExpr::Dot(Expr::Identifier(field))] = chain
+            && (matches!(root, Expr::Nested(_))
+                || before.iter().any(|step| matches!(step, AccessExpr::Subscript(_))))
+        {
+            let find = |all: &[super::Field]| {
+                all.iter().position(|it| before.is_empty() && it.name == syntax::name(field))
+            };
+            if let Some(column) = self.field_of_written(root, find)? {
+                return Ok(column);
+            }
+            syntax::refuse_any(&[(syntax::grammar::is_star(field), "(row).* in this place")])?;
+            let row = self.accessed(root, before)?;
+            return self.expanded_field(&row, &syntax::name(field));
+        }
         let (array, chain) = match (root, chain) {
             (_, [AccessExpr::Subscript(_), ..]) => (self.expression(root)?, chain),
             (
                 Expr::Identifier(table),
                 [AccessExpr::Dot(Expr::Identifier(column)), AccessExpr::Subscript(_), ..],
             ) => (self.column(&[table.clone(), column.clone()])?, &chain[1..]),
-            (Expr::Nested(row), [AccessExpr::Dot(Expr::Identifier(field))]) => {
-                return self.expression(row).and_then(|row| self.expanded_field(&row, &syntax::name(field)));
-            }
+
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
         let subscript = match chain {
@@ -370,7 +393,7 @@ impl Binder<'_> {
             _ => return refuse("selecting a field, or more than one subscript,"),
         };
         match array.ty {
-            Type::Array(_) | Type::EnumArray(_) => {}
+            ty if ty.is_array() => {}
             Type::Name if let Subscript::Index { index } = subscript => {
                 let index = self.expression(index)?;
                 return self.builtin("pg_name_byte", vec![array, index]);

@@ -596,7 +596,7 @@ impl Binder<'_> {
         if let [field] = &mut source.fields[..] {
             field.whole = true;
         }
-        Ok(source)
+        Ok(Source { fields: self.spread_columns(source.fields)?, ..source })
     }
 
     /// `jsonb_to_recordset(...) AS t (a int)`, `jsonb_populate_recordset(NULL::t, ...)` and their kin. Each column is
@@ -666,6 +666,8 @@ impl Binder<'_> {
                 self.generator("generate_subscripts", numbered)?,
             ];
             return Ok(self.side_by_side(&calls, &["x", "n"], with_ordinality, is_lateral));
+        } else if name == "coalesce" {
+            return refuse("COALESCE in FROM");
         } else if !values::is_set_function(name) || !values::is_builtin(name) {
             return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
         }

@@ -189,7 +189,7 @@ impl Binder<'_> {
                     vec![now],
                 ))
             }
-            ("row", _) => refuse("a row as a value"),
+
             _ => refuse(format_args!("this form of {}", name.to_uppercase())),
         }
     }
@@ -261,6 +261,11 @@ impl Binder<'_> {
             {
                 if self.catalog.find_type(&Name::plain(name), self.path_of_text()).is_some() {
                     return refuse("a type's name as a function");
+                } else if let [row] = &arguments[..]
+                    && row.ty.opened() == Type::Record
+                    && (self.shape(row)?.iter().any(|(field, _)| field == name))
+                {
+                    return refuse("a field's name as a function");
                 }
                 let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
                 fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
@@ -429,6 +434,16 @@ impl Binder<'_> {
         Ok(Typed { alias, ..Typed::new(format!("{}({source}.value, {at})", names::CELL), function.result) })
     }
 
+    /// A function of SQLite's takes fewer than 1,000 arguments, so a long array is made of two halves.
+    pub(super) fn array_from(&mut self, mut elements: Vec<Typed>) -> Result<Typed> {
+        if elements.len() < 1000 {
+            return self.function("array", elements);
+        }
+        let second = elements.split_off(elements.len() / 2);
+        let halves = vec![self.array_from(elements)?, self.array_from(second)?];
+        self.function("array_cat", halves)
+    }
+
     pub(super) fn array_of(&mut self, query: &ast::Query) -> Result<Typed> {
         let (query, runs_once) = self.expression_subquery(query)?;
         let output = query.only_value()?;
@@ -487,7 +502,7 @@ impl Binder<'_> {
                 let elements = self.expressions(elem)?;
                 let elements = self.unify("ARRAY", elements)?;
                 let typmod = elements[0].typmod;
-                return Ok(Typed { typmod, ..self.function("array", elements)? });
+                return Ok(Typed { typmod, ..self.array_from(elements)? });
             }
             Expr::AtTimeZone { timestamp, time_zone } => vec![time_zone, timestamp],
             Expr::Position { expr, r#in } => vec![r#in, expr],
@@ -509,7 +524,7 @@ impl Binder<'_> {
             Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 [&**expr, overlay_what, overlay_from].into_iter().chain(overlay_for.as_deref()).collect()
             }
-            Expr::Tuple(_) => return refuse("a row as a value"),
+            Expr::Tuple(_) => return self.row_as_value(expr),
             other => return refuse(format_args!("{:.60}", other.to_string())),
         };
         let arguments = self.expressions(operands)?;

@@ -285,7 +285,7 @@ impl<'a> Binder<'a> {
                 return Ok(query);
             }
             Returns::SetOf(result) if let Type::Composite(_) = result.ty => {
-                self.catalog.fields(result.ty).to_vec()
+                self.catalog.fields(result.ty).into_owned()
             }
             Returns::One(_) => {
                 let value = self.inline(object, function, arguments)?;
@@ -301,6 +301,10 @@ impl<'a> Binder<'a> {
             Returns::RowsOf(id) => self.columns_of(*id),
             _ => unreachable!("any other function is interpreted"),
         };
+        let whole = match &function.returns {
+            Returns::SetOf(result) => Some(result.ty),
+            other => other.relation().map(Type::rows_of),
+        };
         check_are_steady(&arguments)?;
         let stand_in = |sql: String| {
             Query::new(columns.iter().map(Field::blank).collect(), format!(" FROM (SELECT 1 WHERE {sql})"))
@@ -309,8 +313,8 @@ impl<'a> Binder<'a> {
             self.inside((object, function), &arguments, stand_in, |binder, query| {
                 let query = binder.subquery(query)?;
                 let mut query = binder.wrap(query);
-                if let ([only], Returns::SetOf(result)) = (&query.values()[..], &function.returns)
-                    && only.ty == result.ty
+                if let [only] = &query.values()[..]
+                    && (only.ty == Type::Record || Some(only.ty) == whole)
                     && columns.len() > 1
                 {
                     query.outputs = binder.spread(only)?;
@@ -330,11 +334,6 @@ impl<'a> Binder<'a> {
             query.rest += &format!(" WHERE NOT ({})", any_null(&arguments));
         }
         Ok(Query { volatility, ..query })
-    }
-
-    fn spread(&mut self, row: &Typed) -> Result<Vec<Field>> {
-        let fields = self.catalog.fields(row.ty).iter();
-        fields.map(|field| Ok(Field::new(&*field.name, self.field_of(row, &field.name)?))).collect()
     }
 
     fn columns_of(&self, relation: Id) -> Vec<Column> {

@@ -227,13 +227,13 @@ impl<'a> Binder<'a> {
                         Ok((value.sql, value.ty))
                     };
                     let keys = columns.iter().map(key).collect::<Result<Vec<_>>>()?;
-                    let condition = predicate.as_ref().map(|it| binder.condition(it, "WHERE")).transpose()?;
-                    Ok((keys, condition.map_or(String::new(), |it| format!(" WHERE {}", it.tested().sql))))
+                    let condition = predicate.as_ref().map(|it| binder.claims(it)).transpose()?;
+                    Ok((keys, condition.unwrap_or_default()))
                 };
                 let sources = self.sources;
                 let ((keys, given), _) = self.within(scope, |binder| binder.inlining(true, given))?;
                 syntax::refuse_any(&[(
-                    self.sources > sources || given.contains("(SELECT "),
+                    self.sources > sources || given.iter().any(|claim| claim.contains("(SELECT ")),
                     "a subquery in an index's condition",
                 )])?;
                 arbiters.clear();
@@ -246,7 +246,17 @@ impl<'a> Binder<'a> {
                         continue;
                     }
                     has_partial = true;
-                    if index.predicate.is_none() || self.index_filter(table, index, Place::Bare)? == given {
+                    let scope = Scope::new(
+                        super::scope::Namespace::of_table(table.name.clone(), table, Place::Bare)
+                            .movable(true),
+                        Clause::WHERE,
+                    );
+                    let needed = index.predicate.as_ref().map(|it| {
+                        self.apart(scope, |binder| {
+                            binder.inlining(true, |binder| binder.claims(&syntax::expression(&it.text)?))
+                        })
+                    });
+                    if needed.transpose()?.iter().flatten().all(|claim| given.contains(claim)) {
                         arbiters.push(at);
                     }
                 }
@@ -267,6 +277,23 @@ impl<'a> Binder<'a> {
             fail!(WRONG_OBJECT_TYPE, "ON CONFLICT DO UPDATE not supported with exclusion constraints");
         }
         Ok(arbiters)
+    }
+
+    /// The SQL of each condition that an AND joins, with `x = true` as `x` and `x = false` as `NOT x`, as PostgreSQL has them.
+    fn claims(&mut self, condition: &Expr) -> Result<Vec<String>> {
+        let claim = |conjunct| {
+            let (operand, truth) = match syntax::unparenthesized(conjunct) {
+                Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right }
+                    if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Boolean(truth), span: _ }) =
+                        **right =>
+                {
+                    (&**left, truth)
+                }
+                other => (other, true),
+            };
+            Ok(super::expression::negate(self.condition(operand, "WHERE")?, !truth).tested().sql)
+        };
+        super::volatile::conjuncts(condition).into_iter().map(claim).collect()
     }
 
     /// The inner error is that no index fits. PostgreSQL finds that last, once it has worked out the constants.

@@ -75,7 +75,7 @@ impl<'a> Binder<'a> {
             let what = format!("calling {}, which returns a row or a set, in this place", object.name);
             return Err(SqlError::unsupported(what, "Call it in FROM."));
         };
-        self.catalog.fields_of_value(result.ty)?;
+
         Ok(Typed {
             typmod: result.typmod,
             domain: result.domain,

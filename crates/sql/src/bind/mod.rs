@@ -29,6 +29,7 @@ mod pin;
 mod query;
 mod reach;
 mod record;
+mod rows;
 mod scope;
 mod select;
 mod sets;
@@ -249,6 +250,8 @@ pub struct Binder<'a> {
     joins: joins::Joins,
     /// The aliases of the entries of any FROM whose rows are [sorted](sorted).
     sorted: Set<String>,
+    /// The fields of the rows that have no named type. Such a value has its place here as its modifier.
+    shapes: Vec<Vec<(String, crate::objects::Declared)>>,
     /// Every entry of any FROM, if the statement is being explained.
     labelled: Option<Vec<Labelled>>,
     depth: usize,
@@ -354,6 +357,7 @@ impl<'a> Binder<'a> {
             named: Vec::new(),
             joins: Default::default(),
             sorted: Set::default(),
+            shapes: Vec::new(),
             labelled: None,
             depth: 0,
             sources: 0,
@@ -489,7 +493,8 @@ impl<'a> Binder<'a> {
             }
             let target = if alias.is_some() { Type::Text } else { field.value.ty };
             let value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
-            field.value = Typed { alias: field.value.alias, ..self.resolved(value)? };
+            let typmod = if target.holds_records() { Typmod::NONE } else { value.typmod };
+            field.value = Typed { alias: field.value.alias, typmod, ..self.resolved(value)? };
         }
         Ok(())
     }

@@ -64,8 +64,8 @@ fn key_sql(value: &Typed) -> String {
 
 /// For sorting or grouping by.
 pub fn comparable_key(value: &Typed) -> Result<String> {
-    if let values::Type::Composite(_) = value.ty {
-        return crate::syntax::refuse("comparing composite values");
+    if value.ty.holds_composites() {
+        return refuse("DISTINCT, a set operation or a partition on composite values");
     } else if !value.ty.is_ordered() {
         fail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {}", value.ty);
     }
@@ -186,6 +186,9 @@ impl Binder<'_> {
         if let Some(at) = output.filter(|&at| outputs[at].value.ty == Type::Unknown) {
             outputs[at].value = value.clone();
         }
+        if value.ty.holds_composites() && !value.volatility.is_volatile() {
+            return SortKey::ascending(self.opened(value)?);
+        }
         Ok(SortKey { output, ..SortKey::ascending(value)? })
     }
 
@@ -216,7 +219,7 @@ impl Binder<'_> {
     pub(super) fn sort_keys(&mut self, order: &[OrderByExpr]) -> Result<Vec<SortKey>> {
         let key = |key: &OrderByExpr| {
             let value = self.expression(&key.expr)?;
-            let bound = SortKey::ascending(self.resolved(value)?)?;
+            let bound = SortKey::ascending(self.resolved(value).and_then(|value| self.opened(value))?)?;
             self.with_ranks(bound)?.directed(key)
         };
         order.iter().map(key).collect()

@@ -1,5 +1,5 @@
-//! A row as a value. We have no such type, but a function that only makes JSON of its arguments cannot tell a row
-//! from the JSON object that it would make of it. Nor do a cast to text, a test for NULL and `count` need one.
+//! Rows that are written out, and relations' whole rows. Most go straight into JSON, text, `count` or a test for NULL,
+//! which is quicker without making [a value](super::rows) of them.
 
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, TableAliasColumnDef};
 use values::{Coercion, Result, Type, Typmod, fail};
@@ -32,15 +32,17 @@ const TAKE_ROWS: [&str; 11] = [
 ];
 
 /// A row that is written out, or a relation's whole row.
-struct Record {
-    fields: Vec<Field>,
+pub struct Record {
+    pub fields: Vec<Field>,
     /// If an outer join may have made the row up, a column that is NULL only then.
-    witness: Option<String>,
+    pub witness: Option<String>,
+    /// The one whose whole row it is.
+    pub relation: Option<crate::catalog::Id>,
 }
 
 impl Record {
     /// What is made of a row is NULL if there is no row.
-    fn unless_absent(&self, made: Typed) -> Typed {
+    pub fn unless_absent(&self, made: Typed) -> Typed {
         let Some(column) = &self.witness else { return made };
         let sql = format!("iif({column} IS NULL, NULL, {})", made.sql);
         Typed { volatility: made.volatility, nullable: true, ..made.moved_to(sql) }
@@ -92,7 +94,7 @@ impl Binder<'_> {
         Ok(Some(connect(&Vec::from_iter(tests), "AND").into()))
     }
 
-    fn record(&mut self, expr: &Expr) -> Result<Option<Record>> {
+    pub(super) fn record(&mut self, expr: &Expr) -> Result<Option<Record>> {
         let members = match syntax::unparenthesized(expr) {
             Expr::Tuple(members) => Vec::from_iter(members),
             Expr::Function(function)
@@ -112,20 +114,25 @@ impl Binder<'_> {
         syntax::refuse_any(&[(members.is_empty(), "an empty row")])?;
         let field = |(at, member)| Ok(Field::new(format!("f{}", at + 1), self.expression(member)?));
         let fields = members.into_iter().enumerate().map(field).collect::<Result<_>>()?;
-        Ok(Some(Record { fields, witness: None }))
+        Ok(Some(Record { fields, witness: None, relation: None }))
     }
 
-    fn whole_row(&mut self, name: &str) -> Result<Option<Record>> {
+    pub(super) fn whole_row(&mut self, name: &str) -> Result<Option<Record>> {
         let Ok((level, entry)) = self.relation(name) else {
-            return Ok(self
-                .row_variable(name)
-                .map(|(fields, presence)| Record { fields, witness: Some(presence) }));
+            return Ok(self.row_variable(name).map(|(fields, presence)| Record {
+                fields,
+                witness: Some(presence),
+                relation: None,
+            }));
         };
         let entry = entry.clone();
         // A table's row has its own names for its columns, and in a view it gains those that are added later.
         let is_renamed = |field: &Field| {
             let column = |part: Part| self.catalog.find_id(part.relation)?.columns().get(part.column?);
-            field.origin.and_then(column).is_some_and(|own| own.name != field.name || self.stored.is_some())
+            field
+                .origin
+                .and_then(column)
+                .is_some_and(|own| own.name != field.name || (self.stored.is_some() && !self.is_in_function))
         };
         if entry.fields.iter().any(|field| field.value.alias.is_some() || is_renamed(field)) {
             return refuse(format_args!("this use of the whole row \"{name}\""));
@@ -137,9 +144,14 @@ impl Binder<'_> {
             }
             witness => witness.flatten(),
         };
+        let relation = entry.fields.first().and_then(|first| first.origin).map(|origin| origin.relation);
+        let width = |id| self.catalog.fields(Type::rows_of(id)).len();
+        let is_all_of =
+            |id| entry.fields.iter().all(|field| field.origin.is_some_and(|it| it.relation == id));
+        let relation = relation.filter(|&id| is_all_of(id) && width(id) == entry.fields.len());
         let field = |field: Field| Ok(Field::new(field.name.clone(), self.refer(level, field)?));
         let fields = entry.fields.into_iter().map(field).collect::<Result<_>>()?;
-        Ok(Some(Record { fields, witness }))
+        Ok(Some(Record { fields, witness, relation }))
     }
 
     pub(super) fn defined_columns(
@@ -168,7 +180,7 @@ impl Binder<'_> {
         };
         let relation = syntax::own_type(data_type).filter(|(_, is_array)| !is_array);
         let columns = match relation.and_then(|(name, _)| self.catalog.find(&name, self.path)) {
-            Some(relation) => relation.columns(),
+            Some(relation) => relation.columns().into(),
             None => self.catalog.fields(self.data_type(data_type)?.ty),
         };
         if columns.is_empty() || !matches!(&**expr, Expr::Value(value) if value.value == ast::Value::Null) {
@@ -184,7 +196,7 @@ impl Binder<'_> {
         let member = match declared.ty {
             // PostgreSQL would check these even in a column that nothing reads, and we could not.
             _ if declared.domain.is_some() => return refuse("a domain in a row from JSON"),
-            Type::Composite(_) | Type::Array(Type::Json | Type::Jsonb) => {
+            Type::Composite(_) | Type::CompositeArray(_) | Type::Array(Type::Json | Type::Jsonb) => {
                 return refuse(format_args!("type {} in a row from JSON", declared.ty));
             }
             Type::Json | Type::Jsonb => {

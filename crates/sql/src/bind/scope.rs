@@ -420,12 +420,14 @@ impl Binder<'_> {
             [qualifier, name] | [_, qualifier, name] => (Some(syntax::name(qualifier)), syntax::name(name)),
             _ => fail!(SYNTAX_ERROR, "improper qualified name (too many dotted names)"),
         };
-        if let (Some(qualifier), [first, _], true) = (&qualifier, parts, self.is_in_function)
+        if let (Some(qualifier), true) = (&qualifier, self.is_in_function)
+            && (parts.len() == 2
+                || self.relation(&syntax::name(&parts[0])).is_ok_and(|(level, _)| level == 0))
             && self.relation(qualifier).is_err()
             && let Ok(Some(parameter)) = only(&self.scopes[0].names.visible, qualifier)
             && let values::Type::Composite(_) = parameter.value.ty
         {
-            return self.column(std::slice::from_ref(first)).and_then(|row| self.field_of(&row, &name));
+            return self.refer(0, parameter.clone()).and_then(|row| self.field_of(&row, &name));
         }
         if let Some(qualifier) = qualifier {
             let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
@@ -447,7 +449,10 @@ impl Binder<'_> {
         }
         match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {
             Ok((level, [field])) if field.whole => self.refer(level, field.clone()),
-            Ok(_) => syntax::refuse(format_args!("using the whole row \"{name}\" as a value")),
+            Ok((level, _)) if self.scopes[level].names.has(Kind::System) => {
+                syntax::refuse(format_args!("using the whole row \"{name}\" as a value"))
+            }
+            Ok(_) => self.row_as_value(&sqlparser::ast::Expr::Identifier(parts[0].clone())),
             Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
         }
     }

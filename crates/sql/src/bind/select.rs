@@ -75,6 +75,8 @@ enum Item<'e> {
     Starred(usize, Field),
     /// GROUP BY has named it, and so bound it.
     Key(Typed),
+    /// A field of `(row).*`. The row is worked out for each, as in PostgreSQL.
+    Part(&'e Expr, &'e [ast::AccessExpr], usize),
 }
 
 impl Binder<'_> {
@@ -194,6 +196,12 @@ impl Binder<'_> {
         let grouped = scope.aggregated || !group_by.is_empty() || having.is_some();
         // Two copies of a subquery differ in their SQL, so we cannot tell that they are the same expression.
         let has_subquery = |sql: &String| sql.contains("(SELECT ");
+        if distinct {
+            outputs
+                .iter()
+                .filter(|it| it.value.ty.holds_composites())
+                .try_for_each(|it| comparable_key(&it.value).map(drop))?;
+        }
         let mut unmatched = order.iter().filter(|key| distinct && key.output.is_none());
         refuse_any(&[
             (
@@ -262,6 +270,14 @@ impl Binder<'_> {
         let mut items = Vec::new();
         for item in list {
             let (level, fields) = match item {
+                SelectItem::UnnamedExpr(Expr::CompoundFieldAccess { root, access_chain })
+                    if let [chain @ .., ast::AccessExpr::Dot(Expr::Identifier(last))] = &access_chain[..]
+                        && syntax::grammar::is_star(last) =>
+                {
+                    let names = self.names_of_fields(root, chain)?.into_iter().enumerate();
+                    items.extend(names.map(|(at, name)| (name, Item::Part(root, chain, at))));
+                    continue;
+                }
                 SelectItem::UnnamedExpr(expr) => {
                     items.push((self.output_name(expr)?, Item::Written(expr)));
                     continue;
@@ -296,6 +312,13 @@ impl Binder<'_> {
         Ok(items)
     }
 
+    fn names_of_fields(&mut self, root: &Expr, chain: &[ast::AccessExpr]) -> Result<Vec<String>> {
+        // In a scope of its own, so that it leaves no mark on the query.
+        let scope = Scope::new(self.scope().names.clone(), Clause::Outputs);
+        let (row, _) = self.unlisted(|binder| binder.within(scope, |binder| binder.accessed(root, chain)))?;
+        Ok(self.shape(&row)?.into_iter().map(|(name, _)| name).collect())
+    }
+
     fn output_name(&mut self, expr: &Expr) -> Result<String> {
         written_name(expr).or_else(|starred| {
             let (mut query, _) = self.unlisted(|binder| binder.expression_subquery(starred))?;
@@ -309,13 +332,23 @@ impl Binder<'_> {
         match item {
             Item::Starred(_, field) => return field.source,
             Item::Written(Expr::Function(_) | Expr::Collate { .. } | Expr::UnaryOp { .. }) => return None,
-            Item::Written(_) | Item::Key(_) => {}
+            Item::Written(_) | Item::Key(_) | Item::Part(..) => {}
         }
         let entries = self.scopes.iter().rev().flat_map(|scope| &scope.names.relations);
         let mut fields = entries
             .inspect(|entry| account::charge(entry.fields.len() / 4))
             .flat_map(|entry| entry.fields.iter().chain(&entry.hidden));
-        fields.find(|field| field.value.is_same(value))?.source
+        match (fields.find(|field| field.value.is_same(value)), item) {
+            (Some(field), _) => field.source,
+            (None, Item::Written(Expr::Identifier(name)))
+                if self
+                    .relation(&syntax::name(name))
+                    .is_ok_and(|(_, entry)| entry.kind != super::scope::Kind::Computed) =>
+            {
+                value.ty.relation().map(|whole| (whole, 0))
+            }
+            _ => None,
+        }
     }
 
     fn item(&mut self, item: &Item) -> Result<Typed> {
@@ -323,6 +356,9 @@ impl Binder<'_> {
             Item::Written(expr) => self.expression(expr),
             Item::Starred(level, field) => self.refer(*level, field.clone()),
             Item::Key(value) => Ok(value.clone()),
+            Item::Part(root, chain, at) => self
+                .field_of_written(root, |_| chain.is_empty().then_some(*at))?
+                .map_or_else(|| self.accessed(root, chain).and_then(|row| self.field_at(&row, *at)), Ok),
         }
     }
 
@@ -371,7 +407,7 @@ impl Binder<'_> {
             written.push(if is_spelt_alike {
                 format!("{} COLLATE BINARY", value.sql)
             } else {
-                comparable_key(&value)?
+                comparable_key(&self.opened(value.clone())?)?
             });
             self.scope().keys.push(value.sql.clone());
             if let Some(at) = named {

@@ -203,7 +203,7 @@ impl Binder<'_> {
     /// A field of a row that `_pg_expandarray` gave.
     pub(super) fn expanded_field(&mut self, row: &Typed, field: &str) -> Result<Typed> {
         let (at, ty) = match (row.alias, field) {
-            _ if let Type::Composite(_) = row.ty => return self.field_of(row, field),
+            _ if let Type::Composite(_) | Type::Record = row.ty => return self.field_of(row, field),
             (Some(Alias::Expanded { at, element }), "x") => (at, element),
             (Some(Alias::Expanded { at, element: _ }), "n") => (at + 1, Type::Int4),
             _ => return refuse("selecting a field"),

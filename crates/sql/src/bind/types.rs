@@ -39,7 +39,11 @@ impl Typed {
 
 impl<'a> Binder<'a> {
     pub(super) fn data_type(&mut self, written: &DataType) -> Result<Declared> {
-        let declared = self.catalog.data_type(written, self.path_of_text())?;
+        // A definition would have to follow the table's changes. A function's text is read anew for each call.
+        let declared = match self.stored.is_none() || self.is_in_function {
+            true => self.catalog.type_of_value(written, self.path_of_text())?,
+            false => self.catalog.data_type(written, self.path_of_text())?,
+        };
         self.used.extend(
             self.catalog.definer_of(declared).map(|object| Part { relation: object.id, column: None }),
         );
@@ -91,69 +95,16 @@ impl<'a> Binder<'a> {
 
     /// Has text that was cast to an enum or a composite type checked against its definition.
     pub(super) fn checked_as_defined(&mut self, value: Typed) -> Result<Typed> {
-        let cell = Typed { ty: Type::Text, direct: value.direct.clone(), ..value.within(value.sql.clone()) };
+        let cell = Typed {
+            ty: Type::Text,
+            direct: value.direct.clone().filter(|_| !value.ty.is_array()),
+            ..value.within(value.sql.clone())
+        };
         let checked = self.builtin(
             "pg_enum_input",
             vec![Typed::constant(i64::from(value.ty.oid()).into(), Type::Int8), cell],
         )?;
         Ok(Typed { volatility: checked.volatility, direct: checked.direct, ..value.moved_to(checked.sql) })
-    }
-
-    /// A written row as a value of `ty`. `None` unless it is a row, and `ty` is a composite type.
-    pub(super) fn row_for(&mut self, expr: &Expr, ty: Type, context: Coercion) -> Result<Option<Typed>> {
-        let members = match (ty, syntax::unparenthesized(expr)) {
-            (Type::Composite(_), Expr::Tuple(members)) => Vec::from_iter(members),
-            (Type::Composite(_), Expr::Function(function))
-                if let call = super::clauses::Call::of(function)?
-                    && call.is_keyword("row") =>
-            {
-                call.arguments()?
-            }
-            _ => return Ok(None),
-        };
-        let (members, volatility) = self.tracking(|binder| binder.expressions(members))?;
-        self.composite(members, ty, context)
-            .map(|row| Some(Typed { volatility: row.volatility.max(volatility), ..row }))
-    }
-
-    pub(super) fn composite(&mut self, members: Vec<Typed>, ty: Type, context: Coercion) -> Result<Typed> {
-        let (fields, mut texts) = (self.catalog.fields_of_value(ty)?, Vec::new());
-        let fits = |(member, field): (&Typed, &crate::catalog::Column)| {
-            values::can_cast(member.ty, field.ty, context)
-        };
-        if members.len() != fields.len() || !members.iter().zip(fields).all(fits) {
-            values::fail!(CANNOT_COERCE, "cannot cast type record to {ty}");
-        }
-        for (member, field) in members.into_iter().zip(fields) {
-            let member = self.conform(member, field.declared(), context)?;
-            texts.push(self.coerce(member, Type::Text, Coercion::Explicit)?);
-        }
-        let text = self.function("array", texts).and_then(|texts| self.builtin("pg_row", vec![texts]))?;
-        self.checked_as_defined(Typed { ty, collation: None, ..text })
-    }
-
-    pub(super) fn field_of(&mut self, row: &Typed, name: &str) -> Result<Typed> {
-        let fields = self.catalog.fields_of_value(row.ty)?;
-        let Some(at) = fields.iter().position(|field| field.name == name) else {
-            values::fail!(UNDEFINED_COLUMN, "column \"{name}\" not found in data type {}", row.ty);
-        };
-        let place = Typed::constant((at as i64).into(), Type::Int4);
-        let text = self
-            .builtin("pg_row_field", vec![Typed { ty: Type::Text, ..row.within(row.sql.clone()) }, place])?;
-        let value = self.coerce(text, fields[at].ty, Coercion::Explicit)?;
-        Ok(Typed { typmod: fields[at].typmod, nullable: true, ..value })
-    }
-
-    /// A row is null if all its fields are, and not null only if none is.
-    #[inline(never)]
-    pub(super) fn row_null_test(&mut self, row: &Typed, test: &str) -> Result<String> {
-        if test == "IS" {
-            let empty = format!("'({})'", ",".repeat(self.catalog.fields(row.ty).len().saturating_sub(1)));
-            return Ok(format!("(coalesce({}, {empty}) = {empty})", row.collated()));
-        }
-        let is_full =
-            self.builtin("pg_row_is_full", vec![Typed { ty: Type::Text, ..row.within(row.sql.clone()) }])?;
-        Ok(format!("coalesce({}, 0)", is_full.sql))
     }
 
     /// `enum_first`, `enum_last` and `enum_range`, which look only at their argument's type.

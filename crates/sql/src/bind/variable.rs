@@ -10,9 +10,9 @@ use syntax::{
     refuse,
     walk::{Edit, Met, Walk},
 };
-use values::{Coercion, Result, SqlError, SqlState, Type, Value, fail};
+use values::{Coercion, Result, SqlError, SqlState, Type, Typmod, Value, fail};
 
-use super::{Binder, Field, Typed, clauses::Call};
+use super::{Binder, Field, Typed, clauses::Call, record::Record};
 use crate::{
     catalog::Catalog,
     objects::Declared,
@@ -174,6 +174,10 @@ impl<'a> Binder<'a> {
                 )?;
                 row.moved_to(format!("iif({presence} IS NULL, NULL, {})", row.sql))
             }
+            (Datum::Row(Some(shape), _), []) => {
+                let (fields, presence) = self.take_row(taking, variable, shape);
+                self.value_of_row(Record { fields, witness: Some(presence), relation: None })?
+            }
             (Datum::Row(..), _) => {
                 let what = format!("this use of the whole row \"{name}\"");
                 return Err(SqlError::unsupported(
@@ -215,6 +219,8 @@ impl<'a> Binder<'a> {
             arguments.push(wanted);
             self.parameters.push(ty);
         }
+        // A record's modifier means something only in the statement that made it.
+        let typmod = if ty.holds_records() { Typmod::NONE } else { typmod };
         Typed { typmod, domain, ..Typed::slot(Slot::Argument(at), ty) }
     }
 }

@@ -65,7 +65,7 @@ pub fn mentioning_in_test<'t>(others: impl IntoIterator<Item = &'t Typed>, condi
 }
 
 /// The operands of an AND, and of any AND among them.
-fn conjuncts(expr: &Expr) -> Vec<&Expr> {
+pub fn conjuncts(expr: &Expr) -> Vec<&Expr> {
     let (mut conjuncts, mut pending) = (Vec::new(), vec![expr]);
     while let Some(written) = pending.pop() {
         match syntax::unparenthesized(written) {

@@ -189,6 +189,8 @@ impl Binder<'_> {
                     && (retypes_literal
                         || declared.fields.iter().map(kind).ne(anchor.outputs.iter().map(kind)))
                 {
+                    let has_rows = declared.fields.iter().any(|field| field.value.ty.holds_records());
+                    syntax::refuse_any(&[(has_rows, "a recursive query whose rows change their fields")])?;
                     fail!(
                         DATATYPE_MISMATCH,
                         "recursive query \"{}\" has other types than its non-recursive term",

@@ -43,7 +43,7 @@ impl Definer<'_> {
     /// A function forgets its types' modifiers.
     fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
         let declared = match written {
-            RoutineType::Written(written) => self.catalog.data_type(written, &self.path)?,
+            RoutineType::Written(written) => self.catalog.type_of_value(written, &self.path)?,
             RoutineType::OfColumn(table, column) => {
                 let columns = self.catalog.relation(table, &self.path)?.columns();
                 let Some(found) = columns.iter().find(|it| it.name == *column && !it.dropped) else {

@@ -227,8 +227,11 @@ impl Definer<'_> {
 
 fn check_ordered(ty: Type) -> Result<()> {
     match ty {
+        _ if ty.holds_records() => fail!(INVALID_TABLE_DEFINITION, "column \"row\" has pseudo-type {ty}"),
         _ if ty.is_ordered() => Ok(()),
-        Type::Composite(_) | Type::Array(_) => refuse(format_args!("an index on type {ty}")),
+        Type::Composite(_) | Type::CompositeArray(_) | Type::Array(_) => {
+            refuse(format_args!("an index on type {ty}"))
+        }
         _ => fail!(
             UNDEFINED_OBJECT,
             "data type {ty} has no default operator class for access method \"btree\""

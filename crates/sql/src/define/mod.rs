@@ -301,7 +301,7 @@ impl<'a> Definer<'a> {
         })?;
         refuse_subquery(expr, purpose.clause())?;
         if purpose != Purpose::Check && value.volatility != Volatility::Immutable {
-            if value.sql.contains("pg_row") {
+            if ["pg_row", "pg_open_row", "pg_close_row"].iter().any(|name| value.sql.contains(name)) {
                 return refuse(format_args!("a composite value in {}", purpose.clause()));
             }
             fail!(INVALID_OBJECT_DEFINITION, "functions in {} must be marked IMMUTABLE", purpose.clause());

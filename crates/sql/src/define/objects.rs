@@ -244,7 +244,8 @@ impl Definer<'_> {
     }
 
     fn is_any(&self, declared: Declared, objects: &[Id]) -> bool {
-        self.catalog.definer_of(declared).is_some_and(|object| objects.contains(&object.id))
+        let definer = self.catalog.definer_of(declared).map(|object| object.id);
+        definer.or(declared.ty.relation()).is_some_and(|id| objects.contains(&id))
     }
 
     fn depends_on_any(&self, object: &Defined, objects: &[Id]) -> bool {
@@ -303,9 +304,13 @@ impl Definer<'_> {
     /// Drops the functions that return the rows of relations that have gone.
     pub(super) fn drop_stray_functions(&mut self, cascade: bool) -> Result<()> {
         let is_stray = |object: &&Defined| {
-            object
-                .as_function()
-                .is_some_and(|it| it.returns.relation().is_some_and(|id| self.catalog.find_id(id).is_none()))
+            let Some(function) = object.as_function() else { return false };
+            let result = match function.returns {
+                Returns::One(result) | Returns::SetOf(result) => result.ty.relation(),
+                _ => function.returns.relation(),
+            };
+            let others = function.all_parameters().filter_map(|(_, it)| it.declared.ty.relation());
+            others.chain(result).any(|id| self.catalog.find_id(id).is_none())
         };
         let stray = Vec::from_iter(self.catalog.objects().filter(is_stray));
         stray.iter().try_for_each(|object| may_go(cascade, format_args!("function {}", object.name)))?;

@@ -287,8 +287,8 @@ impl Definer<'_> {
 }
 
 pub fn check_column_type(column: &Column) -> Result<()> {
-    if matches!(column.ty, Type::Unknown | Type::Void) {
+    if matches!(column.ty, Type::Unknown | Type::Void) || column.ty.holds_records() {
         fail!(INVALID_TABLE_DEFINITION, "column \"{}\" has pseudo-type {}", column.name, column.ty);
     }
-    Ok(())
+    crate::syntax::refuse_any(&[(column.ty.relation().is_some(), "a column that holds a table's rows")])
 }

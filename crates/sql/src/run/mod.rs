@@ -256,6 +256,11 @@ impl<'a> Output<'a> {
                 return context.shelve_values(types, row).map(|handle| handles.push(handle));
             }
         };
+        let open = |(ty, value): (&Type, &Value)| context.catalog.open(*ty, value);
+        let row = match types.iter().any(|ty| ty.holds_composites()) {
+            true => &types.iter().zip(row).map(open).collect::<Result<Row>>()?,
+            false => row,
+        };
         // Doubling would charge the statement for up to twice what its result takes.
         let bytes: usize = row.iter().map(Value::size).sum();
         if buffer.capacity() - buffer.len() < bytes {

@@ -143,7 +143,15 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
             collation.compare(left, right).unwrap_or_else(|cause| {
                 let error =
                     SqlError::new(SqlState::CORRUPT, "a value that was to be compared cannot be read");
-                context.lock().shelf.disorder.get_or_insert(error.with_detail(cause.message));
+                // Two rows may have no order.
+                let is_own =
+                    [SqlState::DATATYPE_MISMATCH, SqlState::UNDEFINED_FUNCTION, SqlState::NOT_SUPPORTED]
+                        .contains(&cause.state);
+                context.lock().shelf.disorder.get_or_insert(if is_own {
+                    cause
+                } else {
+                    error.with_detail(cause.message)
+                });
                 std::cmp::Ordering::Equal
             })
         })?;

@@ -53,7 +53,7 @@ pub fn refit(connection: &Connection, from: &Arc<Shape>, row: Row, to: &Arc<Shap
 
 /// Gives a datum the type of `model`.
 pub fn conform(connection: &Connection, datum: Datum, model: &Datum) -> Result<Datum> {
-    Ok(match (model, datum) {
+    Ok(match (model, datum.spread()?) {
         (Datum::Cursor, _) => return syntax::refuse("giving a cursor a name"),
         (Datum::Scalar(to, _), datum) => {
             let (from, value) = to_scalar(connection, datum)?;
@@ -69,7 +69,7 @@ pub fn conform(connection: &Connection, datum: Datum, model: &Datum) -> Result<D
         {
             let shape = shape
                 .clone()
-                .unwrap_or_else(|| Shape::of(connection.context().catalog.fields(from.ty), Some(from.ty)));
+                .unwrap_or_else(|| Shape::of(&connection.context().catalog.fields(from.ty), Some(from.ty)));
             let texts = composite::split(&text)?;
             if texts.len() != shape.fields.len() {
                 fail!(INVALID_TEXT, "malformed record literal: \"{text:.200}\"");

@@ -192,7 +192,7 @@ fn null_of(typing: &Typing, earlier: &[Datum], catalog: &Catalog, path: &[Id]) -
             let name = syntax::own_type(&written).filter(|(_, is_array)| !is_array);
             match name.map(|(name, _)| row_named(&name)).transpose()?.flatten() {
                 Some(row) => row,
-                None => Datum::null(catalog, catalog.data_type(&written, path)?),
+                None => Datum::null(catalog, catalog.type_of_value(&written, path)?),
             }
         }
         Typing::RowOf(parts) => {

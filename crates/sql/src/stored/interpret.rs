@@ -291,7 +291,7 @@ impl<'a> Frame<'a> {
     pub(super) fn give(&mut self, value: Option<Sql>) -> Result<()> {
         let (connection, result) = (self.connection, &self.compiled.result);
         let datum = match (value, &self.compiled.outputs[..], result) {
-            (Some(value), _, _) => self.evaluate(value)?,
+            (Some(value), _, _) => self.evaluate(value)?.spread()?,
             (None, [], _) if self.compiled.is_sql => result.clone(),
             (None, [], _) => Datum::of(Type::Void, ""),
             (None, outputs, Datum::Row(Some(shape), _)) if shape.ty.is_none() => {
@@ -355,6 +355,11 @@ pub fn check_final_statement(given: Option<&Shape>, result: &Datum) -> Result<bo
     match (given.map(|shape| &shape.fields[..]), result) {
         (Some([only]), Datum::Scalar(to, _)) if fits(only, to.ty) => Ok(true),
         (Some([only]), Datum::Row(Some(to), _)) if to.ty == Some(only.1.ty) => Ok(true),
+        (Some([only]), Datum::Row(to, _))
+            if only.1.ty == Type::Record || (to.is_none() && only.1.ty.opened() == Type::Record) =>
+        {
+            syntax::refuse("returning this row as one column")
+        }
         (Some(_), Datum::Row(None, _)) => Ok(false),
         (Some(all), Datum::Row(Some(to), _))
             if all.len() == to.fields.len()

@@ -154,7 +154,12 @@ const BUILTINS: &[Builtin] = &[
         let ty = Type::try_from(id(arguments))?;
         let mut value = ty.parse_text(arguments[1].text(), &context.env)?;
 context.catalog.finish_reading(ty, &mut value)?;
-Ok(if let Type::Composite(_) = ty { value } else { arguments[1].clone() }) }),
+    Ok(ty.to_text(&value, &Default::default()).into())
+    }),
+    // These take the type's oid and the value's cell.
+    define("pg_open_row", &[Int8, Text], Type::Record, open),
+    define("pg_open_rows", &[Int8, Text], Type::Array(&Type::Record), open),
+    define("pg_close_row", &[Type::Record], Text, |_, row| Ok(row[0].record().spell(&Default::default())?.into())),
 define("pg_row", &[Type::Array(&Text)], Text, |_, fields| crate::composite::spell(fields[0].array())),
 define("pg_row_field", &[Text, Int4], Text, |_, it| {
 Ok(crate::composite::split(it[0].text())?.into_iter().nth(it[1].int() as usize).flatten().into())
@@ -439,6 +444,11 @@ fn format_type(context: &Context, oid: Id, modifier: Option<i32>) -> Result<Stri
         (_, Some(modifier)) => format!("{element}({modifier})"),
     };
     Ok(element + brackets)
+}
+
+fn open(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let ty = Type::try_from(id(arguments))?;
+    context.catalog.open(ty, &ty.parse_text(arguments[1].text(), &context.env)?)
 }
 
 fn is_pretty(arguments: &[Value], at: usize) -> bool {

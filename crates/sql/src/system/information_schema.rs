@@ -390,10 +390,12 @@ pub fn type_columns(context: &Context, declared: Declared) -> Row {
     let Declared { ty, typmod, domain } = &declared;
     let (modifier, own) =
         (Some(*typmod).filter(|typmod| *typmod != Typmod::NONE), context.catalog.definer_of(declared));
+    let relation = ty.relation().and_then(|id| context.catalog.find_id(id));
+    let own = own.map(|it| (it.schema, it.name.as_str())).or(relation.map(|it| (it.schema(), it.name())));
     let prefix = if ty.is_array() && domain.is_none() { "_" } else { "" };
     let mut row = row![data_type: objects::data_type(context, declared), udt_catalog: context.connected_to(),
-        udt_schema: own.map_or("pg_catalog".into(), |own| context.schema(own.schema)),
-        udt_name: format!("{prefix}{}", own.map_or(ty.name(), |own| &own.name))];
+        udt_schema: own.map_or("pg_catalog".into(), |own| context.schema(own.0)),
+        udt_name: format!("{prefix}{}", own.map_or(ty.name(), |own| own.1))];
     row.extend(match ty { _ if own.is_some() => Row::new(), Type::Text | Type::Varchar | Type::Bpchar => {
             let length = modifier.map(Typmod::length);
             row![character_maximum_length: length, character_octet_length: length.map_or(1 << 30, |letters| 4 * letters)]

@@ -46,9 +46,12 @@ impl Context {
 
     /// `None` for one of PostgreSQL's own.
     pub fn own_type_name(&self, declared: Declared) -> Option<String> {
-        let object = self.catalog.definer_of(declared)?;
+        let name = match declared.ty.relation() {
+            Some(relation) => self.visible_name(self.catalog.find_id(relation)?),
+            None => self.catalog.definer_of(declared).map(|object| self.object_name(object, &object.name))?,
+        };
         let is_array = declared.domain.is_none() && declared.ty.is_array();
-        Some(self.object_name(object, &object.name) + if is_array { "[]" } else { "" })
+        Some(name + if is_array { "[]" } else { "" })
     }
 
     fn type_name(&self, declared: Declared) -> String {
@@ -236,7 +239,9 @@ fn of_routine(context: &Context, object: &Defined) -> Row {
 pub fn data_type(context: &Context, declared: Declared) -> String {
     match declared.ty {
         ty if ty.is_array() => "ARRAY".into(),
-        _ if context.catalog.definer_of(declared).is_some() => "USER-DEFINED".into(),
+        ty if ty.holds_composites() || context.catalog.definer_of(declared).is_some() => {
+            "USER-DEFINED".into()
+        }
         ty => ty.to_string(),
     }
 }
@@ -366,7 +371,10 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
             .filter_map(|id| catalog.object(id))
             .map(address)
     };
-    let of_type = |declared: Declared| catalog.definer_of(declared).map(|_| ("pg_type", declared.oid(), 0));
+    let of_type = |declared: Declared| {
+        (declared.ty.holds_composites() || catalog.definer_of(declared).is_some())
+            .then(|| ("pg_type", declared.oid(), 0))
+    };
     for object in catalog.objects() {
         let own = address(object);
         add(own, ("pg_namespace", object.schema, 0), "n");

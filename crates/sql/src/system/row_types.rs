@@ -1,4 +1,4 @@
-//! The types of tables' and views' rows. No value can have one, but tools tell a table from an index by it.
+//! The types of tables' and views' rows. Tools tell a table from an index by it.
 
 use super::{Row, depend::Address, row};
 use crate::{

@@ -1,5 +1,6 @@
 //! What the engine promises besides answers.
 
+mod bulk;
 mod caches;
 mod crashes;
 mod in_place;

@@ -148,7 +148,7 @@ impl Fold for Document {
         self.text += match (self.text.is_empty(), &row[..]) {
             (true, [_]) => "[",
             (true, _) => "{ ",
-            (false, [Value::Array(_)]) => ", \n ",
+            (false, [Value::Array(_) | Value::Record(_)]) => ", \n ",
             (false, [Value::Text(_)]) if self.is_of_rows => ", \n ",
             (false, _) => ", ",
         };

@@ -81,7 +81,8 @@ impl Type {
             },
             Self::Array(element) => read_array(*element, &mut reader, env)?,
             Self::EnumArray(element) => read_array(Self::Enum(element), &mut reader, env)?,
-            Self::Composite(_) => {
+            Self::Record => return Err(crate::record::no_input()),
+            Self::Composite(_) | Self::CompositeArray(_) => {
                 return Err(crate::SqlError::unsupported(
                     "the binary form of a composite value",
                     "Send it as text, or as ROW($1, $2).",
@@ -135,6 +136,7 @@ impl Type {
             }
             (_, Value::Text(text)) => out.put_slice(text.as_bytes()),
             (_, Value::Bytes(bytes)) => out.put_slice(bytes),
+            (_, Value::Record(record)) => out.put_slice(&record.to_binary()),
             (_, Value::Range(range)) => write_range(self, range, out),
             (_, Value::Array(items)) => {
                 write_array(self.element().expect("an array has an array type"), items, out)

@@ -51,6 +51,8 @@ impl Type {
                 json::Json::parse(text).map_err(|error| json::first_mistake(text, error))?.into_value()?
             }
             Self::Array(element) => array::parse(*element, text, env)?,
+            Self::Record => return Err(crate::record::no_input()),
+            Self::CompositeArray(element) => array::parse(Self::Composite(element), text, env)?,
             Self::EnumArray(element) => array::parse(Self::Enum(element), text, env)?,
         })
     }
@@ -92,6 +94,10 @@ impl Type {
             }
             Value::Bytes(bytes) => to_hex("\\x", bytes),
             Value::Range(range) => range.spell(self, env),
+            // It fails only if it is too large. Asking for all the memory then makes the account end the run.
+            Value::Record(record) => {
+                record.spell(env).inspect_err(|_| _ = account::reserve(usize::MAX)).unwrap_or_default()
+            }
             Value::Array(items) => {
                 array::spell(self.element().expect("an array has an array type"), items, env)
             }

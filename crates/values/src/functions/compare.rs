@@ -22,6 +22,14 @@ pub fn add(table: &mut Scalars) {
     let singles = "bool oid money numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb inet citext anyenum anyarray anyrange";
     let mixed =
         groups.iter().flat_map(|group| group.iter().flat_map(|&a| group.iter().map(move |&b| (a, b))));
+    for (name, body) in operators {
+        table.add(&format!("{name}(record, record) -> bool"), body);
+    }
+    table
+        .add("records_differ(record, record) -> bool", |call| {
+            Ok(Type::Record.try_compare(&call[0], &call[1], false)?.is_ne().into())
+        })
+        .takes_nulls();
     for (left, right) in mixed.chain(singles.split(' ').map(|ty| (ty, ty))) {
         for (name, body) in operators {
             table.add(&format!("{name}({left}, {right}) -> bool"), body).native(Native::Comparison);
@@ -50,15 +58,36 @@ pub fn add(table: &mut Scalars) {
         Ok(state) => Err(SqlError::new(crate::SqlState(state), call[1].text())),
         Err(_) => Ok(Value::Null),
     });
+    // A row, from the names of its fields and then their values.
+    table
+        .add("record_of(text[], [any...]) -> record", |call| {
+            let Value::Array(names) = &call[0] else { return Ok(Value::Null) };
+            let field = |(name, at): (&Value, usize)| {
+                (Type::Text.to_text(name, call.env), call.types[at], call[at].clone())
+            };
+            crate::Record::of(names.iter().zip(1..call.len()).map(field).collect())
+        })
+        .takes_nulls();
+    // The field at a position, which must have the type of the last argument.
+    table
+        .add("field_of(record, int4, anyelement) -> anyelement", |call| match (&call[0], &call[1]) {
+            (Value::Record(record), &Value::Int(at)) => match record.fields().get(at as usize) {
+                Some((_, ty, value)) if ty.opened() == call.result => value.copy(),
+                _ => fail!(DATATYPE_MISMATCH, "a row does not have the fields that its query gives it"),
+            },
+            _ => Ok(Value::Null),
+        })
+        .takes_nulls();
     table.add("num_nulls(any...) -> int4", |call| Ok(count(call, true))).takes_nulls();
     table.add("num_nonnulls(any...) -> int4", |call| Ok(count(call, false))).takes_nulls();
 }
 
 fn test(call: &Call, holds: fn(Ordering) -> bool) -> Result<Value> {
-    if holds(Ordering::Less) != holds(Ordering::Greater) {
+    let needs_order = holds(Ordering::Less) != holds(Ordering::Greater);
+    if needs_order {
         check_order_is_known(call.types[0])?;
     }
-    Ok(holds(ordered(call.types[0])?.compare(&call[0], &call[1])).into())
+    Ok(holds(ordered(call.types[0])?.try_compare(&call[0], &call[1], needs_order)?).into())
 }
 
 /// An enum's order is in its database's catalog, so the caller sorts enums by their ranks.

@@ -55,6 +55,8 @@ pub fn add(table: &mut Scalars) {
         .add("array_to_json(anyarray) -> json", |call| json::document(call.result, encode(call, 0)))
         .stable();
     table.refuse("array_to_json(anyarray, bool) -> json");
+    table.add("row_to_json(record) -> json", |call| json::document(call.result, encode(call, 0))).stable();
+    table.refuse("row_to_json(any, bool) -> json");
     table.add("json_array_literal(text) -> text", array_literal);
     // A row as an object, from each column's name and value.
     table

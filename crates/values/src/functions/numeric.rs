@@ -31,7 +31,7 @@ pub fn add(table: &mut Scalars) {
     table.add("floor(numeric) -> numeric", |call| unary(call, |x| x.map(Decimal::floor)));
     table.add("ceil ceiling(numeric) -> numeric", |call| unary(call, |x| x.map(|x| -&(-x).floor())));
     table.add("width_bucket(numeric, numeric, numeric, int4) -> int4", width_bucket);
-    table.refuse("width_bucket(float8, float8, float8, int4) -> int4");
+    table.add("width_bucket(float8, float8, float8, int4) -> int4", width_bucket);
     table.add("width_bucket(anycompatible, anycompatiblearray) -> int4", among_thresholds);
     table.add("factorial(int8) -> numeric", |call| match call[0].int() {
         count @ 0..=32_177 => (1..=count)
@@ -47,21 +47,28 @@ pub fn add(table: &mut Scalars) {
 }
 
 fn width_bucket(call: &Call) -> Result<Value> {
-    let ([value, from, to], count) = ([0, 1, 2].map(|at| call[at].numeric()), call[3].int());
-    let direction = from.compare(to);
-    if count <= 0 || direction.is_eq() || [value, from, to].iter().any(|it| it.likeness().is_nan()) {
+    let ([value, from, to], count, ty) = ([&call[0], &call[1], &call[2]], call[3].int(), call.types[0]);
+    let likeness = |it: &Value| if let Value::Numeric(number) = it { number.likeness() } else { it.float() };
+    let direction = ty.compare(from, to);
+    if count <= 0 || direction.is_eq() || [value, from, to].iter().any(|it| likeness(it).is_nan()) {
         crate::fail!(
             INVALID_BUCKETS,
             "width_bucket needs a count above zero, bounds that differ, and no NaN"
         );
-    } else if from.finite().and(to.finite()).is_none() {
+    } else if likeness(from).is_infinite() || likeness(to).is_infinite() {
         crate::fail!(INVALID_BUCKETS, "lower and upper bounds must be finite");
     }
-    let bucket = if value.compare(from) == direction {
+    let bucket = if ty.compare(value, from) == direction {
         0
-    } else if value.compare(to) != direction {
+    } else if ty.compare(value, to) != direction {
         count + 1
+    } else if let [Value::Float(value), Value::Float(from), Value::Float(to)] = [value, from, to] {
+        match count as f64 * (value - from) / (to - from) + 1.0 {
+            bucket @ 1.0..2_147_483_648.0 => bucket as i64,
+            _ => return Err(crate::error::wraps_around("width_bucket")),
+        }
     } else {
+        let [value, from, to] = [value, from, to].map(Value::numeric);
         let share = value.subtract(from)?.multiply(&count.into())?.divide(&to.subtract(from)?)?;
         let whole = Value::from(share.map(Decimal::floor)?);
         crate::cast::convert(&whole, crate::Type::Numeric, crate::Type::Int8, call.env)?.int() + 1

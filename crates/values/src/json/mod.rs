@@ -136,6 +136,7 @@ pub fn encode(ty: Type, value: &Value, env: &Env) -> String {
     match (ty, value) {
         (_, Value::Null) => "null".into(),
         (_, Value::Bool(value)) => value.to_string(),
+        (_, Value::Record(record)) => record.to_json(env),
         (Type::Json | Type::Jsonb, _) => value.text().into(),
         _ if let Some(element) = ty.element() => {
             format!(
@@ -163,7 +164,7 @@ pub fn encode_key(ty: Type, key: &Value, env: &Env) -> Result<String> {
     if key.is_null() {
         fail!(INVALID_PARAMETER, "key must not be null");
     }
-    if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb) {
+    if ty.is_array() || matches!(ty, Type::Json | Type::Jsonb | Type::Record) {
         fail!(INVALID_PARAMETER, "key value must be scalar, not array, composite, or json");
     }
     let text = encode(ty, key, env);

@@ -70,7 +70,8 @@ impl Signature {
             _ if ANY_ARRAY.contains(&oid) => Some(vec![element.array()?]),
             ANY_RANGE => Some(vec![element.range()?]),
             TEXT_ARRAY if self.name.contains("extract_path") => Some(vec![Type::Text; 2]),
-            _ => Some(vec![Type::from_oid(oid)?]),
+            // A record has no literal to make a sample from.
+            _ => Some(vec![Type::from_oid(oid).filter(|ty| !ty.holds_records())?]),
         };
         self.oids.iter().map(concrete).collect::<Option<Vec<Vec<_>>>>().map(|parts| parts.concat())
     }

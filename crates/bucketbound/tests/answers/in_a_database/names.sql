@@ -1,5 +1,5 @@
 CREATE TABLE t (id serial PRIMARY KEY)
-!SELECT '(1)'::t
+SELECT '(1)'::t
 SELECT 1::nosuch
 SELECT current_schema()
 SELECT current_schema, current_schemas(true), current_database(), current_catalog, count(*) FROM t
