@@ -119,12 +119,12 @@ impl Changer<'_> {
                 }
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();
-                let mark = rehearses.then(|| connection.mark()).transpose()?;
                 if rehearses {
                     self.upserted.entry(write.table.id).or_default();
+                    connection.execute("SAVEPOINT rehearsal", ())?;
                 }
                 count = self.write(Progress { write, output, later, count, affected: BTreeSet::new() })?;
-                if let Some(mark) = mark {
+                if rehearses {
                     if connection
                         .context()
                         .running
@@ -133,9 +133,7 @@ impl Changer<'_> {
                     {
                         return refuse("ON CONFLICT beside WITH, where a function or a trigger writes,");
                     }
-
-                    connection.roll_back_to(&mark)?;
-
+                    connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
                     self.unsettled.clear();
                     self.noted.clear();
                 }

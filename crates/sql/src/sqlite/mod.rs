@@ -127,8 +127,6 @@ impl Connection {
 }
 
 pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>) -> rusqlite::Result<()> {
-    // Nothing is undone in place. An error discards the image, and a savepoint keeps an earlier one.
-    sqlite.execute_batch("PRAGMA journal_mode = OFF")?;
     sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     for option in [
         DbConfig::SQLITE_DBCONFIG_DQS_DML,
