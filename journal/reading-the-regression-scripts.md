@@ -47,6 +47,6 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 32 | Both fail, with another SQLSTATE. Most are psql's `:variables`, which the test sends as they are, in a transaction that has failed: we say 25P02 before we parse. The others have two mistakes, or name a function in `pg_temp` | advisory_lock 21; copy 98; copy2 88; matview 131; mvcc 41; stats 140 141 143 145 146 157 178 180 233 235 246 248 260 264; temp 170 179; tuplesort 291 296; txid 79 80 101; vacuum 224; window 1784 1785; xid 133 134 155 |
 | 4 | Reached once stored code ran, each of a kind above: two oids, a function in a schema of a role that does not exist, and the name of a TOAST table | stats 133 135; event_trigger 188; stats_ext 247 |
 | 2 | A `DELETE` whose trigger updates each row's parent. We visit rows by key, so parents go first and it succeeds. In PostgreSQL earlier updates have moved the parents behind their children, and it fails with 27000 | triggers 1271 1273 |
-| 6 | Reached once rows were values. 15.18 reads an older row as if it had the column's new type, which the script marks as wrong. We give the row as it was made | rowtypes_alter 30 74 96 97 148 1138 |
+| 8 | Reached once rows were values. 15.18 reads an older row as if it had the column's new type, which the script marks as wrong. We give the row as it was made | rowtypes_alter 30 74 96 97 148 311 330 1138 |
 | 1 | `GET DIAGNOSTICS` into a row fails when it runs, and not when the function is made | plpgsql 4707 |
 | 1 | The whole row of a function that returns a table's rows is described as `record`. Its value is right | returning 153 |
