@@ -50,3 +50,4 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 8 | Reached once rows were values. 15.18 reads an older row as if it had the column's new type, which the script marks as wrong. We give the row as it was made | rowtypes_alter 30 74 96 97 148 311 330 1138 |
 | 1 | `GET DIAGNOSTICS` into a row fails when it runs, and not when the function is made | plpgsql 4707 |
 | 1 | The whole row of a function that returns a table's rows is described as `record`. Its value is right | returning 153 |
+| 2 | A `FULL JOIN` on an expression compares every pair of rows, and 20,000 by 20,000 outlasts the test's minute, which ends the script. The second line is the same query. It is an old weakness: 4,000 rows took 6 s at format 11, and take 3 to 4 s now | join_hash 453 461 |
