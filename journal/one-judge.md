@@ -30,4 +30,27 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | Only observers who reach most nodes may depose a sequencer | With two of four vanished, its payments stayed in doubt for 14 s, and 1 of 150 seeds missed a limit | Two who hear each other may, after 1.5 s |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 
+**Real processes.** `bench --nodes 8 --merchants 2000 --rate 3000 --connections 600 --warm-up 4s --duration 42s --fault pause@8s+20s`, with nodes of two threads.
+Dev builds of 18e2d771 and 83518944 ran alternately, three times each, on 32 cores with a load average near 80. Every answer was right, and only the paused node was replaced.
+
+| | 83518944 | With the judge |
+|---|---|---|
+| Longest wait of a transaction on the paused node's databases | 18.0, 16.3, 15.5 s | 5.1, 5.2, 5.1 s |
+| Longest wait of any other | 5.0, 3.0, 1.9 s | 1.05, 1.06, 0.83 s |
+| Refusals, and their median time | 18,009 to 39,425, in 108 to 166 ms | 1,736 to 1,986, in 32 ms |
+
+[The backlog commits](one-judge-pause.svg) with a p99 of 2.6 to 3.0 s. A second spike comes at 5 s, which is the client's timeout. We take it for requests that were sent to the paused node itself, but have not traced them.
+With five idle nodes, a login, `SELECT now()` and an advisory lock waited 2.6 to 2.8 s for a paused node, in one run.
+
+**Healthy nodes replaced.** `sim` and `chaos` now count nodes that lose their lease though no fault named them. That was 2 in 500 seeds of `storm`, 2 in 320 of `storm_of_sick_nodes`, and 4 in 320 of `storm_of_lasting_faults`.
+Of the two whose cause we saw, one came in a squall of the whole bucket, and one during a stall that was aimed at another node. We have no such count for the old rules.
+
 **What is not in the judge.** A port that refuses (`rpc/witness.rs`) needs no patience, and must work for any number of nodes at once. A log on a slow server is still fled by `shard/placement.rs`. The lease stays as the last resort.
+
+**Not done.**
+
+- Nothing has run on 200 nodes, at 60,000 tx/s, or in a restart of real processes at size. The brake for a restart is tested only by the table.
+- A refusal takes 32 ms, mostly because the gateway retries for 20 ms even when the owner is known to be silent.
+- A node that is cut from its peers comes back cordoned, and by the code `SELECT now()` then waits 15 s for it (`HOLDS_NOTHING_AFTER`).
+- A node whose clock has stopped makes no complaint, so it comes back with no probation. If its creates also fail, it is replaced twice, which took over 20 s in 1 of 320 seeds of `storm_of_sick_nodes`. Probation could begin from any request that was overdue at the fence.
+- Every node with a payment in doubt seals the term itself. Among 200, the observers could do that, and the rest read the final copy.

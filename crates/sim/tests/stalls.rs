@@ -315,17 +315,24 @@ async fn spare_bystanders_after_an_overload(
     futures::try_join!(try_join_all(cluster.databases().map(payer)), faults).map(drop)
 }
 
-/// The nodes that were slow still set their deadlines by what their requests took then.
+fn pause_after_an_overload(cluster: &Cluster, limit: Duration) -> LocalBoxFuture<'_, Result<(), Halt>> {
+    let pause = |node| {
+        cluster.pause(node);
+        Ok(())
+    };
+    Box::pin(spare_bystanders_after_an_overload(cluster, 2 * SECOND, limit, pause))
+}
+
+/// The nodes that were slow still set their deadlines partly by what their requests took then. Few seeds show it.
 #[test]
 #[should_panic(expected = "a bystander's payment took over 1s")]
 fn known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails() {
-    holds(seven_nodes, 10, |cluster| {
-        let pause = |node| {
-            cluster.pause(node);
-            Ok(())
-        };
-        Box::pin(spare_bystanders_after_an_overload(cluster, 2 * SECOND, SECOND, pause))
-    });
+    holds(seven_nodes, 200, |cluster| pause_after_an_overload(cluster, SECOND));
+}
+
+#[test]
+fn a_stall_after_an_overload_is_over_in_two_seconds() {
+    holds(seven_nodes, 30, |cluster| pause_after_an_overload(cluster, 2 * SECOND));
 }
 
 /// A prompt node waits longer for the votes of others, but not for its own log.
