@@ -12,7 +12,7 @@ below knows any particular statement.
    for its new values, so constraints are still ours. Only the columns that something needs are decoded. `tests/engine/in_place.rs` runs each statement
    both ways and compares answers and stored rows. With `Writer::is_watched`, every changed row goes through `Changer::apply` as before.
 4. **Values** (43e4eda9). Numerics, times and uuids are read and spelt without the general machinery, and a member is taken from stored `jsonb` without parsing the rest.
-5. **No journal in SQLite** (tried, and taken out). See below.
+5. **No journal in SQLite** (08516453, taken out in a682f6b4). See below.
 
 ## Each step's gain
 
