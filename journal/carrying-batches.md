@@ -35,6 +35,9 @@ It need not, if the sealer counts in the same way: a log ends 16 positions after
 
 The second row changes nothing in the first three columns, so they show how much runs differ. Two more seeds of the last cell gave 110, 135 and 105, 134.
 
+On real processes, one run of a development build beside some 70 runnable threads gave 131, 174 and 222 ms for reads, writes and payments, with every answer right:
+`bench --nodes 3 --merchants 500 --rate 2000 --duration 20s --latency long-tail --writes-per-key 1 --versioning`.
+
 ## What it costs
 
 | | Before | After |
@@ -44,6 +47,7 @@ The second row changes nothing in the first three columns, so they show how much
 | Two nodes at 7,500 tx/s each | 7.0 | 14.0 |
 | Twenty nodes at 300 tx/s each | 2.4 | 2.9 |
 
+We have not measured the processor time. A carried byte is copied, hashed and sent again, but its entry is not encoded again.
 S3 does not charge for those bytes, and the objects are deleted within seconds. A position with what it carries is at most 60 KiB, so a node near its ceiling, whose batches are that large, carries nothing.
 A damaged batch keeps only its own databases out, as before, unless it lies after the first seal: it may have carried that batch, so the log then waits for it.
 

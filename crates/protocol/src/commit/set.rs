@@ -16,7 +16,8 @@ pub(crate) struct TxnSet(BTreeMap<IncarnationId, BTreeMap<u64, u64>>);
 impl TxnSet {
     pub fn contains(&self, txn: TxnId) -> bool {
         let range = self.0.get(&txn.coordinator).and_then(|ranges| ranges.range(..=txn.serial).next_back());
-        range.is_some_and(|(_, &end)| txn.serial < end)
+        // Only a damaged message has the last serial. If no set could hold that, it would never expire.
+        range.is_some_and(|(_, &end)| txn.serial < end || end == u64::MAX)
     }
 
     pub fn insert(&mut self, txn: TxnId) {
@@ -64,5 +65,9 @@ mod tests {
             assert!((0..210).all(|number| set.contains(txn(number)) == plain.contains(&number)));
         }
         assert_eq!(set.gaps(), 0);
+        let last = TxnId { serial: u64::MAX, ..txn(0) };
+        assert!(!set.contains(last));
+        set.insert(last);
+        assert!(set.contains(last));
     }
 }
