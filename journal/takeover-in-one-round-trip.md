@@ -1,6 +1,8 @@
 # A takeover in one round trip
 
-Kind: decision. Area: ownership. Status: current.
+Kind: decision. Area: ownership. Status: replaced.
+
+[Groups](groups.md) replaced this, and `models/groups.py` its model.
 
 ## The problem
 

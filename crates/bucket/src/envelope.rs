@@ -10,7 +10,7 @@ pub const FORMAT: u8 = 12;
 /// Earlier formats lack only the last fields of some values. We read those as zero, or empty.
 pub const OLDEST_FORMAT: u8 = 9;
 /// Enough for those fields.
-const PADDING: [u8; 8] = [0; 8];
+const PADDING: [u8; 16] = [0; 16];
 /// The magic, the format, and the checksum of all that follows.
 pub const HEADER: usize = 12;
 /// What follows the header is a Zstandard frame if it begins with this, and otherwise a size and an LZ4 block.
@@ -89,7 +89,7 @@ pub fn is_known(format: u8) -> bool {
 }
 
 /// Whether a sound envelope is in an earlier format than ours.
-pub(crate) fn is_outdated(bytes: &[u8]) -> bool {
+pub fn is_outdated(bytes: &[u8]) -> bool {
     bytes[3] < FORMAT
 }
 

@@ -6,7 +6,7 @@ use anyhow::Context;
 use bucket::{Bucket, ClassReport};
 use host::Host;
 use node::NodeStatus;
-use protocol::{Clock, Lease, Retention, ShardId, Tuning};
+use protocol::{Clock, Directory, Retention, ShardId, Tuning};
 use serde_json::json;
 
 use crate::location::{Location, visitor};
@@ -187,8 +187,11 @@ impl History {
 
 /// The lease says who owns it, even if that node has never opened it.
 async fn show_database(bucket: &Bucket, nodes: &Nodes, name: &str, json: bool) -> anyhow::Result<()> {
-    let lease = Lease::newest(bucket, &ShardId(name.into())).await?;
-    let (epoch, lease) = lease.with_context(|| format!("database \"{name}\" has never existed"))?;
+    let shard = ShardId(name.into());
+    let directory =
+        Directory::newest(bucket, shard.group()).await?.filter(|it| it.records.contains_key(&shard));
+    let Directory { epoch, lease, .. } =
+        directory.with_context(|| format!("database \"{name}\" has never existed"))?;
     let (epoch, holder) = (epoch.0, lease.holder.to_string());
     let owner = answering(nodes).find(|node| node.incarnation == holder);
     let open = owner.and_then(|node| node.busiest.iter().find(|it| it.database == name));

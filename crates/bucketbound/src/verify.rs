@@ -54,7 +54,7 @@ struct Report {
     /// Those whose decision no log had noted, so that its term decided it.
     prepares_decided_by_terms: usize,
     databases: usize,
-    /// Names with a lease and no database: dropped, or never committed.
+    /// Names without a database: dropped, or never committed.
     empty_names: usize,
     /// Those of them for which a large first transaction has left pages. They do no harm.
     unfinished: BTreeSet<String>,
@@ -207,8 +207,9 @@ async fn check_objects(bucket: Bucket, listed: Vec<Listed>, report: &mut Report)
         report.problems.push(Corrupt::new(ClusterKey::OBJECT, "it is missing").into());
     }
 
-    let budget = Semaphore::new(BYTES_AT_ONCE);
-    let checker = Arc::new(ObjectChecker { bucket, audit: Mutex::default(), budget });
+    let (budget, mut audit) = (Semaphore::new(BYTES_AT_ONCE), Audit::default());
+    audit.has_held_backups = listed.iter().any(|object| Target::is_record(&object.key));
+    let checker = Arc::new(ObjectChecker { bucket, audit: audit.into(), budget });
     let check = |object: Listed| {
         let checker = checker.clone();
         tokio::spawn(async move { (checker.check(&object).await, object) })
@@ -253,7 +254,7 @@ async fn check_databases(
     scratch: &Path,
     report: &mut Report,
 ) -> anyhow::Result<()> {
-    let shards: Vec<_> = audit.shards().cloned().collect();
+    let shards: BTreeSet<_> = audit.shards().chain(inspector.backed_up()).cloned().collect();
     let checker =
         Arc::new(DatabaseChecker { audit, inspector, stored, budget: Semaphore::new(BYTES_AT_ONCE) });
     let bar = progress::bar("Checking databases", "pos", shards.len() as u64);

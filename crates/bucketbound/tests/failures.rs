@@ -396,6 +396,7 @@ async fn a_corrupt_object_is_an_error_that_names_it_and_harms_nobody_else() -> R
     while store.list(&folder, None, 1).await?.is_empty() {
         sleep(SECOND / 5).await;
     }
+    common::until_snapshot_counts(&rig.cluster, "unlucky").await?;
     let down_from = rig.workload.now();
     join_all(rig.nodes().map(|node| rig.kill(node))).await;
     // Writes that were on their way may still land.

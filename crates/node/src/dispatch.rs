@@ -70,8 +70,12 @@ impl Handler for Incarnation {
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }
-            Request::Holding(holder, shards) => {
-                shards.iter().for_each(|shard| self.router.set_holder(shard, Some(holder)));
+            Request::Catalog { group, moment, resolve } => Box::pin(async move {
+                let listed = self.catalog.list(group, moment, resolve);
+                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), listed).await)
+            }),
+            Request::Holding(holder, groups) => {
+                groups.into_iter().for_each(|group| self.router.set_holder(group, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
             Request::Ended(tokens) => {

@@ -35,12 +35,13 @@ use crate::{
         server::Server,
     },
     shard::{
-        backpressure::Backpressure, expiry::Expirer, locker::Locker, open::Shards, pins::Pins,
-        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, turns::Turns,
-        unowned::UnownedShards, uploads::Uploads, write::Writer,
+        backpressure::Backpressure, claims::Groups, expiry::Expirer, filing::Filer, handover::Handovers,
+        locker::Locker, open::Shards, pins::Pins, placement::Placement, purge::Purger, run::Runner,
+        snapshots::Snapshotter, turns::Turns, unowned::UnownedShards, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
+        catalog::Catalog,
         coordinator::Coordinator,
         copy::Copies,
         joint_snapshot::JointSnapshots,
@@ -91,6 +92,7 @@ pub struct Incarnation {
     pub coordinator: Arc<Coordinator>,
     pub joint_snapshots: Arc<JointSnapshots>,
     pub past: Arc<Past>,
+    pub catalog: Catalog,
     pub copies: Arc<Copies>,
     pub lending: Arc<Lending>,
     pub views: Arc<Views>,
@@ -152,19 +154,21 @@ impl Incarnation {
             LogRecovery::new(host, bucket, &shared.clock, cx.me, &resolver),
         );
         let timekeeper = Timekeeper::new(cx, &health, &peers, &recovery);
-        let cleanup = Cleanup::new(cx, &router, &recovery);
+        let filer = Filer::new(cx, Compactor::start(host, bucket, &cx.log, tuning));
+        let groups = Groups::new(cx, &router, &recovery, &filer);
+        let cleanup = Cleanup::new(cx, &router, &recovery, &groups);
         let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
         let runner = Runner::new(cx, &health, &prover, &turns, &pins, &peers);
-        let snapshotter =
-            Snapshotter::new(cx, &prover, &runner, Compactor::start(host, bucket, &cx.log, tuning));
+        let snapshotter = Snapshotter::new(cx, &prover, &runner, &filer);
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
         let locker = Locker::new(cx, &runner, &uploads);
         let writer = Writer::new(cx, &snapshotter, &uploads);
         let purger = Purger::new(cx, &prover, &snapshotter, &writer);
-        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter);
-        let placement = Placement::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
+        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups);
+        let handovers = Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
+        let placement = Placement::new(cx, &health, &peers, handovers, &shards);
         let participant =
             Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
@@ -183,6 +187,7 @@ impl Incarnation {
         let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
         let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner, &joint_snapshots);
         let past = Past::new(cx, &health, &prover, &timekeeper, &runner);
+        let catalog = Catalog::new(cx, &health, &prover, &shards, &local, &past);
         let copies = Copies::new(cx, &health, &prover, &router, &backpressure, &writer);
         let lending = Lending::new(cx, &health, &prover, &timekeeper, &runner, &snapshotter, &past);
         let views = Views::new(cx, &peers);
@@ -222,6 +227,7 @@ impl Incarnation {
             coordinator,
             joint_snapshots,
             past,
+            catalog,
             copies,
             lending,
             views,

@@ -76,6 +76,7 @@ impl Node {
         pages: Arc<PageStore>,
         mut config: Config,
     ) -> Arc<Self> {
+        protocol::convert(&host, &bucket).await;
         let budget = Budget::of(config.memory_bytes);
         config.tuning.protocol.compact_bytes = budget.compaction.min(config.tuning.protocol.compact_bytes);
         // Some wait for pages. With more than this for each core, the rest would crowd the serving threads.

@@ -14,9 +14,15 @@ use host::{Map, Set};
 
 use crate::{
     commit::{self, set::TxnSet},
-    keys,
-    names::{Decision, Epoch, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version},
-    ownership::Lease,
+    keys::{self, DirectoryKey},
+    names::{
+        Decision, Epoch, GroupId, IncarnationId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
+        Version,
+    },
+    ownership::{
+        Arrival, Directory, Lease,
+        former::{self, FormerLease},
+    },
     retention::Record,
     wal::{Entry, entry::Parcel, segment, truncation::TruncationPoint},
 };
@@ -33,7 +39,7 @@ struct Trace {
 /// What the bucket says about the owners of one shard.
 #[derive(Default)]
 struct Tenures {
-    leases: BTreeMap<Epoch, Lease>,
+    former_leases: BTreeMap<Epoch, FormerLease>,
     /// The incarnations that have written entries, or that a witness names, by epoch.
     writers: BTreeMap<Epoch, IncarnationId>,
     /// The newest version that an entry says had settled, and whose log that is in.
@@ -49,6 +55,10 @@ pub struct Audit {
     keys: Set<String>,
     traces: BTreeMap<IncarnationId, Trace>,
     shards: BTreeMap<ShardId, Tenures>,
+    /// Both copies of each lease, by whether it is the witness.
+    leases: BTreeMap<(GroupId, Epoch, bool), Lease>,
+    /// Whether backups have gone to this bucket. Their snapshots have no leases.
+    pub has_held_backups: bool,
     /// Every prepare, with its decision if a log has noted it.
     prepares: Map<TxnId, Option<Decision>>,
     /// The prepares in segments, which have committed unless a final truncation point has them among the `undecided`.
@@ -79,14 +89,25 @@ impl Audit {
             self.horizon = self.horizon.max(Record::decode(key, body)?.horizon);
             return Ok(true);
         }
-        if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::lease_epoch(key)) {
-            let tenures = self.shards.entry(shard).or_default();
-            tenures.leases.insert(epoch, envelope::unwrap(key, body)?);
+        if key == keys::GROUPS_FOUNDED {
+            return envelope::unwrap(key, body).map(|()| true);
+        }
+        if let Some(DirectoryKey { is_witness, .. }) = DirectoryKey::parse(key) {
+            let Directory { group, epoch, is_lease, lease, records, .. } = Directory::decode(key, body)?;
+            self.leases.extend(is_lease.then_some(((group, epoch, is_witness), lease)));
+            records.into_keys().for_each(|shard| _ = self.shards.entry(shard).or_default());
             return Ok(true);
         }
-        if let Some((shard, epoch)) = keys::parse_witness(key) {
+        if let Some((shard, epoch)) = keys::shard_of(key).zip(keys::former_lease_epoch(key)) {
+            let tenures = self.shards.entry(shard).or_default();
+            if !former::is_stop(body) {
+                tenures.former_leases.insert(epoch, envelope::unwrap(key, body)?);
+            }
+            return Ok(true);
+        }
+        if let Some((shard, epoch)) = keys::parse_former_witness(key) {
             let holders = match epoch {
-                Some(epoch) => BTreeMap::from([(epoch, envelope::unwrap::<Lease>(key, body)?.holder)]),
+                Some(epoch) => BTreeMap::from([(epoch, envelope::unwrap::<FormerLease>(key, body)?.holder)]),
                 None => envelope::unwrap(key, body)?,
             };
             self.shards.entry(shard).or_default().writers.extend(holders);
@@ -162,7 +183,7 @@ impl Audit {
         self.horizon
     }
 
-    /// Every shard that has a lease or an entry.
+    /// Every shard that a directory, a former lease or an entry names.
     pub fn shards(&self) -> impl Iterator<Item = &ShardId> {
         self.shards.keys()
     }
@@ -188,17 +209,18 @@ impl Audit {
             need(keys::retention(number - 1), "the next record exists");
         }
         self.traces.iter().for_each(|(&owner, trace)| self.check_trace(owner, trace, &mut need));
-        for shard in self.shards.keys().chain(newest_snapshots.keys()) {
-            self.check_leases(shard, newest_snapshots.get(shard).copied(), &mut need);
-        }
         let mut contradictions = self.check_decisions(&mut need);
-        for (shard, Tenures { leases, writers, .. }) in &self.shards {
-            let usurped = writers
-                .iter()
-                .filter(|(epoch, writer)| leases.get(epoch).is_some_and(|it| it.holder != **writer));
-            contradictions.extend(usurped.map(|(&epoch, writer)| {
-                (keys::lease(shard, epoch), format!("it does not name {writer}, who wrote in its epoch"))
-            }));
+        for (&(group, epoch, _), lease) in &self.leases {
+            need(lease_key(group, epoch), "it has a witness");
+            if !matches!(lease.arrival, Arrival::New | Arrival::Founded) {
+                need(lease_key(group, Epoch(epoch.0.saturating_sub(1))), "the next lease exists");
+            }
+            if self.leases.get(&(group, epoch, false)).is_some_and(|main| main.holder != lease.holder) {
+                contradictions.insert(lease_key(group, epoch), format!("its witness names {}", lease.holder));
+            }
+        }
+        for shard in self.shards.keys().chain(newest_snapshots.keys()) {
+            contradictions.extend(self.check_leases(shard, newest_snapshots.get(shard).copied(), &mut need));
         }
         gaps.into_iter().chain(contradictions).map(|(key, problem)| Corrupt { key, problem }).collect()
     }
@@ -223,23 +245,41 @@ impl Audit {
         }
     }
 
+    /// Returns the leases that the shard's entries contradict.
     fn check_leases(
         &self,
         shard: &ShardId,
         snapshot: Option<SnapshotId>,
         need: &mut impl FnMut(String, &str),
-    ) {
-        let none = Tenures::default();
-        let Tenures { leases, writers, .. } = self.shards.get(shard).unwrap_or(&none);
-        for &epoch in writers.keys().chain(snapshot.iter().map(|id| &id.epoch)) {
-            need(keys::lease(shard, epoch), "its epoch has been served");
+    ) -> Vec<(String, String)> {
+        let (none, group) = (Tenures::default(), shard.group());
+        let Tenures { former_leases, writers, .. } = self.shards.get(shard).unwrap_or(&none);
+        let first =
+            self.leases.range((group, Epoch(0), false)..).next().filter(|((its, ..), _)| *its == group);
+        let is_before_groups = |epoch| match first {
+            Some((&(_, first, _), lease)) => lease.arrival == Arrival::Founded && epoch <= first,
+            None => !self.keys.contains(keys::GROUPS_FOUNDED),
+        };
+        let lease = |epoch| match is_before_groups(epoch) {
+            true => (keys::former_lease(shard, epoch), former_leases.get(&epoch).map(|it| it.holder)),
+            false => (lease_key(group, epoch), self.leases.get(&(group, epoch, false)).map(|it| it.holder)),
+        };
+        let published =
+            snapshot.map(|id| id.epoch).filter(|&it| !(self.has_held_backups && is_before_groups(it)));
+        for &epoch in writers.keys().chain(&published) {
+            need(lease(epoch).0, "its epoch has been served");
         }
-        for (&Epoch(epoch), lease) in leases.iter().filter(|(epoch, _)| epoch.0 > 0) {
-            need(keys::lease(shard, Epoch(epoch - 1)), "the next lease exists");
+        for (&Epoch(epoch), lease) in former_leases.iter().filter(|(epoch, _)| epoch.0 > 0) {
+            need(keys::former_lease(shard, Epoch(epoch - 1)), "the next lease exists");
             if lease.handed_over_at > snapshot {
                 need(keys::snapshots(shard), "a lease was handed over at a snapshot");
             }
         }
+        let usurped = |(&epoch, writer)| {
+            let (key, holder) = lease(epoch);
+            (&holder? != writer).then(|| (key, format!("it does not name {writer}, who wrote in its epoch")))
+        };
+        writers.iter().filter_map(usurped).collect()
     }
 
     /// Compares the decisions recorded in logs with the last object of each term. Returns the objects that
@@ -276,12 +316,11 @@ impl Audit {
     /// Fails if recovery stopped short of a version that had settled. The error names the object most
     /// likely to have been lost.
     pub fn check_recovery(&self, shard: &ShardId, recovered: Version) -> Result<(), Corrupt> {
-        let Some(&Tenures { settled, has_pages, ref leases, .. }) = self.shards.get(shard) else {
+        let Some(&Tenures { settled, has_pages, .. }) = self.shards.get(shard) else {
             return Ok(());
         };
         // A backup uploads pages before it commits, and its record says whether it did.
-        let is_backup = leases.get(&Epoch(0)).is_some_and(|first| first.holder == IncarnationId::BACKUP);
-        if has_pages && !is_backup && recovered == Version::default() {
+        if has_pages && !self.has_held_backups && recovered == Version::default() {
             return Err(Corrupt::new(&keys::snapshots(shard), "it is empty, though pages were uploaded"));
         }
         let Some((settled, writer)) = settled.filter(|&(settled, _)| settled > recovered) else {
@@ -299,6 +338,10 @@ impl Audit {
             format!("it is missing, and with it version {epoch}.{counter}, which had settled"),
         ))
     }
+}
+
+fn lease_key(group: GroupId, epoch: Epoch) -> String {
+    DirectoryKey { group, epoch, number: 0, is_witness: false }.to_string()
 }
 
 #[cfg(test)]

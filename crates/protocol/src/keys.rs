@@ -10,8 +10,9 @@
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! nodes/-time-<moment>                  the latest moment that a client has been told
-//! <hash>/db/<shard>/lease/<epoch>       newest first
-//! <hash>/witness/<shard>!witness<epoch>   a copy of that lease, once it has been served; the first is under db/
+//! cluster/groups                        every database is in a directory
+//! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
+//! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
@@ -24,11 +25,11 @@
 //! <hash>/probe/...                      for a moment, while a node tests the bucket
 //! ```
 
-use std::fmt::Write;
+use std::fmt::{self, Write};
 
 use bucket::spread;
 
-use crate::names::{Epoch, IncarnationId, NodeId, Position, ShardId, Term, Timestamp};
+use crate::names::{Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, Term, Timestamp};
 
 pub const NODES: &str = "nodes/";
 /// Time marks sort before the heartbeats, so that a listing can begin past those that were deleted.
@@ -37,6 +38,7 @@ pub const PAST_TIME_MARKS: Option<&str> = Some("nodes/0");
 const TIME_MARK_OF_FORMAT_11: &str = "nodes/time-";
 /// What the signpost of the time marks is named after.
 pub(crate) const TIME: &str = "cluster/time/";
+pub(crate) const GROUPS_FOUNDED: &str = "cluster/groups";
 pub(crate) const RETENTION: &str = "cluster/retention/";
 /// No escaped name has this in it.
 const WITNESS: &str = "!witness";
@@ -196,7 +198,51 @@ pub(crate) fn parse_decision(key: &str) -> Option<(Term, Position)> {
     Some((of, Position(number_in(&term(of), key)?)))
 }
 
-/// The folder that holds a shard's leases. The page store names the shard's other folders after it.
+/// The prefixes under which all directories lie.
+pub fn group_folders() -> impl Iterator<Item = String> {
+    (0..GroupId::COUNT >> 4).map(|first| format!("{first:02x}/lease/"))
+}
+
+pub fn group(group: GroupId) -> String {
+    format!("{:02x}/lease/{group}/", group.0 >> 4)
+}
+
+/// The newest sorts first, and a witness before the object that it is a copy of.
+#[derive(Clone, Copy, PartialEq)]
+pub struct DirectoryKey {
+    pub group: GroupId,
+    pub epoch: Epoch,
+    /// The revision, or 0 for the lease, so that all who claim an epoch meet at one key.
+    pub number: u32,
+    pub is_witness: bool,
+}
+
+impl DirectoryKey {
+    pub fn parse(key: &str) -> Option<Self> {
+        let (group, name) = key.split_once("/lease/")?.1.split_once('/')?;
+        let parsed = Self {
+            group: GroupId(u16::from_str_radix(group, 16).ok().filter(|&it| it < GroupId::COUNT)?),
+            epoch: Epoch(LAST_EPOCH.checked_sub(name.get(..10)?.parse().ok()?)?),
+            number: u32::MAX - name.get(11..21)?.parse::<u32>().ok()?,
+            is_witness: name.ends_with(WITNESS),
+        };
+        (parsed.to_string() == key).then_some(parsed)
+    }
+}
+
+impl fmt::Display for DirectoryKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (epoch, number) = (LAST_EPOCH.saturating_sub(self.epoch.0), u32::MAX - self.number);
+        write!(
+            f,
+            "{}{epoch:010}-{number:010}{}",
+            group(self.group),
+            if self.is_witness { WITNESS } else { ".main" }
+        )
+    }
+}
+
+/// The folder of a shard's former leases. The page store names the shard's folders after it.
 pub fn shard(shard: &ShardId) -> String {
     format!("{}/db/{}/", spread(shard.0.as_bytes()), escape(&shard.0))
 }
@@ -206,42 +252,40 @@ pub fn snapshots(id: &ShardId) -> String {
     format!("{}/history/{prefix}image/", spread(&prefix))
 }
 
-/// The prefixes under which all shards lie.
-pub fn shard_folders() -> impl Iterator<Item = String> {
+pub(crate) fn former_lease_folders() -> impl Iterator<Item = String> {
     (0..=u8::MAX).map(|hash| format!("{hash:02x}/db/"))
 }
 
-/// The prefixes of the batches and the segments whose hash is that of one of [`shard_folders`].
+/// The prefixes of the batches and the segments whose hash is that of one of [`group_folders`].
 pub(crate) fn logs_beside(folder: &str) -> [String; 2] {
-    ["/log/", "/segment/"].map(|kind| folder.replace("/db/", kind))
+    ["/log/", "/segment/"].map(|kind| folder.replace("/lease/", kind))
 }
 
-/// The shard that a key under one of [`shard_folders`] belongs to.
+/// The shard that a key under its [folder](shard) belongs to.
 pub fn shard_of(key: &str) -> Option<ShardId> {
     Some(ShardId(unescape(key.split('/').nth(2)?)?.into())).filter(|id| key.starts_with(&shard(id)))
 }
 
-pub(crate) fn lease(id: &ShardId, epoch: Epoch) -> String {
+pub(crate) fn former_lease(id: &ShardId, epoch: Epoch) -> String {
     format!("{}lease/{:010}", shard(id), LAST_EPOCH.saturating_sub(epoch.0))
 }
 
-pub(crate) fn lease_epoch(key: &str) -> Option<Epoch> {
+pub(crate) fn former_lease_epoch(key: &str) -> Option<Epoch> {
     let epoch = Epoch(LAST_EPOCH.checked_sub(key.rsplit_once('/')?.1.parse().ok()?)?);
-    (lease(&shard_of(key)?, epoch) == key).then_some(epoch)
+    (former_lease(&shard_of(key)?, epoch) == key).then_some(epoch)
 }
 
-/// The first keeps its shard in the listings of names, if its only lease is lost. The others would only lengthen those.
-pub(crate) fn witness(id: &ShardId, Epoch(epoch): Epoch) -> String {
+pub(crate) fn former_witness(id: &ShardId, Epoch(epoch): Epoch) -> String {
     let folder = if epoch == 0 { "db" } else { "witness" };
     format!("{}/{folder}/{}{WITNESS}{epoch}", spread(id.0.as_bytes()), escape(&id.0))
 }
 
 /// The shard and the epoch whose witness this is. Format 9 had one for all epochs, which only the audit reads.
-pub(crate) fn parse_witness(key: &str) -> Option<(ShardId, Option<Epoch>)> {
+pub(crate) fn parse_former_witness(key: &str) -> Option<(ShardId, Option<Epoch>)> {
     let (name, epoch) = key.rsplit_once('/')?.1.split_once(WITNESS)?;
     let (id, epoch) = (ShardId(unescape(name)?.into()), epoch.parse().ok().map(Epoch));
-    let expected =
-        epoch.map_or_else(|| shard(&id).trim_end_matches('/').to_owned() + WITNESS, |it| witness(&id, it));
+    let expected = epoch
+        .map_or_else(|| shard(&id).trim_end_matches('/').to_owned() + WITNESS, |it| former_witness(&id, it));
     (expected == key).then_some((id, epoch))
 }
 
@@ -276,15 +320,22 @@ mod tests {
     fn any_name_stays_inside_its_own_prefix() {
         for name in ["m00017", "a/lease/1", "..", "100%!", "Ünï code"] {
             let id = ShardId(name.into());
-            let key = lease(&id, Epoch(7));
+            let key = former_lease(&id, Epoch(7));
             assert_eq!(key.split('/').count(), 5, "{key}");
-            assert_eq!((shard_of(&key), lease_epoch(&key)), (Some(id), Some(Epoch(7))));
+            assert_eq!((shard_of(&key), former_lease_epoch(&key)), (Some(id), Some(Epoch(7))));
         }
     }
 
     #[test]
     fn the_newest_lease_sorts_first() {
-        let id = ShardId("m".into());
-        assert!(lease(&id, Epoch(10)) < lease(&id, Epoch(9)));
+        let key = |epoch, number, is_witness| DirectoryKey {
+            group: GroupId(0xabc),
+            epoch: Epoch(epoch),
+            number,
+            is_witness,
+        };
+        let keys = [key(10, 0, true), key(10, 0, false), key(9, 10, false), key(9, 9, true), key(9, 0, true)];
+        assert!(keys.map(|it| it.to_string()).is_sorted());
+        assert!(keys.iter().all(|&it| DirectoryKey::parse(&it.to_string()) == Some(it)));
     }
 }

@@ -8,7 +8,7 @@
 //! - `commit/` decides transactions that span shards ([`Sequencer`]), and resolves those that are in
 //!   doubt ([`Resolver`]).
 //! - `recovery/` fences a dead node by sealing its log, and indexes what it left ([`LogRecovery`]).
-//! - `ownership/` moves a shard to a new owner, and rebuilds its state there ([`Takeover`]).
+//! - `ownership/` moves a group of shards to a new owner ([`Directory`]), and rebuilds their states there ([`Rebuild`]).
 //! - `membership/` guesses from heartbeats which nodes are dead ([`Members`]).
 //!
 //! Imports run one way: `ownership` uses `recovery`, which uses `wal`, which uses `commit`.
@@ -43,16 +43,18 @@ pub use commit::{
 };
 pub use membership::{Beat, Location, Member, Members, Roster};
 pub use names::{
-    Decision, Epoch, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId, Version,
+    Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
+    Version,
 };
 pub use ownership::{
-    Acquired, Lease, NotAcquired, Opened, Recovered, Rights, Snapshots, Takeover, shards_in,
+    Arrival, Directory, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots, Succession,
+    all_groups, convert, found_groups, groups_in,
 };
 pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};
 pub use stored::Stored;
 pub use tuning::Tuning;
 pub use wal::{
-    Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Ticket,
-    Tip, expect_snapshots, key_before_log,
+    Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Summary,
+    Ticket, Tip, key_before_log,
 };

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Identifies one run of a node, from joining the cluster until it stops or is fenced. It is drawn at
 /// random, and so is never reused.
@@ -11,8 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct IncarnationId(pub u64);
 
 impl IncarnationId {
-    /// Holds the leases in a backup. It has no heartbeat and an empty log, so nodes take it for one that has died.
-    pub const BACKUP: Self = Self(0);
+    /// Holds the leases that no node has claimed. It has no heartbeat and no log.
+    pub const NOBODY: Self = Self(0);
 
     pub fn parse(text: &str) -> Option<Self> {
         u64::from_str_radix(text, 16).ok().map(Self)
@@ -62,6 +62,35 @@ impl ShardId {
     pub fn digest(&self) -> u64 {
         xxh3_64(self.0.as_bytes())
     }
+
+    pub fn group(&self) -> GroupId {
+        GroupId((xxh3_64_with_seed(self.0.as_bytes(), GroupId::SEED) >> 52) as u16)
+    }
+}
+
+/// Identifies the shards that are owned together. Which group a name is in is part of the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u16);
+
+impl GroupId {
+    /// That is twenty for each of 200 nodes.
+    pub const COUNT: u16 = 4096;
+    /// Any would do. With this one, three of the simulator's few databases share a group: `d0`, `d3` and `d5`.
+    const SEED: u64 = 68_113_192;
+
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+
+    pub fn digest(self) -> u64 {
+        xxh3_64(&self.0.to_le_bytes())
+    }
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:03x}", self.0)
+    }
 }
 
 impl fmt::Display for ShardId {
@@ -70,7 +99,7 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// The number of a shard's lease. It rises by one with each takeover or handover.
+/// The number of a group's lease. It rises by one with each takeover or handover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 

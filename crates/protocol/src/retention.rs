@@ -57,7 +57,7 @@ pub struct Policy {
     pub period: Duration,
     /// What only earlier moments need may be deleted. It never goes back.
     pub horizon: Timestamp,
-    /// A name that has no lease yet will have no write at or before this moment.
+    /// A name that is in no directory yet will have no write at or before this moment.
     pub fixed: Timestamp,
 }
 
@@ -91,6 +91,21 @@ impl Retention {
         for (number, turn) in [(1, Turn::First), (2, Turn::Repeat)] {
             let record = Record { number, period: Some(period), horizon: moment, fixed: moment, turn };
             bucket.create(&keys::retention(number), envelope::wrap(&record)).await;
+        }
+    }
+
+    /// Stores the newest record twice more, unchanged but in our format. No earlier build can then read the retention, and
+    /// without that it serves no new name.
+    pub(crate) async fn restate(&self) {
+        'again: while self.newest().await.is_ok() {
+            let known = *self.known.lock();
+            for (number, turn) in (known.number + 1..).zip([Turn::First, Turn::Repeat]) {
+                let body = envelope::wrap(&Record { number, turn, ..known });
+                if self.bucket.create(&keys::retention(number), body).await != bucket::Created::Ours {
+                    continue 'again;
+                }
+            }
+            break;
         }
     }
 

@@ -52,8 +52,9 @@ pub use store::{Census, SimulatedBucket, Weather};
 pub use stories::{
     STORIES,
     backups::{back_up, restore},
+    groups::neighbours_of,
 };
-pub use trap::{Point, Side, Trap, Traps, Verb};
+pub use trap::{Point, Side, Trap, Traps, Verb, leases_of};
 
 const fn micros(micros: u64) -> Duration {
     Duration::from_micros(micros)

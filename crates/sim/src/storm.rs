@@ -335,7 +335,7 @@ fn any_point(cluster: &Cluster) -> Point {
         1 => (Verb::Receive, ""),
         2..5 => (Verb::Create, dice.pick(&["/log/", "/decision/"])),
         5..7 => (Verb::Create, dice.pick(&["/truncation/", "/decision/", "/lease/", "/image/"])),
-        7 => (Verb::Put, dice.pick(&["/segment/", "/db/", "nodes/"])),
+        7 => (Verb::Put, dice.pick(&["/segment/", "/db/", "nodes/", "/lease/"])),
         8 => (Verb::Delete, dice.pick(&KINDS)),
         _ => (dice.pick(&[Verb::Get, Verb::List]), dice.pick(&KINDS)),
     };
@@ -352,7 +352,7 @@ pub fn recovery_point(cluster: &Cluster) -> Point {
         (Verb::Get, "/decision/"),
         (Verb::List, "/decision/"),
         (Verb::Create, "/truncation/"),
-        (Verb::List, "/db/"),
+        (Verb::List, "/lease/"),
         (Verb::Get, "/lease/"),
         (Verb::Create, "/lease/"),
         (Verb::Get, "/image/"),

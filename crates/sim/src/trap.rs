@@ -170,3 +170,8 @@ impl Traps {
         }
     }
 }
+
+/// The folder with the leases and later directories of a database's group.
+pub fn leases_of(database: &str) -> String {
+    protocol::keys::group(protocol::ShardId(database.into()).group())
+}

@@ -4,7 +4,7 @@ mod one_node;
 
 use bucket::envelope;
 use one_node::{SECOND, ask, on_one_node, restart, with_pages};
-use protocol::Lease;
+use protocol::{Arrival, Directory, ShardId};
 use sim::{Cluster, Point, Verb};
 
 /// It repeats nothing, so compression leaves it as it is.
@@ -172,8 +172,7 @@ fn a_database_is_purged_once_for_a_deletion_and_never_for_a_payment() {
     });
 }
 
-/// A successor takes any listing that shows the lease's snapshot for a fresh one. If there were a later snapshot, it could
-/// stand on objects that its predecessor is about to delete.
+/// The taker starts from the lease's snapshot, so the work of a later one would be lost.
 #[test]
 fn a_purge_publishes_nothing_after_the_snapshot_of_a_handover() {
     for delay in 0..4 {
@@ -192,9 +191,13 @@ fn a_purge_publishes_nothing_after_the_snapshot_of_a_handover() {
             cluster.sleep(delay * SECOND / 20).await;
             cluster.shut_down(0).await;
 
-            let key = cluster.bucket.keys("/shop/lease/").remove(0);
-            let lease: Lease = envelope::unwrap(&key, &cluster.bucket.content()[&key]).unwrap();
-            let (named, manifests) = (lease.handed_over_at.unwrap(), cluster.bucket.keys("/shop/image/"));
+            let key = cluster.bucket.keys(&sim::leases_of("shop")).remove(0);
+            let lease: Directory = envelope::unwrap(&key, &cluster.bucket.content()[&key]).unwrap();
+            assert_eq!(lease.lease.arrival, Arrival::HandedOver);
+            let (named, manifests) = (
+                lease.records[&ShardId("shop".into())].snapshot.unwrap(),
+                cluster.bucket.keys("/shop/image/"),
+            );
             let mut names = manifests.iter().filter_map(|key| pages::SnapshotName::from_key(key));
             assert_eq!(names.find(|name| name.epoch == named.epoch.0).unwrap().count, named.count);
         });

@@ -8,8 +8,8 @@ use bucket::Bucket;
 use bytes::Bytes;
 use futures::{FutureExt, future::select};
 use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
-use protocol::{IncarnationId, Proposal, Sequencer, Stored, Tuning, TxnId};
-use sim::{Cluster, Halt, Point, SimulatedBucket, Trap, Verb, back_up, restore};
+use protocol::{IncarnationId, Proposal, Sequencer, Stored, Tuning, TxnId, keys::DirectoryKey};
+use sim::{Cluster, Halt, Point, SimulatedBucket, Trap, Verb, back_up, leases_of, restore};
 use stores::{Latency, MemoryStore};
 
 const BALANCE: &str = "SELECT cents FROM shop.balance";
@@ -40,6 +40,17 @@ async fn withdraw(cluster: &Cluster) {
     assert_eq!(ask(cluster, "UPDATE shop.balance SET cents = 70").await, "");
 }
 
+fn newest_lease(cluster: &Cluster) -> DirectoryKey {
+    let newest = DirectoryKey::parse(&cluster.bucket.keys(&leases_of("shop"))[0]).unwrap();
+    DirectoryKey { number: 0, is_witness: false, ..newest }
+}
+
+/// The key of the witness that the next owner of `shop` will store.
+fn next_witness(cluster: &Cluster) -> DirectoryKey {
+    let lease = newest_lease(cluster);
+    DirectoryKey { epoch: lease.epoch.next(), is_witness: true, ..lease }
+}
+
 fn folder(key: &str) -> &str {
     &key[..=key.rfind('/').unwrap()]
 }
@@ -57,23 +68,32 @@ fn a_lost_newest_snapshot_is_named() {
     });
 }
 
-/// Its maker dies before it has named it in a truncation point of its own.
 #[test]
 fn a_lost_snapshot_for_whose_sake_a_log_was_collected_is_missed() {
     without_snapshots(async |cluster| {
         let first = cluster.status(0).unwrap().incarnation;
         restart(cluster).await;
-        let points = format!("/truncation/{}/", cluster.status(0).unwrap().incarnation);
-        let _never = cluster.traps.stall(Point::before(Verb::Create, format!("{points}000000000001")));
         let is_collected = async || cluster.bucket.keys(&format!("nodes/{first}")).is_empty();
         assert!(cluster.until(600 * SECOND, is_collected).await);
         let only = &cluster.bucket.keys("/shop/image/")[0];
-        cluster.kill(0);
-        drop(_never);
-        cluster.sleep(SECOND).await;
-        cluster.bucket.keys(&points).iter().for_each(|late| _ = cluster.bucket.lose(late));
         restart_without(cluster, only).await;
-        expect_refusal(cluster, folder(only)).await;
+        expect_refusal(cluster, only).await;
+    });
+}
+
+/// Its maker dies before it has named it in a truncation point, so its successor knows nothing of it.
+#[test]
+fn no_log_is_collected_for_the_sake_of_a_snapshot_that_nothing_names() {
+    without_snapshots(async |cluster| {
+        let first = cluster.status(0).unwrap().incarnation;
+        restart(cluster).await;
+        let points = format!("/truncation/{}/", cluster.status(0).unwrap().incarnation);
+        let never = cluster.traps.stall(Point::before(Verb::Create, format!("{points}000000000001")));
+        cluster.until(600 * SECOND, async || cluster.bucket.keys(&format!("nodes/{first}")).is_empty()).await;
+        assert!(!cluster.bucket.keys("/shop/image/").is_empty());
+        crash(cluster, vec![never]).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "100");
     });
 }
 
@@ -86,7 +106,7 @@ fn a_lost_newest_lease_undoes_nothing() {
                 assert_eq!(ask(cluster, BALANCE).await, "100");
             }
             withdraw(cluster).await;
-            let newest = &cluster.bucket.keys("/shop/lease/")[0];
+            let newest = &newest_lease(cluster).to_string();
             restart_without(cluster, newest).await;
             for _ in 0..3 {
                 assert_eq!(ask(cluster, BALANCE).await, "70");
@@ -393,20 +413,23 @@ fn a_lost_prepare_halves_no_payment_though_it_alone_named_its_term() {
 /// Nothing else that its node writes after the payment arrives.
 #[test]
 fn a_lost_last_decision_halves_no_payment_of_which_one_side_is_due_for_a_snapshot() {
-    on_one_node(SECOND, async |cluster| {
-        cluster.sleep(10 * SECOND).await;
-        assert_eq!(ask(cluster, PAYMENT).await, "");
-        let never = ["/log/", "/truncation/", "/mill/image/"].into_iter().flat_map(|part| {
-            [Verb::Create, Verb::Put].map(|verb| cluster.traps.stall(Point::before(verb, part)))
+    // The longer wait is enough for a directory to name that snapshot.
+    for seconds in [3, 8] {
+        on_one_node(SECOND, async |cluster| {
+            cluster.sleep(10 * SECOND).await;
+            assert_eq!(ask(cluster, PAYMENT).await, "");
+            let never = ["/log/", "/truncation/", "/mill/image/"].into_iter().flat_map(|part| {
+                [Verb::Create, Verb::Put].map(|verb| cluster.traps.stall(Point::before(verb, part)))
+            });
+            let never = never.collect();
+            cluster.sleep(seconds * SECOND).await;
+            crash(cluster, never).await;
+            let decision = cluster.bucket.keys("/decision/").pop().unwrap();
+            lose_the_other_copy(cluster, &decision);
+            restart_without(cluster, &decision).await;
+            is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &decision).await;
         });
-        let never = never.collect();
-        cluster.sleep(3 * SECOND).await;
-        crash(cluster, never).await;
-        let decision = cluster.bucket.keys("/decision/").pop().unwrap();
-        lose_the_other_copy(cluster, &decision);
-        restart_without(cluster, &decision).await;
-        is_named_or_whole(cluster, &["shop", "mill"].map(String::from), &decision).await;
-    });
+    }
 }
 
 /// The sequencer, which is a voter too, dies. The other voter has heard of the commit and written nothing since, and in
@@ -927,7 +950,7 @@ fn a_backup_keeps_its_last_good_copy_of_a_database_whose_drop_has_failed() {
         assert_eq!(ask(cluster, "CREATE ROLE clerk").await, "");
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
         lose_newest_snapshot(cluster).await;
-        let late = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+        let late = cluster.traps.stall(Point::before(Verb::Create, next_witness(cluster)));
         let mut connection = cluster.log_in(0).await.unwrap();
         assert!(connection.query("DROP DATABASE shop; DROP ROLE clerk").await.is_err());
         drop(late);
@@ -980,7 +1003,7 @@ fn a_copy_keeps_its_pages_though_the_manifest_that_it_pinned_is_lost() {
 fn no_write_is_acknowledged_before_its_lease_has_a_witness() {
     for write in ["UPDATE shop.balance SET cents = 70", PAYMENT] {
         without_snapshots(async |cluster| {
-            let _late = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+            let _late = cluster.traps.stall(Point::before(Verb::Create, next_witness(cluster)));
             restart(cluster).await;
             assert_eq!(ask(cluster, BALANCE).await, "100");
             assert_ne!(ask(cluster, write).await, "");
@@ -999,7 +1022,7 @@ fn a_lost_lease_undoes_nothing_though_it_is_claimed_again() {
             Verb::List,
             format!("/truncation/{}/", cluster.status(0).unwrap().incarnation),
         ));
-        restart_without(cluster, &cluster.bucket.keys("/shop/lease/")[0]).await;
+        restart_without(cluster, &newest_lease(cluster).to_string()).await;
         assert!(ask(cluster, BALANCE).await != "100", "the lease went unmissed");
         drop(slow);
         restart(cluster).await;
@@ -1016,7 +1039,7 @@ fn put_back(cluster: &Cluster, key: &str, earlier: &BTreeMap<String, Bytes>) {
 /// The node dies at each of the drop's writes in turn, and the lost object is then restored, or not.
 #[test]
 fn an_interrupted_drop_of_a_damaged_database_is_whole_or_gives_up_nothing() {
-    let points = [("/shop!witness", false), ("/decision/", true), ("/shop/image/", true)];
+    let points = [("!witness", false), ("/decision/", true), ("/shop/image/", true)];
     for ((point, has_committed), is_restored) in points.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         on_one_node(SECOND, async |cluster| {
             assert_eq!(ask(cluster, "CREATE ROLE clerk").await, "");
@@ -1026,7 +1049,7 @@ fn an_interrupted_drop_of_a_damaged_database_is_whole_or_gives_up_nothing() {
             assert_eq!(ask(cluster, "SELECT count(*) FROM pg_roles WHERE rolname = 'clerk'").await, "1");
             cluster.sleep(10 * SECOND).await;
             // Its prepare is logged meanwhile, and its vote waits.
-            let opened = cluster.traps.stall(Point::before(Verb::Create, "/shop!witness"));
+            let opened = cluster.traps.stall(Point::before(Verb::Create, next_witness(cluster)));
             let interrupt = async {
                 opened.sprung().await;
                 cluster.sleep(SECOND / 5).await;

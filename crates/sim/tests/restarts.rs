@@ -111,9 +111,9 @@ fn a_restart_does_not_put_a_snapshot_off() {
     });
 }
 
-/// The first client comes before the dead node's log is sealed, so nothing predicts the manifest, and it is listed.
+/// The first client comes before the dead node's log is sealed, and only that log says where the manifest's head ends.
 #[test]
-fn a_takeover_that_lists_its_manifest_reads_only_the_head() {
+fn an_early_takeover_reads_only_the_head_of_its_manifest() {
     holds(with_early_snapshots, 10, |cluster| {
         Box::pin(async move {
             create(cluster, "m", 100).await?;
@@ -132,7 +132,7 @@ fn a_takeover_that_lists_its_manifest_reads_only_the_head() {
     });
 }
 
-/// Each of those epochs has a witness, which says all that its lease does.
+/// The newest directory names their logs.
 #[test]
 fn a_takeover_reads_no_lease_of_the_epochs_that_it_replays() {
     holds(prepare, 10, |cluster| {
@@ -252,11 +252,16 @@ async fn nothing_moves_after_an_outage(cluster: &Cluster, afterwards: Option<Eff
     let impair = |effect| cluster.bucket.impairments.add(Requests::default(), effect);
     cluster.workload.start();
     cluster.sleep(5 * SECOND).await;
-    let leases = cluster.bucket.keys("/lease");
+    let leases = || {
+        let mut keys = cluster.bucket.keys("/lease/");
+        keys.retain(|key| protocol::keys::DirectoryKey::parse(key).unwrap().number == 0);
+        keys
+    };
+    let before = leases();
     let outage = impair(Effect::Lose);
     cluster.sleep(SECOND * 15 / 2).await;
     drop(outage);
     let _aftermath = afterwards.map(impair);
     cluster.sleep(10 * SECOND).await;
-    expect(cluster.bucket.keys("/lease") == leases, "a database has changed owner".into())
+    expect(leases() == before, "a database has changed owner".into())
 }

@@ -62,7 +62,9 @@ fn a_dead_node_is_cleaned_up_after() {
             let key = cluster.bucket.keys(&format!("{kind}{dead}")).remove(0);
             let _stuck = stick(cluster, &key, Effect::Fail);
             restart(cluster).await;
-            cluster.sleep(300 * SECOND).await;
+            cluster.sleep(20 * SECOND).await;
+            let seems_alive = async || matches!(&cluster.bucket.keys(&format!("nodes/{dead}"))[..], [only] if only.contains("-at-"));
+            assert!(!cluster.until(280 * SECOND, seems_alive).await);
             let left = ["/segment/", "nodes/"].map(|kind| cluster.bucket.keys(&format!("{kind}{dead}")));
             let mut left = left.concat();
             left.retain(|other| *other != key);

@@ -66,3 +66,21 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> Result<bool>
     };
     timeout(60 * SECOND, wait).await.unwrap_or_else(|_| panic!("never saw that {what}"))
 }
+
+/// Returns once a successor would start from the database's newest snapshot, and not from its owner's log. That is when a
+/// truncation point has been both made and stored since the call.
+pub async fn until_snapshot_counts(cluster: &Cluster, database: &str) -> Result<()> {
+    let bucket = bucket::Bucket::new(host::Host::real(), std::sync::Arc::new(cluster.store()?));
+    let directory = protocol::Directory::newest(&bucket, protocol::ShardId(database.into()).group()).await?;
+    let folder = format!("/truncation/{}/", directory.expect("the database exists").lease.holder);
+    let newest = async || {
+        let number = |it: bucket::Listed| it.key[2..].strip_prefix(&folder)?.parse::<u64>().ok();
+        bucket.list("", None).await.into_iter().filter_map(number).max().unwrap_or(0)
+    };
+    let (first, mut client) = (newest().await, connect(cluster, 0).await?);
+    let has_two_more = async || {
+        insist(&mut client, &format!("SELECT FROM pg_database WHERE datname = '{database}'")).await?;
+        Ok(newest().await >= first + 2)
+    };
+    eventually("the owner has stored two more truncation points", has_two_more).await
+}

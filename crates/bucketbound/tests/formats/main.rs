@@ -241,6 +241,37 @@ async fn a_backup_opens_whole(format: u8) -> Result<()> {
     check_tools(&sample, 21, "Ann,Bob,New").await
 }
 
+/// Takes back the last of what a conversion has stored, as if it had been killed at each of its stages in turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_conversion_that_is_killed_is_finished_by_the_next() -> Result<()> {
+    let sample = Sample::unpack(11, "live").await?;
+    let host = host::Host::real();
+    let bucket = bucket::Bucket::new(host.clone(), std::sync::Arc::new(sample.cluster.store()?));
+    let keys = async || Vec::from_iter(bucket.list("", None).await.into_iter().map(|it| it.key));
+    let (old, mut converted) = (keys().await, None);
+    // Stops, leases, witnesses, and the mark.
+    let stages = ["/db/", ".main", "!witness", "cluster/"];
+    for killed_at in 0..3 {
+        protocol::convert(&host, &bucket).await;
+        let all = keys().await;
+        assert_eq!(converted.get_or_insert(all.clone()), &all);
+        // Or a paused node of the earlier build could wake, and serve a name that no directory has.
+        assert_eq!(all.iter().filter(|key| key.contains("/retention/") && !old.contains(key)).count(), 2);
+        for (stage, part) in stages.iter().enumerate().skip(killed_at) {
+            let stored = all.iter().filter(|key| key.contains(part) && !old.contains(key)).cloned();
+            let undone = Vec::from_iter(stored.step_by(if stage == killed_at { 2 } else { 1 }));
+            assert!(!undone.is_empty() && bucket.delete(undone).await.is_empty());
+        }
+        assert!(printed(&sample.cluster, &["verify"]).await?.contains("Sound databases: 21."));
+    }
+    sample.start().await?;
+    check_past(&sample).await;
+    whole_transfers(&sample).await;
+    // Nor does it matter if the bucket loses the mark.
+    bucket.delete(vec!["cluster/groups".into()]).await;
+    carry_on(&sample, &sample.record.present).await
+}
+
 macro_rules! samples {
     ($($name:ident: $format:literal),*) => {$(
         mod $name {

@@ -178,6 +178,7 @@ async fn a_damaged_database_is_left_out_unless_that_would_lose_its_last_good_cop
     for name in ["small", "large"] {
         printed(&source, &["export", name]).await?;
     }
+    crate::common::until_snapshot_counts(&source, "large").await?;
     source.node(0).kill().await;
 
     // The owner finds the one, and only the backup itself the other.

@@ -63,7 +63,7 @@ async fn status_shows_what_history_takes_until_a_shorter_retention_frees_it() ->
 
     insist(&mut client, "ALTER SYSTEM SET bucketbound.retention = '1 second'").await?;
     eventually("the history has gone", async || Ok(history(&cluster).await? == (1, 0))).await?;
-    assert_eq!(keys(&bucket, "/db/shop/").await.len(), 2, "only a lease and a manifest stay");
+    assert_eq!(keys(&bucket, "/db/shop/").await.len(), 1, "only a manifest stays");
     Ok(())
 }
 

@@ -224,6 +224,7 @@ async fn stocked(dir: &Path) -> Result<Cluster> {
     let cluster = Cluster::start(options).await?;
     create_large(&mut connect(&cluster, 0).await?, "m1").await?;
     printed(&cluster, &["export", "m1", "--output", "m1.sqlite"]).await?;
+    crate::common::until_snapshot_counts(&cluster, "m1").await?;
     cluster.node(0).terminate(30 * SECOND).await;
     Ok(cluster)
 }

@@ -123,13 +123,14 @@ async fn it_passes_a_crashed_cluster_and_names_whatever_is_damaged_or_lost() -> 
     let points_of_sealed = keys(&format!("/truncation/{}/", sealed[0].split('/').nth(2).unwrap()));
     // Beyond the truncation point, and with two seconds of log after it.
     let in_the_tail = longest[longest.len() / 2].clone();
+    let leases = protocol::keys::group(protocol::ShardId("large".into()).group());
     let losses = [
         (vec![in_the_tail.clone()], in_the_tail),
         (sealed.clone(), folder(&sealed[0])),
         (points_of_sealed.clone(), folder(&points_of_sealed[0])),
         (keys("/segment/"), "/segment/".into()),
         (keys("/decision/"), "/decision/".into()),
-        (keys("/db/large/lease/"), "/db/large/lease/".into()),
+        (keys(&leases), leases),
         (keys("/db/large/image/"), "/db/large/".into()),
         (keys("/pages/"), "/pages/".into()),
         (keys("cluster/key"), "cluster/key".into()),
@@ -204,6 +205,7 @@ async fn keys_that_resemble_ours_are_strays_and_stop_no_node() -> Result<()> {
     let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
     let strays = [
         "00/db/notes/lease/5",
+        "00/lease/000/5",
         "00/pages/00/db/notes/readme",
         "cluster/backup/0.txt",
         "cluster/retention/0.txt",

@@ -210,13 +210,13 @@ async fn a_statement_means_what_it_does_to_a_client_of_each_database() -> Result
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_database_is_listed_and_fails_alone() -> Result<()> {
-    // More than are listed without being opened first.
     const MERCHANTS: usize = 130;
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
     create_merchants(&cluster, MERCHANTS).await?;
     // An export has the owner publish a snapshot.
     printed(&cluster, &["export", "m01"]).await?;
+    crate::common::until_snapshot_counts(&cluster, "m01").await?;
     cluster.node(0).kill().await;
     let bucket = bucket::Bucket::new(host::Host::real(), std::sync::Arc::new(cluster.store()?));
     let prefix = protocol::keys::shard(&protocol::ShardId("m01".into()));

@@ -1,22 +1,26 @@
 //! Recovering shards as a successor would, over a store that keeps our writes to itself.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use bucket::{Bucket, Store};
-use host::{Host, TICK};
+use bucket::{Bucket, Store, envelope::Corrupt};
+use host::{Host, Map, TICK};
 use pages::{Archive, CacheConfig, Image, PageError, PageStore};
+use parking_lot::Mutex;
 use protocol::{
-    Clock, Damage, Decisions, IncarnationId, LogRecovery, NotAcquired, Position, RecoveryPeers, Resolver,
-    Rights, ShardId, Stored, Takeover, Term, Timestamp, TxnId, Version, keys,
+    Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Position, Rebuild,
+    Record, RecoveryPeers, Resolver, ShardId, Stored, Succession, Term, Timestamp, TxnId, Version, keys,
 };
 use stores::Rehearsal;
+use tokio::sync::OnceCell;
 use tracing::Instrument;
 
-use super::backup::{BackupError, Copied, Target};
+use super::backup::{BackupError, Target, Unserved};
 use crate::shard::storage::{Snapshotted, trouble};
 
 /// Pages are read once and in order, so this is mostly for indexes.
 const CACHE_BYTES: usize = 256 << 20;
+
+type NextLease = Result<Option<Directory>, Corrupt>;
 
 pub struct Inspector {
     host: Host,
@@ -25,8 +29,10 @@ pub struct Inspector {
     pages: Arc<PageStore>,
     recovery: LogRecovery,
     backup: Target,
-    /// What a node would install before it served the bucket.
-    uninstalled: BTreeMap<ShardId, Copied>,
+    /// If this has any, they are all the bucket's databases.
+    unserved: Unserved,
+    /// The lease that each group's next owner would create.
+    leases: Mutex<Map<GroupId, Arc<OnceCell<NextLease>>>>,
     /// What we seal here is sealed in memory only.
     pub resolver: Arc<Resolver>,
 }
@@ -50,12 +56,6 @@ impl RecoveryPeers for Alone {
     }
 }
 
-impl Rights for Alone {
-    async fn is_gone(&self, _: IncarnationId) -> bool {
-        true
-    }
-}
-
 impl Inspector {
     pub fn new(host: &Host, store: Arc<dyn Store>) -> Self {
         let rehearsal = Arc::new(Rehearsal::new(host, store));
@@ -74,7 +74,8 @@ impl Inspector {
                 &resolver,
             ),
             backup: Target::new(host, &bucket),
-            uninstalled: BTreeMap::new(),
+            unserved: Unserved::new(),
+            leases: Mutex::default(),
             bucket,
             resolver,
         }
@@ -83,12 +84,17 @@ impl Inspector {
     /// For a bucket that may hold a backup whose run was killed after its commit. Each of that backup's databases is
     /// installed, in memory, when it is recovered.
     pub async fn finishing_backup(self) -> Result<Self, BackupError> {
-        Ok(Self { uninstalled: self.backup.uninstalled().await?, ..self })
+        Ok(Self { unserved: self.backup.unserved().await?, ..self })
+    }
+
+    /// The names in a backup that no node has served. No directory has them yet.
+    pub fn backed_up(&self) -> impl Iterator<Item = &ShardId> {
+        self.unserved.keys()
     }
 
     /// Frees what was installed in memory for a shard.
     pub async fn release(&self, shard: &ShardId) {
-        if let Some(copied) = self.uninstalled.get(shard) {
+        if let Some((_, Some(copied))) = self.unserved.get(shard) {
             self.bucket.delete(vec![pages::imported_as(copied.epoch.0).key(&keys::shard(shard))]).await;
         }
     }
@@ -109,39 +115,43 @@ impl Inspector {
         }
     }
 
-    /// What the shard's next owner would serve, if no node is writing. A name that has never had a lease is empty.
+    /// What the shard's next owner would serve, if no node is writing. An unknown name is empty.
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
-        if let Some(copied) = self.uninstalled.get(shard) {
-            self.backup.install_one(shard, copied).await.map_err(trouble)?;
-        }
-        let (recovery, snapshots) = (&self.recovery, &Snapshotted(&self.pages));
-        match (Takeover {
-            bucket: self.bucket.clone(),
-            recovery,
-            snapshots,
-            rights: &Alone,
-            shard,
-            claims_instead: &|| None,
-        })
-        .inspect()
-        .instrument(tracing::info_span!("in_memory_only"))
-        .await
-        {
-            Ok(acquired) => {
-                let (archive, mut image) = acquired.snapshot.state;
-                acquired
-                    .changes
-                    .iter()
-                    .try_for_each(|change| archive.staging().apply(&mut image, &change.delta))?;
-                Ok((image, acquired.version))
+        let (bucket, recovery, snapshots) = (&self.bucket, &self.recovery, &Snapshotted(&self.pages));
+        let rebuild = Rebuild { bucket, recovery, snapshots, peers: &Alone, shard, epoch: Epoch(u64::MAX) };
+        let rebuilt = async { rebuild.run(&self.record_of(shard).await?).await };
+        let rebuilt = rebuilt.instrument(tracing::info_span!("in_memory_only")).await?;
+        let (archive, mut image) = rebuilt.snapshot.state;
+        rebuilt.changes.iter().try_for_each(|change| archive.staging().apply(&mut image, &change.delta))?;
+        Ok((image, rebuilt.version))
+    }
+
+    async fn record_of(&self, shard: &ShardId) -> Result<Record, Damage> {
+        if !self.unserved.is_empty() {
+            let (record, uninstalled) = self.unserved.get(shard).cloned().unwrap_or_default();
+            if let Some(copied) = uninstalled {
+                self.backup.install_one(shard, &copied).await.map_err(trouble)?;
             }
-            Err(NotAcquired::NoSuchShard) => Ok((Image::empty(), Version::default())),
-            Err(NotAcquired::Unreadable(trouble)) => Err(trouble),
-            // No listing agreed with the leases.
-            Err(NotAcquired::Contended | NotAcquired::Held(_)) => {
-                Err(Damage::Missing(format!("{}, a lease or a snapshot,", keys::shard(shard))))
+            return Ok(record);
+        }
+        let lease = self.leases.lock().entry(shard.group()).or_default().clone();
+        match lease.get_or_init(|| self.next_lease(shard.group())).await {
+            Ok(Some(lease)) => Ok(lease.records.get(shard).cloned().unwrap_or_default()),
+            // The bucket may not have been converted.
+            Ok(None) => Ok(Record { is_former: true, ..Record::default() }),
+            Err(corrupt) => Err(corrupt.clone().into()),
+        }
+    }
+
+    async fn next_lease(&self, group: GroupId) -> NextLease {
+        let (bucket, recovery) = (&self.bucket, &self.recovery);
+        let succession = Succession { bucket, recovery, peers: &Alone, me: IncarnationId::NOBODY };
+        while let Some(found) = Directory::newest(bucket, group).await? {
+            if let Some(lease) = succession.after(found).await? {
+                return Ok(Some(lease));
             }
         }
+        Ok(None)
     }
 
     /// Checks the shard's history from `horizon` up to its newest snapshot.

@@ -11,12 +11,15 @@ use protocol::{Epoch, IncarnationId, Members, Roster, ShardId};
 use super::{recovery::Recovery, routes::Router};
 use crate::{
     rpc::message::{Reply, Task},
+    shard::claims::Groups,
     shared::{Context, Shared},
 };
 
 /// While no more nodes than this are dead, everyone reads their logs' indexes ahead, so that even the first
 /// takeover from each is one round trip. With more, that would be every index times every node.
 const FEW_DEAD: usize = 8;
+/// These only wait for an owner's next truncation point, which serves them all.
+const QUESTIONS_AT_ONCE: usize = 1024;
 
 /// Cleans up after the dead nodes whose recovery we own.
 pub struct Cleanup {
@@ -26,11 +29,17 @@ pub struct Cleanup {
     members: Arc<Members>,
     router: Arc<Router>,
     recovery: Arc<Recovery>,
+    groups: Arc<Groups>,
     in_progress: Mutex<Set<IncarnationId>>,
 }
 
 impl Cleanup {
-    pub fn new(cx: &Context, router: &Arc<Router>, recovery: &Arc<Recovery>) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        router: &Arc<Router>,
+        recovery: &Arc<Recovery>,
+        groups: &Arc<Groups>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
@@ -38,6 +47,7 @@ impl Cleanup {
             members: cx.members.clone(),
             router: router.clone(),
             recovery: recovery.clone(),
+            groups: groups.clone(),
             in_progress: Mutex::default(),
         })
     }
@@ -74,6 +84,8 @@ impl Cleanup {
         };
         let (sealed, ()) = tokio::join!(biased; recovery, announce);
         let sealed = sealed?;
+        let (groups, its_groups) = (self.groups.clone(), sealed.groups().collect());
+        self.host.duty(async move { groups.read_ahead(dead, its_groups).await });
         let mut waiting: Vec<_> = sealed.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
         loop {
             self.host.sleep(self.host.jitter(self.shared.config.tuning.clean_up_after)).await;
@@ -83,9 +95,12 @@ impl Cleanup {
             }
             // A few at a time, so that the shards that clients are waiting for go first.
             let at_once = 1 + waiting.len() / 1000;
+            let snapshot = async |(shard, epoch)| (self.ask_for_snapshot(&shard).await, shard, epoch);
             let secured = stream::iter(waiting)
-                .map(|(shard, epoch)| self.secure(shard, epoch))
-                .buffer_unordered(at_once);
+                .map(snapshot)
+                .buffer_unordered(at_once)
+                .map(|(reply, shard, epoch)| self.secure(reply, shard, epoch))
+                .buffer_unordered(QUESTIONS_AT_ONCE);
             waiting = secured.filter_map(std::future::ready).collect().await;
             if waiting.is_empty() {
                 break;
@@ -97,11 +112,29 @@ impl Cleanup {
         Ok(())
     }
 
-    /// Has a shard taken over and snapshotted in an epoch after `epoch`, or gives it back to try later.
-    async fn secure(self: &Arc<Self>, shard: ShardId, epoch: Epoch) -> Option<(ShardId, Epoch)> {
-        match self.router.ask_owner(&shard, Task::Snapshot { fresh: false }, false, &Cancel::default()).await
-        {
-            Ok((_, Reply::Snapshot(snapshotted))) if snapshotted > epoch => None,
+    /// Has a shard opened and snapshotted in its present epoch.
+    async fn ask_for_snapshot(&self, shard: &ShardId) -> Option<Reply> {
+        Some(
+            self.router
+                .ask_owner(shard, Task::Snapshot { fresh: false }, false, &Cancel::default())
+                .await
+                .ok()?
+                .1,
+        )
+    }
+
+    /// Gives a shard back to try later, unless every successor would now start from a snapshot after `epoch`.
+    async fn secure(
+        &self,
+        mut reply: Option<Reply>,
+        shard: ShardId,
+        epoch: Epoch,
+    ) -> Option<(ShardId, Epoch)> {
+        if let Some(Reply::Done) = reply {
+            reply = self.ask_for_snapshot(&shard).await;
+        }
+        match reply {
+            Some(Reply::Snapshot(snapshotted)) if snapshotted > epoch => None,
             _ => Some((shard, epoch)),
         }
     }

@@ -10,8 +10,7 @@ use futures::{FutureExt, future::join_all};
 use host::{Host, Instant, Map, TICK};
 use parking_lot::Mutex;
 use protocol::{
-    Decisions, IncarnationId, LogRecovery, Members, Position, RecoveryPeers, Rights, Roster, Stored, Term,
-    TxnId,
+    Decisions, IncarnationId, LogRecovery, Members, Position, RecoveryPeers, Roster, Stored, Term, TxnId,
 };
 use tokio::sync::oneshot;
 
@@ -153,11 +152,5 @@ impl RecoveryPeers for Recovery {
             self.host.timeout(self.peers.patience(node), self.peers.call(node, Request::Heard(term))).await;
         let Reply::Heard(end) = response?.ok()?.result.ok()? else { return None };
         Some(end)
-    }
-}
-
-impl Rights for Recovery {
-    async fn is_gone(&self, holder: IncarnationId) -> bool {
-        self.members.is_gone(holder).await
     }
 }

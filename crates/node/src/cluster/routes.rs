@@ -1,14 +1,14 @@
 //! Finding a shard's owner.
 //!
-//! Most shards are at the node that they hash to, so routing needs no table and no bucket request.
+//! Most groups are at the node that they hash to, so routing needs no table and no bucket request.
 //! We remember only the exceptions, and which shards are busy. A wrong guess costs a redirect.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use front::{Cancel, no_room};
-use host::{Host, Map};
+use host::{Host, Instant, Map};
 use parking_lot::RwLock;
-use protocol::{IncarnationId, Members, ShardId};
+use protocol::{GroupId, IncarnationId, Members, ShardId, Timestamp};
 
 use crate::{
     rpc::{
@@ -23,22 +23,27 @@ use crate::{
 
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
+/// While a group's holder is silent, one request in this time goes to see whether the group has moved on.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Hint {
-    holder: Option<IncarnationId>,
-    heat: Heat,
+    holder: IncarnationId,
+    /// When we were last told so, or began to check it.
+    checked_at: Instant,
 }
 
 pub struct Route {
     pub node: IncarnationId,
     resolve: bool,
+    /// The node that we take for the holder, if we go round it because it is silent.
+    silent: Option<Hint>,
 }
 
 impl Route {
-    /// Its node, unless that is a peer that stands in for one which is out of reach.
+    /// Its node, unless that is a peer that stands in for one which is out of reach, or the holder is silent.
     pub fn usual(self, me: IncarnationId) -> Option<IncarnationId> {
-        (!self.resolve || self.node == me).then_some(self.node)
+        (self.silent.is_none() && (!self.resolve || self.node == me)).then_some(self.node)
     }
 }
 
@@ -49,7 +54,8 @@ pub struct Router {
     me: IncarnationId,
     members: Arc<Members>,
     peers: Arc<Peers>,
-    hints: RwLock<Map<ShardId, Hint>>,
+    hints: RwLock<Map<GroupId, Hint>>,
+    heats: RwLock<Map<ShardId, Heat>>,
 }
 
 impl Router {
@@ -61,53 +67,52 @@ impl Router {
             members: cx.members.clone(),
             peers: peers.clone(),
             hints: RwLock::default(),
+            heats: RwLock::default(),
         })
     }
 
-    fn hint(&self, shard: &ShardId) -> Hint {
-        self.hints.read().get(shard).copied().unwrap_or_default()
-    }
-
-    fn update(&self, shard: &ShardId, change: impl FnOnce(&mut Hint)) {
+    pub fn set_holder(&self, group: GroupId, holder: Option<IncarnationId>) {
         let mut hints = self.hints.write();
-        let hint = hints.entry(shard.clone()).or_default();
-        change(hint);
-        if *hint == Hint::default() {
-            hints.remove(shard);
-        }
-    }
-
-    pub fn set_holder(&self, shard: &ShardId, holder: Option<IncarnationId>) {
-        if self.hint(shard).holder != holder {
-            self.update(shard, |hint| hint.holder = holder);
-        }
+        match holder {
+            Some(holder) => hints.insert(group, Hint { holder, checked_at: self.host.now() }),
+            None => hints.remove(&group),
+        };
     }
 
     pub fn set_heat(&self, shard: &ShardId, heat: Heat) {
         if self.heat(shard) != heat {
-            self.update(shard, |hint| hint.heat = heat);
+            let mut heats = self.heats.write();
+            if heat == Heat::default() {
+                heats.remove(shard)
+            } else {
+                heats.insert(shard.clone(), heat)
+            };
         }
     }
 
     pub fn heat(&self, shard: &ShardId) -> Heat {
-        self.hint(shard).heat
+        self.heats.read().get(shard).copied().unwrap_or_default()
     }
 
-    /// Our best guess at who owns a shard, or should. A route to a node that is out of reach is forgotten. Another
-    /// node then looks in the bucket for who holds the shard, and claims it if it is an orphan.
     pub fn route(&self, shard: &ShardId) -> Route {
+        self.route_to(shard.group())
+    }
+
+    /// Our best guess at who owns a group, or should. A route to a node that is out of reach is passed over. Another
+    /// node then looks in the bucket for who holds the group, and claims it if it is an orphan.
+    pub fn route_to(&self, group: GroupId) -> Route {
         let roster = self.members.roster();
         let answers = |node| node == self.me || self.peers.silent_for(node, self.host.now()) < HANG_UP_AFTER;
-        if let Some(node) = self.hint(shard).holder.filter(|&it| roster.live.contains_key(&it) && answers(it))
-        {
-            return Route { node, resolve: node == self.me };
+        let hint = self.hints.read().get(&group).copied().filter(|it| roster.live.contains_key(&it.holder));
+        if let Some(Hint { holder: node, .. }) = hint.filter(|it| answers(it.holder)) {
+            return Route { node, resolve: node == self.me, silent: None };
         }
-        let home = roster.home(shard, |_| true).unwrap_or(self.me);
+        let home = roster.home_of(group, |_| true).unwrap_or(self.me);
         if answers(home) {
-            return Route { node: home, resolve: false };
+            return Route { node: home, resolve: false, silent: hint };
         }
         let answering = |node| node == self.me || !self.peers.is_silent(node);
-        Route { node: roster.home(shard, answering).unwrap_or(self.me), resolve: true }
+        Route { node: roster.home_of(group, answering).unwrap_or(self.me), resolve: true, silent: hint }
     }
 
     /// Gives a task to a shard's owner, following redirects. Also says who replied.
@@ -118,16 +123,56 @@ impl Router {
         creates: bool,
         cancel: &Cancel,
     ) -> Result<(IncarnationId, Reply), Refusal> {
-        let Route { mut node, mut resolve } = self.route(shard);
-        for _ in 0..REDIRECTS {
+        let task = &task;
+        self.follow(shard.group(), |node, resolve| async move {
             let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, resolve };
             let response = self.peers.call_cancellably(node, request, Some(cancel)).await;
-            match self.hear(shard, &task, response) {
+            self.hear(shard, task, response)
+        })
+        .await
+    }
+
+    /// Asks a group's owner which of its names hold a database, or did at `moment`.
+    pub async fn ask_for_catalog(
+        &self,
+        group: GroupId,
+        moment: Option<Timestamp>,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let ask = |node, resolve| async move {
+            let response =
+                self.peers.call_cancellably(node, Request::Catalog { group, moment, resolve }, Some(cancel));
+            response.await.map_err(|error| self.refusal(error, &Task::Exists))?.result
+        };
+        Ok(self.follow(group, ask).await?.1)
+    }
+
+    async fn follow<F: Future<Output = Result<Reply, Refusal>>>(
+        &self,
+        group: GroupId,
+        ask: impl Fn(IncarnationId, bool) -> F,
+    ) -> Result<(IncarnationId, Reply), Refusal> {
+        let Route { mut node, mut resolve, silent } = self.route_to(group);
+        // A slow refusal would fill the client's pool with retries, which healthy databases would have to wait for.
+        if let Some(Hint { holder, checked_at }) = silent {
+            if self.host.now() - checked_at < LOOK_AGAIN {
+                return Err(Cause::Unreachable.into());
+            }
+            self.set_holder(group, Some(holder));
+        }
+        for _ in 0..REDIRECTS {
+            match ask(node, resolve).await {
                 Err(Refusal::Elsewhere(holder)) => {
-                    self.set_holder(shard, Some(holder));
+                    self.set_holder(group, Some(holder));
                     (node, resolve) = (holder, true);
                 }
-                result => return result.map(|reply| (node, reply)),
+                result => {
+                    // The group has moved on.
+                    if silent.is_some() && result.is_ok() {
+                        self.set_holder(group, resolve.then_some(node));
+                    }
+                    return result.map(|reply| (node, reply));
+                }
             }
         }
         Err(Cause::Moving.into())
@@ -140,7 +185,16 @@ impl Router {
         task: &Task,
         response: Result<Response, CallError>,
     ) -> Result<Reply, Refusal> {
-        let response = response.map_err(|error| match error {
+        let response = response.map_err(|error| self.refusal(error, task))?;
+        response.heat.inspect(|&heat| self.set_heat(shard, heat));
+        if let Err(Refusal::Busier(busiest, heat)) = &response.result {
+            self.set_heat(busiest, *heat);
+        }
+        response.result
+    }
+
+    fn refusal(&self, error: CallError, task: &Task) -> Refusal {
+        match error {
             CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
             CallError::Lost => Refusal::Retry(Cause::Lost),
             CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
@@ -151,11 +205,6 @@ impl Router {
             }
             CallError::NoRoom => Refusal::Retry(Cause::Overloaded),
             CallError::NotSent => Refusal::Retry(Cause::Unreachable),
-        })?;
-        response.heat.inspect(|&heat| self.set_heat(shard, heat));
-        if let Err(Refusal::Busier(busiest, heat)) = &response.result {
-            self.set_heat(busiest, *heat);
         }
-        response.result
     }
 }

@@ -1,25 +1,28 @@
-//! Asking databases whether they exist. No object lists them, so that creating one touches nothing shared:
-//! the bucket says which names have ever had a lease, and each one's owner whether it exists now.
-//!
-//! A name that cannot be read is listed. It is taken, whoever uses it hears which object is damaged, and the list is
-//! how tools find all the others.
+//! Asking which databases exist. The bucket says which groups have ever had a name, and each one's
+//! [owner](crate::txn::catalog) which of its names hold a database.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use front::Cancel;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::{ShardId, keys};
+use host::TICK;
+use protocol::{GroupId, ShardId, Timestamp};
 
-use super::client::Client;
+use super::client::{Client, why_canceled};
 use crate::rpc::{
-    message::{Existence, Reply, Task},
-    refusal::Refusal,
+    message::{Existence, Listed, Reply, Task},
+    refusal::{Cause, Refusal},
 };
 
-/// For requests that go to the bucket, or may make an owner do so.
-const AT_ONCE: usize = 128;
-/// For those that only wait for a log write, which serves them all.
-const QUESTIONS_AT_ONCE: usize = 8192;
+/// For requests that may make an owner go to the bucket.
+pub(super) const QUESTIONS_AT_ONCE: usize = 1024;
+/// For how long a group is asked again while it moves. One refusal fails the whole list, and there are thousands to ask.
+const MOVES_WITHIN: Duration = Duration::from_secs(8);
+/// The same for any other trouble.
+const PASSES_WITHIN: Duration = Duration::from_secs(1);
 
 /// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
 pub type Census = BTreeMap<ShardId, Existence>;
@@ -34,20 +37,12 @@ impl Client {
         }
     }
 
-    /// Asks these shards, or with `None` all. The `first` census also opens those that are idle.
+    /// Asks these shards, or with `None` all. One that cannot be read counts as existing.
     pub(super) async fn census(
         &self,
         among: Option<&BTreeSet<ShardId>>,
-        first: bool,
         cancel: &Cancel,
     ) -> Result<Census, Refusal> {
-        let shards: Vec<ShardId> = match among {
-            Some(among) => among.iter().cloned().collect(),
-            None => self.all_shards().await?,
-        };
-        if first {
-            self.open_all(&shards, cancel).await?;
-        }
         let ask = |shard| async move {
             match self.existence(&shard, cancel).await {
                 Err(refusal) if refusal.is_damage() => {
@@ -56,35 +51,55 @@ impl Client {
                 found => found.map(|found| (shard, found)),
             }
         };
-        let mut census: Census =
-            stream::iter(shards).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
-        census.retain(|_, existence| *existence != Existence::default());
-        Ok(census)
-    }
-
-    /// Opens those that are idle, at a pace that the bucket can take, unless they are few anyway.
-    pub(super) async fn open_all(&self, shards: &[ShardId], cancel: &Cancel) -> Result<(), Refusal> {
-        if shards.len() <= AT_ONCE {
-            return Ok(());
-        }
-        let open = |shard: ShardId| async move {
-            match self.ask(&shard, Task::Open, false, cancel).await {
-                Ok(_) | Err(Refusal::NoSuchShard(_)) => Ok(()),
-                Err(refusal) if refusal.is_damage() => Ok(()),
-                Err(refusal) => Err(refusal),
+        let mut found = match among.cloned() {
+            Some(among) => {
+                stream::iter(among).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?
             }
+            None => self.list_all(None, cancel).await?,
         };
-        stream::iter(shards.to_vec()).map(open).buffer_unordered(AT_ONCE).try_collect().await
+        found.retain(|(_, existence)| *existence != Existence::default());
+        Ok(Census::from_iter(found))
     }
 
-    /// Every name that has had a lease.
-    pub(super) async fn all_shards(&self) -> Result<Vec<ShardId>, Refusal> {
-        let folders = stream::iter(keys::shard_folders()).map(|folder| self.shards_in(folder));
-        folders.buffered(AT_ONCE).try_concat().await
-    }
-
-    async fn shards_in(&self, folder: String) -> Result<Vec<ShardId>, Refusal> {
+    /// Every name, and whether it holds a database, or did at `moment`.
+    pub(super) async fn list_all(
+        &self,
+        moment: Option<Timestamp>,
+        cancel: &Cancel,
+    ) -> Result<Listed, Refusal> {
         let incarnation = self.node.current();
-        Ok(incarnation.health.within_deadline(protocol::shards_in(&incarnation.bucket, folder)).await?)
+        let listed = async {
+            let groups =
+                incarnation.health.within_deadline(protocol::all_groups(&incarnation.bucket)).await?;
+            let lists = stream::iter(groups).map(|group| self.list_group(group, moment, cancel));
+            lists.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await
+        };
+        tokio::select! {
+            biased;
+            _ = cancel.wait() => Err(why_canceled(cancel)),
+            listed = listed => listed,
+        }
+    }
+
+    async fn list_group(
+        &self,
+        group: GroupId,
+        moment: Option<Timestamp>,
+        cancel: &Cancel,
+    ) -> Result<Listed, Refusal> {
+        let (host, mut first_refused) = (&self.node.shared.host, None);
+        loop {
+            let cause = match self.node.current().router.ask_for_catalog(group, moment, cancel).await {
+                Ok(Reply::Catalog(found)) => return Ok(found.into_inner()),
+                Ok(reply) => return Err(Refusal::unexpected(reply)),
+                Err(Refusal::Retry(cause)) => cause,
+                Err(refusal) => return Err(refusal),
+            };
+            let limit = if cause == Cause::Moving { MOVES_WITHIN } else { PASSES_WITHIN };
+            if host.now() - *first_refused.get_or_insert(host.now()) > limit {
+                return Err(cause.into());
+            }
+            host.sleep(host.jitter(TICK)).await;
+        }
     }
 }

@@ -582,7 +582,7 @@ fn on_nothing(shard: &ShardId) -> RunOptions<'_> {
 
 /// Only the session knows why. If it has not given up at all, then the owner's clock has jumped, or the owner
 /// took us for gone.
-fn why_canceled(cancel: &Cancel) -> Refusal {
+pub(super) fn why_canceled(cancel: &Cancel) -> Refusal {
     cancel.get().map_or(Cause::Unreachable.into(), |error| Refusal::Failed(Box::new(error.clone())))
 }
 

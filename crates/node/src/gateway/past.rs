@@ -32,7 +32,7 @@ impl Client {
         incarnation.health.unless_canceled(cancel, incarnation.timekeeper.check(moment)).await
     }
 
-    /// From now on, a name that is found to have no lease had no database at `moment`, and never will have had.
+    /// From now on, a name that is found in no directory had no database at `moment`, and never will have had.
     pub async fn fix_names(&self, moment: Timestamp, cancel: &Cancel) -> Result<(), Refusal> {
         let (incarnation, retention) = (self.node.current(), &self.node.shared.retention);
         let fix = incarnation.timekeeper.consult(retention.fix_names(moment));
@@ -95,12 +95,19 @@ impl Client {
             Some(among) => among,
             None => {
                 self.fix_names(moment, cancel).await?;
-                self.all_shards().await?.into_iter().chain([ShardId(ALWAYS_THERE.into())]).collect()
+                let always = ShardId(ALWAYS_THERE.into());
+                let found = self
+                    .list_all(Some(moment), cancel)
+                    .await?
+                    .into_iter()
+                    .filter(|(name, it)| it.exists && *name != always);
+                return Ok(BTreeSet::from_iter(found.map(|(name, _)| name))
+                    .into_iter()
+                    .chain([always])
+                    .collect());
             }
         };
         let always = names.take(&ShardId(ALWAYS_THERE.into()));
-        let names = Vec::from_iter(names);
-        self.open_all(&names, cancel).await?;
         let existed = |shard: ShardId| async move {
             match self.ask_as_of(moment, &shard, Task::Existed(moment), false, cancel).await {
                 Ok(Reply::Exists(existence)) => Ok(existence.into_inner().exists.then_some(shard)),

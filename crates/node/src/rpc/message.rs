@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use front::{Reads, Terms, tie_answers};
 use pages::{Fork, Pinned};
 use protocol::{
-    Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, IncarnationId, Position, Proposal,
-    ShardId, Stored, Term, Timestamp, TxnId,
+    Cut, Decision, DecisionQuery, DecisionReport, Epoch, Frontier, GroupId, IncarnationId, Position,
+    Proposal, ShardId, Stored, Term, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Reservation, Shortage, Statement, scan::Right};
@@ -236,8 +236,14 @@ pub enum Request {
     Moment,
     /// Show that you reach the bucket.
     Confirm,
-    /// These shards hash to you, and this node holds them. Not a notice, as a new link would drop that.
-    Holding(IncarnationId, Vec<ShardId>),
+    /// These groups hash to you, and this node holds them. Not a notice, as a new link would drop that.
+    Holding(IncarnationId, Vec<GroupId>),
+    /// Which of this group's names hold a database, or did at this moment?
+    Catalog {
+        group: GroupId,
+        moment: Option<Timestamp>,
+        resolve: bool,
+    },
     /// Which of these claims of yours have ended?
     Ended(Vec<Token>),
 }
@@ -294,6 +300,8 @@ pub struct Existence {
     pub changes: u64,
 }
 
+pub type Listed = Vec<(ShardId, Existence)>;
+
 /// What a shard held at a moment.
 #[derive(Serialize, Deserialize)]
 pub struct Forked {
@@ -319,6 +327,7 @@ pub enum Reply {
     Pinned(Proven<Results>, Vec<Token>),
     Described(Proven<Result<Description, SqlError>>),
     Exists(Proven<Existence>),
+    Catalog(Proven<Listed>),
     Forked(Proven<Box<Forked>>),
     /// `None` if the backup has that version. The moment is that of its last change.
     BackedUp(Proven<Option<Box<Forked>>>),

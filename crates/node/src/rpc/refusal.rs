@@ -11,7 +11,7 @@ use super::plan::Heat;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     Elsewhere(IncarnationId),
-    /// It has never had a lease.
+    /// No directory has its name.
     NoSuchShard(ShardId),
     /// The part would hold a lock while it waited for something slow, so it must rehearse first.
     Unready,

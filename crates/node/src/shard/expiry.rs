@@ -143,6 +143,8 @@ impl Expirer {
             self.snapshotter.note_change(shard, &mut shard.state.lock(), 0);
             return Ok(false);
         }
+        // A successor may start from any snapshot that is not older than the one that our log names.
+        self.shards.groups.filer.compactor.has_named(&shard.id).await;
         let vouches = || shard.state.lock().expires.vouches;
         let (before, garbage) = (vouches(), base.garbage().await?);
         // Its listing of the pins may have missed that one.

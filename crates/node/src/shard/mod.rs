@@ -4,7 +4,11 @@
 //! Start at [`state`], which is one shard in memory, and then read [`locker`], [`run`] and [`write`].
 
 pub mod backpressure;
+pub mod claims;
 pub mod expiry;
+pub mod filing;
+pub mod group;
+pub mod handover;
 pub mod lock;
 pub mod lock_waits;
 pub mod locker;

@@ -1,18 +1,20 @@
-//! Finding a shard in memory, or taking it over when it is first asked for.
+//! Finding a shard in memory, or rebuilding it when it is first asked for.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
+use futures::future::{Either, select};
 use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{
-    Acquired, Epoch, History, IncarnationId, Lease, Log, Members, NotAcquired, ShardId, Takeover, Timestamp,
-    Version,
+    Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, ShardId, Timestamp, Version,
 };
 use tokio::sync::SetOnce;
 
 use super::{
+    claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
+    group::Group,
     snapshots::Snapshotter,
     state::{Shard, database_in},
     storage::Snapshotted,
@@ -30,9 +32,8 @@ const OPEN_PATIENCE: Duration = Duration::from_secs(4);
 /// Finding that a shard cannot be read takes about as long, and a client that came back just too late
 /// each time would never be told.
 const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
-/// A shard whose recovery crosses this many epochs gets a snapshot, so that the next does not. At
-/// twice as many it gets one at once, since its owners are evidently dying before one is due.
-const LONG_CHAIN: u64 = 3;
+/// A shard with entries in this many sealed logs gets a snapshot at once, since its owners are dying before one is due.
+const LONG_CHAIN: usize = 6;
 /// More log than this is replayed on another thread.
 const LONG_REPLAY_BYTES: usize = 256 << 10;
 
@@ -53,14 +54,14 @@ enum Slot {
     Opening(Opening),
 }
 
-/// The shards that we own, or are taking over.
+/// The shards of our groups that are open, or are being opened.
 pub struct Shards {
     shared: Arc<Shared>,
     host: Host,
     bucket: Bucket,
     me: IncarnationId,
     log: Arc<Log>,
-    members: Arc<Members>,
+    pub groups: Arc<Groups>,
     health: Arc<Health>,
     router: Arc<Router>,
     recovery: Arc<Recovery>,
@@ -75,6 +76,7 @@ impl Shards {
         router: &Arc<Router>,
         recovery: &Arc<Recovery>,
         snapshotter: &Arc<Snapshotter>,
+        groups: &Arc<Groups>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -82,7 +84,7 @@ impl Shards {
             bucket: cx.bucket.clone(),
             me: cx.me,
             log: cx.log.clone(),
-            members: cx.members.clone(),
+            groups: groups.clone(),
             health: health.clone(),
             router: router.clone(),
             recovery: recovery.clone(),
@@ -97,20 +99,36 @@ impl Shards {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.read().is_empty()
+        self.slots.read().is_empty() && self.groups.is_empty()
     }
 
     pub fn get(&self, id: &ShardId) -> Option<Arc<Shard>> {
         if let Slot::Open(shard) = self.slots.read().get(id)? { Some(shard.clone()) } else { None }
     }
 
-    /// Only once the next lease exists. Until then a lease that names us is not a new one.
-    pub fn remove(&self, shard: &ShardId) {
-        self.slots.write().remove(shard);
+    pub fn open_in(&self, group: &Group) -> Vec<Arc<Shard>> {
+        group.state.lock().directory.records.keys().filter_map(|id| self.get(id)).collect()
+    }
+
+    /// Forgets a group and its open `shards`, once the next lease exists.
+    pub async fn release(&self, group: &Group, shards: &[Arc<Shard>]) {
+        for shard in shards {
+            self.slots.write().remove(&shard.id);
+            // That publishes nothing, and takes the shard out of the backlog.
+            self.snapshotter.snapshot_soon(shard);
+        }
+        self.groups.release(group).await;
     }
 
     pub fn is_home_of_closed(&self, id: &ShardId) -> bool {
-        self.get(id).is_none() && self.router.route(id).node == self.me
+        self.get(id).is_none() && self.expect_route(id.group(), false).is_ok()
+    }
+
+    /// Redirects a request for a group that is not ours, and should not be, unless it tells us to `resolve` that.
+    pub fn expect_route(&self, group: GroupId, resolve: bool) -> Result<(), Refusal> {
+        let node = self.router.route_to(group).node;
+        let is_ours = resolve || node == self.me || self.groups.get(group).is_some();
+        if is_ours { Ok(()) } else { Err(Refusal::Elsewhere(node)) }
     }
 
     pub async fn open(
@@ -124,10 +142,8 @@ impl Shards {
         if let Some(Slot::Open(shard)) = self.slots.read().get(id) {
             return Ok(shard.clone());
         }
-        let node = self.router.route(id).node;
-        if node != self.me && !resolve {
-            return Err(Refusal::Elsewhere(node));
-        } else if !may_wait {
+        self.expect_route(id.group(), resolve)?;
+        if !may_wait {
             return Err(Refusal::Unready);
         }
         Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
@@ -148,7 +164,7 @@ impl Shards {
                 Slot::Open(shard) => return Ok(shard),
                 Slot::Opening(opening) => opening.wait().await.clone(),
             };
-            // "No such shard" is a read, so it must come from a listing begun after we were asked.
+            // "No such shard" is a read, so it must come from a look begun after we were asked.
             if ours || (began_after_us && !creates) || !matches!(result, Err(Refusal::NoSuchShard(_))) {
                 return result;
             }
@@ -179,65 +195,96 @@ impl Shards {
                 }
                 return;
             }
-            Ok(shard) => drop(self.slots.write().insert(id, Slot::Open(shard.clone()))),
-            Err(_) => self.remove(&id),
+            Ok(_) => {}
+            Err(_) => drop(self.slots.write().remove(&id)),
         }
         let _ = opening.set(result);
     }
 
-    async fn acquire(self: &Arc<Self>, id: &ShardId, aim: Aim) -> Result<Arc<Shard>, Refusal> {
-        // When a whole cluster starts, the first node is home to every shard until the others have joined,
-        // and they do so while it waits for the logs. If every node is cordoned, a shard has no home.
-        let first_home = self.members.roster().home(id, |_| true);
-        let claims_instead = || {
-            let roster = self.members.roster();
-            let home = roster.home(id, |_| true).filter(|&home| home != self.me);
-            home.filter(|_| home != first_home || roster.is_cordoned(self.me))
+    async fn acquire(&self, id: &ShardId, aim: Aim) -> Result<Arc<Shard>, Refusal> {
+        let bucket = &self.bucket.for_task(Class::Takeover);
+        let purpose = match aim {
+            Aim::Serve { creates: true } => Purpose::Create(id),
+            Aim::Serve { creates: false } => Purpose::Serve(id),
+            Aim::Drop => Purpose::Drop(id),
         };
-        let takeover = Takeover {
-            bucket: self.bucket.for_task(Class::Takeover),
-            recovery: &self.recovery.logs,
-            snapshots: &Snapshotted(&self.shared.pages),
-            rights: &*self.recovery,
-            shard: id,
-            claims_instead: &claims_instead,
-        };
-        match takeover.acquire(self.me, aim == Aim::Serve { creates: true }).await {
-            Ok(acquired) => self.recover(id, acquired, takeover.bucket).await,
-            Err(NotAcquired::NoSuchShard) => Err(Refusal::NoSuchShard(id.clone())),
-            Err(NotAcquired::Held(holder)) => {
-                self.router.set_holder(id, Some(holder));
-                Err(Refusal::Elsewhere(holder))
-            }
-            Err(NotAcquired::Contended) => Err(Cause::Moving.into()),
-            Err(NotAcquired::Unreadable(trouble)) => {
-                if aim == Aim::Drop
-                    && let Some(acquired) = takeover.abandon(self.me).await
-                {
-                    tracing::warn!(shard = %id, %trouble, "opening a damaged database only to drop it");
-                    return self.recover(id, acquired, takeover.bucket).await;
-                }
-                Err(unreadable(id, trouble))
+        for _ in 0..ATTEMPTS {
+            let group =
+                self.groups.enter(id.group(), purpose, bucket).await.map_err(|failure| match failure {
+                    NotClaimed::Absent => Refusal::NoSuchShard(id.clone()),
+                    NotClaimed::Elsewhere(holder) => Refusal::Elsewhere(holder),
+                    NotClaimed::Contended => Cause::Moving.into(),
+                    NotClaimed::Unreadable(trouble) => unreadable(id, trouble),
+                })?;
+            // If the claim loses we stop at once, since the rest could be megabytes on a full link.
+            let (is_won, rebuilt) = (pin!(group.is_won.wait()), pin!(self.rebuild(&group, id, aim, bucket)));
+            match select(is_won, rebuilt).await {
+                Either::Left((false, _)) => {}
+                Either::Left((true, rebuilt)) => return rebuilt.await,
+                Either::Right((rebuilt, _)) => return rebuilt,
             }
         }
+        Err(Cause::Moving.into())
     }
 
-    async fn recover(
-        self: &Arc<Self>,
+    async fn rebuild(
+        &self,
+        group: &Arc<Group>,
         id: &ShardId,
-        acquired: Acquired<(Archive, Image)>,
-        bucket: Bucket,
+        aim: Aim,
+        bucket: &Bucket,
     ) -> Result<Arc<Shard>, Refusal> {
-        let Acquired { epoch, lease, from, snapshot, changes, version } = acquired;
+        if aim == (Aim::Serve { creates: true }) {
+            self.groups.filer.add_name(group, id).await;
+        }
+        let Some(record) = group.state.lock().directory.records.get(id).cloned() else {
+            self.confirm(group).await?;
+            return Err(Refusal::NoSuchShard(id.clone()));
+        };
+        let (recovery, snapshots) = (&self.recovery.logs, &Snapshotted(&self.shared.pages));
+        let rebuild =
+            Rebuild { bucket, recovery, snapshots, peers: &*self.recovery, shard: id, epoch: group.epoch };
+        let rebuilt = match rebuild.run(&record).await {
+            Ok(rebuilt) => rebuilt,
+            Err(trouble) => {
+                // A later owner may have deleted that object.
+                self.confirm(group).await?;
+                let stand_in = if aim == Aim::Drop { rebuild.abandon(&record).await } else { None };
+                let stand_in = stand_in.ok_or_else(|| unreadable(id, &trouble))?;
+                tracing::warn!(shard = %id, %trouble, "opening a damaged database only to drop it");
+                stand_in
+            }
+        };
+        self.install(group, id, rebuilt, record.logs.len()).await
+    }
+
+    /// Fails unless the group's directory in our memory was the true one at the time of the call.
+    async fn confirm(&self, group: &Group) -> Result<(), Cause> {
+        if !*group.is_won.wait().await || group.state.lock().is_leaving {
+            return Err(Cause::Moving);
+        }
+        if self.log.confirm().wait().await == Durability::Durable { Ok(()) } else { Err(Cause::Fenced) }
+    }
+
+    async fn install(
+        &self,
+        group: &Arc<Group>,
+        id: &ShardId,
+        Rebuilt { snapshot, changes, version }: Rebuilt<(Archive, Image)>,
+        logs: usize,
+    ) -> Result<Arc<Shard>, Refusal> {
+        if !*group.is_won.wait().await {
+            return Err(Cause::Moving.into());
+        }
         if version == Version::default() {
-            // Before our claim, a reader may have been told that there was no such name. The record moves our clock
-            // past its moment.
+            // Before the name was filed, a reader may have been told that there was none. The retention record moves our
+            // clock past its moment.
             self.shared.retention.newest().await.map_err(|error| unreadable(id, error))?;
         }
         let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
         let waited = changes.first().map(|oldest| self.shared.clock.now().since(oldest.stamp));
         let (archive, mut image) = snapshot.state;
-        let (mut past, staging, snapshot_bytes) = (archive.past(), archive.staging(), archive.head_bytes());
+        let (mut past, staging) = (archive.past(), archive.staging());
         let replay = move || {
             let mut has_dropped = false;
             for change in changes {
@@ -251,38 +298,33 @@ impl Shards {
         let replayed =
             if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
         let (image, past, has_dropped) = replayed.map_err(|error| unreadable(id, error))?;
-        let history = History::new(id.clone(), epoch, version, Timestamp(past.stamp()), image);
-        let shard = Arc::new(Shard::new(id.clone(), epoch, &lease, history, past, archive, self.host.now()));
+        let history = History::new(id.clone(), group.epoch, version, Timestamp(past.stamp()), image);
+        let shard = Arc::new(Shard::new(id.clone(), group, history, past, archive, self.host.now()));
         shard.state.lock().dropped_by = has_dropped.then_some(version);
+        {
+            // A handover must find every shard that can be served.
+            let state = group.state.lock();
+            if state.is_leaving {
+                return Err(Cause::Moving.into());
+            }
+            self.slots.write().insert(id.clone(), Slot::Open(shard.clone()));
+        }
 
-        let cause = match (lease.handed_over_at, lease.for_load) {
-            (Some(_), true) => "it was handed over to even out load",
-            (Some(_), false) => "it was handed over as nodes join or leave",
-            (None, _) if epoch == Epoch(0) => "it is new",
-            (None, _) => "its owner is gone",
+        let (cause, from) = match group.lease.arrival {
+            Arrival::ForLoad => ("it was handed over to even out load", None),
+            Arrival::HandedOver => ("it was handed over as nodes join or leave", None),
+            Arrival::TakenFrom(dead) if version != Version::default() => ("its owner is gone", Some(dead)),
+            _ => ("it is new", None),
         };
         self.shared.metrics.took_over(id, cause, from);
-        tracing::debug!(shard = %id, epoch = epoch.0, entries, cause, "took a shard over");
-        self.snapshotter.note_snapshot(&shard, snapshot.id, snapshot_bytes, snapshot.version);
-        let chain = epoch.0 - snapshot.id.map_or(0, |id| id.epoch.0);
-        if entries > 0 || chain >= LONG_CHAIN {
+        tracing::debug!(shard = %id, epoch = group.epoch.0, entries, cause, "took a shard over");
+        if logs > 0 || entries > 0 {
             self.snapshotter.note_change(&shard, &mut shard.state.lock(), logged_bytes);
         }
         waited.inspect(|&waited| self.snapshotter.note_inherited(&shard, waited));
-        if chain >= 2 * LONG_CHAIN {
+        if logs >= LONG_CHAIN {
             self.snapshotter.snapshot_soon(&shard);
         }
-        let away_from_home = self.members.roster().home(id, |_| true) != Some(self.me);
-        self.router.set_holder(id, away_from_home.then_some(self.me));
-        self.host.duty(self.clone().witness(shard.clone(), lease, bucket));
         Ok(shard)
-    }
-
-    /// It runs beside the shard's first write, whose answer waits for both.
-    async fn witness(self: Arc<Self>, shard: Arc<Shard>, lease: Lease, bucket: Bucket) {
-        match lease.store_witness(&bucket, &shard.id, shard.epoch).await {
-            true => _ = shard.witnessed.set(()),
-            false => self.log.end("a lease of ours had been lost, and another node holds its epoch"),
-        }
     }
 }

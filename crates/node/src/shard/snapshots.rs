@@ -17,10 +17,11 @@ use bucket::envelope;
 use host::{Host, Instant, TICK};
 use pages::Archive;
 use parking_lot::Mutex;
-use protocol::{Compactor, Durability, Holding, Log, ShardId, SnapshotId, Timestamp, Version};
+use protocol::{Durability, Holding, Log, ShardId, SnapshotId, Summary, Timestamp};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
+    filing::Filer,
     run::Runner,
     state::{Shard, State, Tenure},
     storage::Snapshotted,
@@ -102,40 +103,24 @@ pub struct Snapshotter {
     log: Arc<Log>,
     prover: Arc<Prover>,
     runner: Arc<Runner>,
-    compactor: Arc<Compactor>,
+    filer: Arc<Filer>,
     pub backlog: Backlog,
     /// When a snapshot was last late, or transactions were queueing for the link.
     crowded_at: Mutex<Option<Instant>>,
 }
 
 impl Snapshotter {
-    pub fn new(
-        cx: &Context,
-        prover: &Arc<Prover>,
-        runner: &Arc<Runner>,
-        compactor: Arc<Compactor>,
-    ) -> Arc<Self> {
+    pub fn new(cx: &Context, prover: &Arc<Prover>, runner: &Arc<Runner>, filer: &Arc<Filer>) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             log: cx.log.clone(),
             prover: prover.clone(),
             runner: runner.clone(),
-            compactor,
+            filer: filer.clone(),
             backlog: Backlog::default(),
             crowded_at: Mutex::default(),
         })
-    }
-
-    /// Lets the log drop what the shard's newest snapshot covers, and name that snapshot to a successor.
-    pub fn note_snapshot(
-        &self,
-        shard: &Shard,
-        snapshot: Option<SnapshotId>,
-        snapshot_bytes: u32,
-        covered: Version,
-    ) {
-        self.compactor.hold(&shard.id, Holding { epoch: shard.epoch, snapshot, snapshot_bytes, covered });
     }
 
     pub fn snapshot_soon(&self, shard: &Arc<Shard>) {
@@ -254,6 +239,7 @@ impl Snapshotter {
         kept_bytes > most
     }
 
+    /// Replies `Done` if it has made one. Unless `fresh`, it replies `Snapshot` if there was one, once a successor would find it.
     pub async fn snapshot_on_request(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
@@ -265,6 +251,10 @@ impl Snapshotter {
             // A new snapshot would be followed by an expiry, which a lender that has restored a receipt counts on.
             let stamp = Timestamp(shard.past().stamp());
             shard.state.lock().expires.expect_at(stamp);
+            self.host
+                .timeout(LOOK_AGAIN, self.filer.compactor.has_named(&shard.id))
+                .await
+                .ok_or(Cause::BucketSlow)?;
             return Ok(Reply::Snapshot(shard.epoch));
         } else if self.shared.pages.is_rationed() {
             // Only some cleaning up is waiting, and it will ask again.
@@ -272,7 +262,7 @@ impl Snapshotter {
             return Err(Cause::Overloaded.into());
         }
         self.snapshot(shard, false).await?;
-        Ok(Reply::Snapshot(shard.epoch))
+        Ok(Reply::Done)
     }
 
     /// Publishes the settled version, unless our newest snapshot holds it.
@@ -347,7 +337,14 @@ impl Snapshotter {
             let id = Snapshotted::id(published.name());
             past.rebase(&published);
             if is_final {
-                self.note_snapshot(shard, Some(id), archive.head_bytes(), through);
+                let holding = Holding {
+                    epoch: shard.epoch,
+                    snapshot: Some(id),
+                    snapshot_bytes: archive.head_bytes(),
+                    covered: through,
+                };
+                let summary = Summary { exists: !settled.state.is_empty(), changed_at: settled.stamp };
+                self.filer.note_snapshot(&shard.group, &shard.id, holding, summary);
             }
             // Without the shard's lock, which a slow write may hold for a minute.
             let mut state = shard.state.lock();

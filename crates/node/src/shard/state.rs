@@ -11,9 +11,10 @@ use std::{
 use host::{Host, Instant};
 use pages::{Archive, Difference, Image, Past, Published, Staging};
 use parking_lot::Mutex;
-use protocol::{Epoch, History, IncarnationId, Lease, Outcome, ShardId, Timestamp, Tip, Version};
+use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
+    group::Group,
     lock::{Guard, Lock},
     precedence::Precedence,
     write_rate::Debt,
@@ -44,12 +45,9 @@ pub enum Tenure {
 pub struct Shard {
     pub id: ShardId,
     pub epoch: Epoch,
-    holder: IncarnationId,
-    /// It was given to us to even out load, and stays though it hashes elsewhere.
-    pub for_load: bool,
-    pub opened_at: Instant,
-    /// Set once its lease has a witness. Until then nobody may hear of a write, since losing the lease would undo it.
-    pub witnessed: tokio::sync::SetOnce<()>,
+    pub group: Arc<Group>,
+    /// Its [group's](Group::witnessed).
+    pub witnessed: Arc<tokio::sync::SetOnce<()>>,
     pub state: Mutex<State>,
     /// Held while a snapshot is written.
     pub archive: tokio::sync::Mutex<Archive>,
@@ -171,8 +169,7 @@ impl UnloggedUploads {
 impl Shard {
     pub fn new(
         id: ShardId,
-        epoch: Epoch,
-        lease: &Lease,
+        group: &Arc<Group>,
         history: History<Image>,
         past: Past,
         archive: Archive,
@@ -204,11 +201,9 @@ impl Shard {
         };
         Self {
             id,
-            epoch,
-            holder: lease.holder,
-            for_load: lease.for_load,
-            opened_at: now,
-            witnessed: Default::default(),
+            epoch: group.epoch,
+            group: group.clone(),
+            witnessed: group.witnessed.clone(),
             state: Mutex::new(state),
             staging: archive.staging(),
             archive: archive.into(),
@@ -270,7 +265,7 @@ impl Shard {
     /// Names a stretch of this shard's history in which no version was lost. Call it after taking the tip.
     /// The epoch alone would not do, since a backup's begin again.
     pub fn era(&self) -> u64 {
-        (self.holder.0 ^ self.epoch.0).rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
+        (self.group.lease.holder.0 ^ self.epoch.0).rotate_left(32) ^ self.rewinds.load(Ordering::Relaxed)
     }
 
     /// The version that a read would see, as one number.

@@ -23,24 +23,21 @@ impl Snapshots for Snapshotted<'_> {
         SnapshotName { epoch: id.epoch.0, count: id.count }.key(&keys::shard(shard))
     }
 
-    fn epoch_of(&self, key: &str) -> Option<Epoch> {
-        SnapshotName::from_key(key).map(|name| Epoch(name.epoch))
-    }
-
-    async fn newest(&self, bucket: &Bucket, shard: &ShardId) -> Option<Listed> {
-        pages::newest_manifest(bucket, &keys::shard(shard)).await
+    async fn newest(&self, bucket: &Bucket, shard: &ShardId) -> Option<(SnapshotId, u32)> {
+        let Listed { key, size, .. } = pages::newest_manifest(bucket, &keys::shard(shard)).await?;
+        Some((Self::id(SnapshotName::from_key(&key)?), size as u32))
     }
 
     async fn open(
         &self,
         shard: &ShardId,
-        newest: Option<&Listed>,
+        snapshot: Option<&Listed>,
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Damage> {
         let prefix = keys::shard(shard);
-        let (archive, image, note) = self.0.open(&prefix, newest, epoch.0).await.map_err(trouble)?;
+        let (archive, image, note) = self.0.open(&prefix, snapshot, epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
-        Ok(Opened { id: archive.newest().map(Self::id), state: (archive, image), version })
+        Ok(Opened { state: (archive, image), version })
     }
 
     fn stand_in(&self) -> Bytes {

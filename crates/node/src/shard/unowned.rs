@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use bucket::{Bucket, Class};
 use futures::{StreamExt, stream};
 use host::{Host, Instant};
-use protocol::{IncarnationId, Members, ShardId, keys};
+use protocol::{Directory, GroupId, IncarnationId, Members, ShardId, keys};
 
 use super::{expiry::gap_before_look, open::Shards};
 use crate::{
@@ -68,7 +68,7 @@ impl UnownedShards {
 
     /// Returns whether it left none that could be opened later.
     async fn walk(&self) -> bool {
-        let mut folders: Vec<_> = keys::shard_folders().collect();
+        let mut folders: Vec<_> = keys::group_folders().collect();
         let (count, mut is_complete) = (folders.len(), true);
         // A node that restarts often must not always begin with the same names.
         folders.rotate_left(self.host.random() as usize % count);
@@ -76,13 +76,24 @@ impl UnownedShards {
         for folder in folders {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);
-            let names = protocol::shards_in(&self.bucket, folder.clone());
-            let (mut ids, (), ()) = tokio::join!(biased; names, self.sweep_logs(&folder), pace);
+            let groups = protocol::groups_in(&self.bucket, folder.clone());
+            let ((groups, (), ()), mut ids) =
+                (tokio::join!(biased; groups, self.sweep_logs(&folder), pace), Vec::new());
+            for group in groups.into_iter().filter(|&group| self.shards.expect_route(group, false).is_ok()) {
+                ids.extend(self.names_in(group).await);
+            }
             ids.retain(|id| self.shards.is_home_of_closed(id));
             let visits = stream::iter(ids).map(|id| self.visit(id)).buffer_unordered(SHARDS_AT_ONCE);
             is_complete &= !visits.collect::<Vec<_>>().await.contains(&false);
         }
         is_complete
+    }
+
+    async fn names_in(&self, id: GroupId) -> Vec<ShardId> {
+        match self.shards.groups.get(id) {
+            Some(group) => group.state.lock().directory.records.keys().cloned().collect(),
+            None => Directory::names(&self.bucket, id).await.unwrap_or_default(),
+        }
     }
 
     /// Each folder's logs are for one node.

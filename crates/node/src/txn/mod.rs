@@ -9,6 +9,7 @@
 //!   one of the two paths above.
 //! - [`copy`] creates a database from another, which [`lending`] gives it.
 
+pub mod catalog;
 pub mod coordinator;
 pub mod copy;
 pub mod holds;

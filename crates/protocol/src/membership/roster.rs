@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use host::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::names::{IncarnationId, NodeId, ShardId};
+use crate::names::{GroupId, IncarnationId, NodeId, ShardId};
 
 /// Fewer dead nodes than this are no mass restart, however small the cluster is.
 const MANY_DEAD: usize = 3;
@@ -45,7 +45,11 @@ pub struct Roster {
 impl Roster {
     /// The node that should claim a shard, among those that `eligible` allows.
     pub fn home(&self, shard: &ShardId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
-        self.rendezvous(shard.digest(), eligible)
+        self.home_of(shard.group(), eligible)
+    }
+
+    pub fn home_of(&self, group: GroupId, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
+        self.rendezvous(group.digest(), eligible)
     }
 
     pub fn is_cordoned(&self, node: IncarnationId) -> bool {

@@ -3,10 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -31,14 +28,14 @@ use crate::{
     clock::Clock,
     commit::{self, Resolver},
     keys,
-    names::{Decision, IncarnationId, Position, ShardId, SnapshotId, Term, TxnId},
+    names::{Decision, IncarnationId, Position, ShardId, Term, TxnId},
     stored::{Stored, Terms},
     wal::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
         read_lease,
         segment::{self, Chunk},
-        truncation::{self, Holding, TruncationPoint, Unread},
+        truncation::{self, TruncationPoint, Unread},
     },
 };
 
@@ -71,7 +68,6 @@ pub struct LogRecovery {
     me: IncarnationId,
     resolver: Arc<Resolver>,
     known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
-    moments: AtomicU64,
 }
 
 impl LogRecovery {
@@ -83,35 +79,12 @@ impl LogRecovery {
         resolver: &Arc<Resolver>,
     ) -> Self {
         let (host, bucket, resolver) = (host.clone(), bucket.for_class(Class::Recovery), resolver.clone());
-        Self {
-            host,
-            bucket,
-            clock: clock.clone(),
-            me,
-            resolver,
-            known: Mutex::default(),
-            moments: AtomicU64::new(0),
-        }
-    }
-
-    /// A logical clock. It orders our reads of truncation points against our listings of snapshots.
-    pub(crate) fn moment(&self) -> u64 {
-        self.moments.fetch_add(1, Ordering::SeqCst)
+        Self { host, bucket, clock: clock.clone(), me, resolver, known: Mutex::default() }
     }
 
     /// Whether we know that `writer`'s log is sealed, without asking anyone.
-    pub(crate) fn has_recovered(&self, writer: IncarnationId) -> bool {
+    pub fn has_recovered(&self, writer: IncarnationId) -> bool {
         self.known.lock().get(&writer).is_some_and(|(slot, _)| matches!(slot.get(), Some(Ok(_))))
-    }
-
-    /// The last holder of `shard` among the writers of the sealed logs that we have in memory.
-    pub(crate) fn last_holder(&self, shard: &ShardId) -> Option<(IncarnationId, Holding)> {
-        let known = self.known.lock();
-        let sealed = known.values().filter_map(|(slot, _)| slot.get()?.as_ref().ok());
-        let holders = sealed.filter_map(|sealed| Some((sealed.writer, *sealed.holdings.get(shard)?)));
-        let last = holders.max_by_key(|(_, holding)| holding.epoch);
-        // A bound does not say which snapshot to read, and mostly that the shard has had a later holder.
-        last.filter(|(_, holding)| !holding.snapshot.is_some_and(SnapshotId::is_bound))
     }
 
     /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
@@ -154,31 +127,9 @@ impl LogRecovery {
         // The key of an object that was missing, and the number of the truncation point that needed it.
         let mut missing: Option<(String, u64)> = None;
         loop {
-            if let Some(chunks) = point.sealed_index {
-                let TruncationPoint {
-                    number: point_number,
-                    position: seal,
-                    clock,
-                    holdings,
-                    terms,
-                    undecided,
-                    unread,
-                    ..
-                } = point;
-                self.clock.observe(clock);
-                let read_at = self.moment();
-                return Ok(Arc::new(SealedLog {
-                    writer,
-                    point_number,
-                    seal,
-                    clock,
-                    chunks,
-                    holdings,
-                    terms,
-                    undecided,
-                    unread,
-                    read_at,
-                }));
+            if point.sealed_index.is_some() {
+                self.clock.observe(point.clock);
+                return Ok(Arc::new(SealedLog::new(writer, point)));
             }
             // Nothing is deleted before a newer point is published. There is none, so the object has been lost.
             if let Some((key, _)) = missing.filter(|(_, named_by)| *named_by == point.number) {
@@ -236,7 +187,7 @@ impl LogRecovery {
                 }
             };
             index.retain(|(shard, chunk)| {
-                point.holdings.get(shard).is_none_or(|held| chunk.last > held.covered)
+                point.holdings.get(shard).is_some_and(|held| chunk.last > held.covered)
             });
             indexes.push(index);
         }
@@ -281,6 +232,8 @@ impl LogRecovery {
             undecided,
             needs: Vec::new(),
             unread,
+            summaries: point.summaries.clone(),
+            filed: point.filed.clone(),
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
             == Created::Ours
@@ -370,18 +323,22 @@ impl LogRecovery {
     }
 
     /// Deletes a dead incarnation's log, except for the seals that fence it, and trims its decision logs.
-    /// The caller must ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch.
+    /// The caller must ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch,
+    /// which a stored truncation point leads to.
     pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
         let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
         assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
         let position = sealed.seal;
         if !sealed.chunks.is_empty() || !sealed.unread.is_empty() {
             let number = sealed.point_number + 1;
+            let holdings = sealed.holdings_without_entries();
             let bare = TruncationPoint {
+                summaries: holdings.keys().map(|shard| sealed.holding(shard)?.1).collect(),
+                filed: sealed.filed.clone(),
                 number,
                 position,
                 segments: Vec::new(),
-                holdings: sealed.holdings_without_entries(),
+                holdings,
                 has_read_lease: false,
                 clock: sealed.clock,
                 sealed_index: Some(BTreeMap::new()),
@@ -400,7 +357,7 @@ impl LogRecovery {
         Ok(())
     }
 
-    /// Deletes what has landed in logs since they were collected, among those whose hash is that of a folder of shards.
+    /// Deletes what has landed in logs since they were collected, among those whose hash is that of a folder of groups.
     /// Writers that are `listed` as members are passed over, to save requests.
     pub async fn collect_again(&self, folder: &str, is_listed: impl Fn(IncarnationId) -> bool) {
         let (bucket, mut writers) = (&self.bucket.for_class(Class::Background), BTreeSet::new());

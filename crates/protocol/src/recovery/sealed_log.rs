@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucket::{Bucket, envelope::Corrupt};
 use futures::future::try_join_all;
+use host::Map;
 
 use crate::{
     commit, keys,
-    names::{Epoch, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
+    names::{Epoch, GroupId, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
     stored::Terms,
     wal::{
         Entry,
         entry::{Contents, Parcel},
         segment::{self, Chunk},
-        truncation::{Holding, Holdings, Unread},
+        truncation::{Holding, Holdings, Summary, TruncationPoint, Unread},
     },
 };
 
@@ -40,11 +41,59 @@ pub struct SealedLog {
     pub(super) terms: Terms,
     pub(super) undecided: Vec<TxnId>,
     pub(super) unread: Vec<(Unread, Contents)>,
-    /// When we read that truncation point, as counted by `LogRecovery::moment`.
-    pub(crate) read_at: u64,
+    summaries: Map<ShardId, Summary>,
+    pub(super) filed: Vec<u32>,
+    /// The shards that it says anything of.
+    by_group: BTreeMap<GroupId, BTreeSet<ShardId>>,
 }
 
 impl SealedLog {
+    pub(super) fn new(writer: IncarnationId, point: TruncationPoint) -> Self {
+        let TruncationPoint { number, position, clock, holdings, terms, undecided, unread, filed, .. } =
+            point;
+        let summaries =
+            holdings.keys().zip(point.summaries).filter_map(|(shard, it)| Some((shard.clone(), it?)));
+        let log = Self {
+            writer,
+            point_number: number,
+            seal: position,
+            clock,
+            chunks: point.sealed_index.unwrap_or_default(),
+            summaries: summaries.collect(),
+            holdings,
+            terms,
+            undecided,
+            unread,
+            filed,
+            by_group: BTreeMap::new(),
+        };
+        let mut by_group = BTreeMap::<_, BTreeSet<_>>::new();
+        for shard in log.shards().map(|(shard, _)| shard).chain(log.holdings.keys()) {
+            by_group.entry(shard.group()).or_default().insert(shard.clone());
+        }
+        Self { by_group, ..log }
+    }
+
+    /// The groups that its writer had lately changed.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.by_group.keys().copied()
+    }
+
+    pub(crate) fn shards_of(&self, group: GroupId) -> impl Iterator<Item = &ShardId> {
+        self.by_group.get(&group).into_iter().flatten()
+    }
+
+    /// The revision of a group's directory that it relies on. A later one will do as well.
+    pub(crate) fn filed(&self, group: GroupId) -> u32 {
+        self.filed.get(group.index()).copied().unwrap_or(0)
+    }
+
+    /// None of a shard's entries here is after this version.
+    pub(crate) fn last_of(&self, shard: &ShardId) -> Option<Version> {
+        let unread = self.unread.iter().filter_map(|(_, contents)| contents.get(shard).copied());
+        self.chunks.get(shard).into_iter().flatten().map(|chunk| chunk.last).chain(unread).max()
+    }
+
     /// The shards with entries here, and the last epoch in which each wrote some. One may come again for an unread object.
     pub fn shards(&self) -> impl Iterator<Item = (&ShardId, Epoch)> {
         let unread =
@@ -56,8 +105,8 @@ impl SealedLog {
     }
 
     /// The snapshot for whose sake the log has dropped entries of `shard`. A later one will do as well.
-    pub(crate) fn relies_on(&self, shard: &ShardId) -> Option<SnapshotId> {
-        self.holdings.get(shard)?.snapshot
+    pub(crate) fn holding(&self, shard: &ShardId) -> Option<(Holding, Option<Summary>)> {
+        Some((*self.holdings.get(shard)?, self.summaries.get(shard).copied()))
     }
 
     /// What the log relies on once all its entries are deleted: a snapshot of a later epoch for each of its shards.

@@ -12,18 +12,19 @@ use bucket::{Bucket, Class, Created, envelope};
 use futures::future::join_all;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use super::{
     entry::Batch,
     gate::Durability,
+    holdings::Snapshotted,
     log::Log,
     segment::{self, Frames, SegmentName},
-    truncation::{Holding, Holdings, TruncationPoint, bits_of, milestone},
+    truncation::{Holding, Summary, TruncationPoint, bits_of, milestone},
 };
 use crate::{
     keys,
-    names::{Position, ShardId, TxnId, Version},
+    names::{GroupId, Position, ShardId, SnapshotId, TxnId, Version},
     signpost,
     tuning::Tuning,
 };
@@ -75,8 +76,10 @@ pub struct Compactor {
     host: Host,
     bucket: Bucket,
     log: Arc<Log>,
-    holdings: Mutex<Holdings>,
+    snapshotted: Mutex<Snapshotted>,
     holdings_changed: Notify,
+    /// How many of those snapshots a stored point leads to.
+    named: watch::Sender<u64>,
 }
 
 impl Compactor {
@@ -86,20 +89,34 @@ impl Compactor {
             // Compaction takes priority over snapshots, because it bounds what a takeover must read.
             bucket: bucket.for_task(Class::Bulk),
             log: log.clone(),
-            holdings: Mutex::default(),
+            snapshotted: Mutex::default(),
+            named: watch::Sender::new(0),
             holdings_changed: Notify::new(),
         });
         host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
         compactor
     }
 
-    /// Notes that we have acquired a shard, or published a snapshot of it.
-    pub fn hold(&self, shard: &ShardId, holding: Holding) {
-        let mut holdings = self.holdings.lock();
-        // If the shard has come back to us, our earlier epoch's entries stay covered, rewound ones included.
-        let earlier = holdings.get(shard).map(|earlier| earlier.covered).unwrap_or_default();
-        holdings.insert(shard.clone(), Holding { covered: holding.covered.max(earlier), ..holding });
+    /// Notes that we have published a snapshot.
+    pub fn hold(&self, shard: &ShardId, holding: Holding, summary: Summary) {
+        self.snapshotted.lock().note(shard, holding, summary, self.log.next_position());
         self.holdings_changed.notify_one();
+    }
+
+    /// Notes that a revision of a group's directory, which names these snapshots, is stored.
+    pub fn note_filed<'a>(
+        &self,
+        group: GroupId,
+        revision: u32,
+        snapshots: impl Iterator<Item = (&'a ShardId, Option<SnapshotId>)>,
+    ) {
+        self.snapshotted.lock().note_filed(group, revision, snapshots);
+    }
+
+    /// Returns once no successor can start from a snapshot of this shard that is older than our newest so far.
+    pub async fn has_named(&self, shard: &ShardId) {
+        let serial = self.snapshotted.lock().serial_of(shard);
+        drop(self.named.subscribe().wait_for(|&named| named >= serial).await);
     }
 
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
@@ -124,18 +141,20 @@ impl Compactor {
             let position = batches.last().map_or(point.position, |last| last.position.next());
             assert_eq!(position.0, point.position.0 + batches.len() as u64, "truncation would skip a batch");
             assert!(position <= self.log.durable_below(), "truncation would pass the durable prefix");
-            let (id, all) = (avoided.id(self.host.random(), self.host.now()), self.holdings.lock().clone());
+            let (id, all) =
+                (avoided.id(self.host.random(), self.host.now()), self.snapshotted.lock().clone());
             let work = move || {
                 let compacted = compact(segments, batches, &aborted, &all, id, bytes);
-                let held = Vec::from_iter(all.keys());
+                let named = all.to_name(compacted.0.iter().flat_map(|segment| &segment.needed_for));
+                let held = Vec::from_iter(named.0.keys());
                 let needs = |it: &Segment| bits_of(it.needed_for.iter().map(|(shard, _)| shard), &held);
                 let needs = compacted.0.iter().map(needs).collect();
-                (compacted, all, needs)
+                (compacted, named, needs, all)
             };
-            let (upload, holdings, needs): (_, Holdings, _);
-            ((segments, upload), holdings, needs) = self.host.offload(work).await;
+            let (upload, holdings, summaries, needs, all);
+            ((segments, upload), (holdings, summaries), needs, all) = self.host.offload(work).await;
             let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
-            if position == point.position && names == point.segments && holdings == point.holdings {
+            if position == point.position && names == point.segments && all.count == *self.named.borrow() {
                 continue;
             }
             if let Some(body) = upload {
@@ -157,6 +176,8 @@ impl Compactor {
                 undecided: Vec::new(),
                 needs,
                 unread: Vec::new(),
+                summaries,
+                filed: all.filed.clone(),
             };
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
@@ -165,6 +186,8 @@ impl Compactor {
             {
                 return self.log.end("a successor recovered our log");
             }
+            self.named.send_replace(all.count);
+            self.snapshotted.lock().forget(&all, position, &next.holdings);
             let passed =
                 (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
@@ -210,14 +233,15 @@ fn compact(
     mut segments: Vec<Segment>,
     batches: Vec<Arc<Batch>>,
     aborted: &Set<TxnId>,
-    holdings: &Holdings,
+    snapshotted: &Snapshotted,
     id: u64,
     most_kept_bytes: usize,
 ) -> (Vec<Segment>, Option<bytes::Bytes>) {
-    let needed =
-        |shard: &ShardId, version: Version| holdings.get(shard).is_none_or(|held| version > held.covered);
+    let needed = |shard: &ShardId, version: Version| snapshotted.needs(shard, version);
     segments.retain_mut(|segment| {
         segment.needed_for.retain(|(shard, last)| needed(shard, *last));
+        // Their snapshots may have been forgotten by the time of the next merge.
+        segment.frames.retain(|shard, frames| frames.last().is_some_and(|frame| needed(shard, frame.last)));
         !segment.needed_for.is_empty()
     });
     let mut frames = segment::frames(&batches, |entry| {

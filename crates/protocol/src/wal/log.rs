@@ -432,6 +432,11 @@ impl Log {
         (taken.into_iter().map(|written| written.batch).collect(), aborted)
     }
 
+    /// The position that the next entry will be in.
+    pub(crate) fn next_position(&self) -> Position {
+        self.state.lock().next
+    }
+
     /// The first position that is not known to be stored.
     pub(crate) fn durable_below(&self) -> Position {
         self.state.lock().durable_below()

@@ -27,7 +27,7 @@ use crate::{
 
 /// What a log's writer knew of one shard that it held. It may have published a later snapshot since, or
 /// handed the shard over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub epoch: Epoch,
     pub snapshot: Option<SnapshotId>,
@@ -35,6 +35,14 @@ pub struct Holding {
     pub snapshot_bytes: u32,
     /// That snapshot makes the shard's entries unnecessary up to this version.
     pub covered: Version,
+}
+
+/// What a snapshot holds, for those who need not open it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub exists: bool,
+    /// The stamp of its last change.
+    pub changed_at: Timestamp,
 }
 
 pub(crate) type Holdings = BTreeMap<ShardId, Holding>;
@@ -55,7 +63,7 @@ pub(crate) struct TruncationPoint {
     pub position: Position,
     /// The segments that hold what is still needed from before `position`, oldest first.
     pub segments: Vec<SegmentName>,
-    /// The writer's shards, at about ten bytes each. They save a successor round trips, and show if a snapshot is lost.
+    /// The shards that need a segment, or whose newest snapshot no directory names.
     pub holdings: Holdings,
     /// Whether a batch before `position` may have given the writer a [read lease](super::read_lease).
     pub has_read_lease: bool,
@@ -75,6 +83,10 @@ pub(crate) struct TruncationPoint {
     pub needs: Vec<Option<Vec<u8>>>,
     /// Only in a final point: the objects that recovery could not read. They keep only their own shards from being served.
     pub unread: Vec<(Unread, Contents)>,
+    /// One for each of the `holdings`.
+    pub summaries: Vec<Option<Summary>>,
+    /// By group, the revision of its directory that names the snapshots which the `holdings` leave out.
+    pub filed: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -145,22 +157,6 @@ pub(crate) async fn newest(
 /// The key after which to list what is left of `writer`'s log.
 pub async fn key_before_log(bucket: &Bucket, writer: IncarnationId) -> Option<String> {
     keys::before(&keys::log(writer), newest(bucket, writer, 0).await.ok()?.position.0)
-}
-
-/// For a `writer` that has published a snapshot in each of these epochs, and has no log. Its successors will now miss one
-/// that is lost, and not take the shard for empty.
-pub async fn expect_snapshots(
-    bucket: &Bucket,
-    writer: IncarnationId,
-    epochs: impl Iterator<Item = (ShardId, Epoch)>,
-) {
-    let holding = |epoch| {
-        let snapshot = Some(SnapshotId::bound(epoch));
-        Holding { epoch, snapshot, snapshot_bytes: 0, covered: Version::default() }
-    };
-    let holdings = epochs.map(|(shard, epoch)| (shard, holding(epoch))).collect();
-    let point = TruncationPoint { number: 1, holdings, ..TruncationPoint::default() };
-    bucket.create(&keys::truncation_point(writer, point.number), envelope::wrap(&point)).await;
 }
 
 pub(crate) async fn read(bucket: &Bucket, key: &str) -> Result<Option<TruncationPoint>, Corrupt> {

@@ -157,7 +157,9 @@ pub async fn a_backup_is_overtaken(cluster: &Cluster) -> Step {
     back_up(cluster, &target, TO_THE_END).await?;
     cluster.rewrite("shop").await?;
     let slow_machine = CLIENTS - 1;
-    let claim = cluster.traps.stall(Point::before(Verb::Create, "/shop/lease/").by(slow_machine));
+    let claim = cluster.traps.stall(
+        Point::before(Verb::List, format!("/backup/{}/db/shop/", bucket::spread("shop"))).by(slow_machine),
+    );
     let overtake = async {
         cluster.reach(&claim).await?;
         // Otherwise the slow run might find the rival's manifest staged, and take it for its own.

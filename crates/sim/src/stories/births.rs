@@ -1,4 +1,4 @@
-//! A name that has never had a lease has no owner, so "it does not exist" comes from a listing. That
+//! A name whose group has no lease has no owner, so "it does not exist" comes from a listing. That
 //! must be true of the same moment as the rest of its transaction's answers.
 
 use futures::join;
@@ -56,7 +56,7 @@ async fn send(cluster: &Cluster, node: usize, statements: &[String]) -> Result<V
 pub async fn a_database_is_created_behind_a_listing(cluster: &Cluster) -> Step {
     let birth = Birth::expect(cluster).await?;
     let [owner, reader, _] = cluster.cast()?;
-    let listing = cluster.traps.stall(Point::after(Verb::List, format!("/db/{}/", birth.name)));
+    let listing = cluster.traps.stall(Point::after(Verb::List, crate::leases_of(&birth.name)));
     let meanwhile = async {
         if cluster.reach(&listing).await? == reader {
             return Err(Halt::Astray);

@@ -6,7 +6,7 @@ use lab::history::{Action, Row, Table};
 use super::Step;
 use crate::{Cluster, Point, Verb, cluster::list, millis, secs};
 
-/// A successor lists the snapshots. The old owner then publishes a newer one, and drops from its
+/// A successor reads the directory. The old owner then publishes a newer snapshot, and drops from its
 /// log what that holds.
 pub async fn the_log_is_truncated_behind_a_listing(cluster: &Cluster) -> Step {
     let [owner, other, _] = cluster.cast()?;
@@ -29,8 +29,8 @@ pub async fn a_sealed_log_is_collected_before_its_segment_is_read(cluster: &Clus
     a_sealed_log_is_collected_before(cluster, Verb::Get, "segment").await
 }
 
-/// The third owner chooses a snapshot that needs the first owner's log. The second, deposed but
-/// unaware, then publishes a newer one and collects that log.
+/// The third owner reads a directory that names the first owner's log. The second, deposed but unaware, then publishes a
+/// snapshot and collects that log. It can do so only until its own is sealed, which the third does before it reads a segment.
 async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str) -> Step {
     let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
     let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
@@ -45,19 +45,22 @@ async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &
         [cluster.make_zombie(second), traps.stall(Point::before(Verb::Create, "/log/").by(second))];
     let hold = |verb, kind, writer| traps.stall(Point::before(verb, format!("/{kind}/{writer}/")).by(third));
     let sealing = hold(Verb::List, "truncation", cluster.incarnation(second)?);
-    // It reads the first's point as soon as it joins. Its segments it reads twice, since it predicts a listing from
-    // that log, and only after losing that claim does it choose the snapshot that matters.
-    let early = (kind == "truncation").then(|| hold(verb, kind, dead.clone()));
+    let reading = hold(verb, kind, dead.clone());
     cluster.join(third).await;
     cluster.sleep(millis(500)).await;
     let collect = async {
         cluster.sleep(millis(600)).await;
-        let reading = early.unwrap_or_else(|| hold(verb, kind, dead.clone()));
-        drop(sealing);
-        cluster.reach(&reading).await?;
-        cluster.sleep(millis(700)).await;
-        drop(publishing);
-        cluster.expect(async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty()).await?;
+        let is_collected = async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty();
+        if kind == "truncation" {
+            drop(publishing);
+            cluster.expect(is_collected).await?;
+            drop(sealing);
+        } else {
+            drop(sealing);
+            cluster.reach(&reading).await?;
+            drop(publishing);
+            cluster.until(secs(2), is_collected).await;
+        }
         drop(reading);
         Ok(())
     };

@@ -51,7 +51,7 @@ pub async fn a_payment_that_is_slow_to_open_is_not_handed_back(cluster: &Cluster
     let fill = format!("INSERT INTO {} SELECT generate_series(1, 3000)", tables[1]);
     send(cluster, &fill).await.map_err(|_| Halt::Astray)?;
     cluster.sleep(secs(3)).await;
-    let leases = cluster.traps.stall(Point::before(Verb::List, "/db/d1/"));
+    let leases = cluster.traps.stall(Point::before(Verb::List, crate::leases_of("d1")));
     cluster.kill(second);
     cluster.join(second).await;
     let pay = async {
@@ -77,7 +77,7 @@ pub async fn a_stand_in_hands_its_payment_back(cluster: &Cluster) -> Step {
     heat(cluster, gateway, &tables[0], secs(2)).await;
     cluster.pause(owner);
     cluster.sleep(millis(3500)).await;
-    let leases = cluster.traps.stall(Point::before(Verb::List, "/db/d0/"));
+    let leases = cluster.traps.stall(Point::before(Verb::List, crate::leases_of("d0")));
     let mut coordinator = None;
     let watch = async {
         let reached = cluster.reach(&leases).await;
@@ -116,7 +116,7 @@ pub async fn a_slow_payment_outlasts_a_silence(cluster: &Cluster) -> Step {
 /// A write waits for its database's takeover, and then for a thread, all of which are taken.
 pub async fn the_waits_before_a_refusal_share_one_deadline(cluster: &Cluster) -> Step {
     let (tables, [_, second, gateway]) = (create_tables(cluster).await?, owners(cluster)?);
-    let leases = cluster.traps.stall(Point::before(Verb::List, "/db/d1/"));
+    let leases = cluster.traps.stall(Point::before(Verb::List, crate::leases_of("d1")));
     cluster.kill(second);
     cluster.machines().for_each(|node| set_long_work(cluster, node, secs(8)));
     let write = format!("INSERT INTO {} VALUES ({SLOW_ONE})", tables[1]);

@@ -30,7 +30,7 @@ pub async fn a_handover_is_slow_to_land(cluster: &Cluster) -> Step {
 /// asking the bucket.
 pub async fn a_newcomer_is_told_who_holds_its_shards(cluster: &Cluster) -> Step {
     let newcomer = 1;
-    let _listings = cluster.traps.stall(Point::before(Verb::List, "/db/").by(newcomer));
+    let _listings = cluster.traps.stall(Point::before(Verb::List, "/lease/").by(newcomer));
     cluster.join(newcomer).await;
     cluster.sleep(millis(100)).await;
     for database in cluster.databases() {

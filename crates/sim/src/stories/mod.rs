@@ -22,6 +22,7 @@ mod expiry;
 mod failover;
 mod functions;
 mod gray;
+pub mod groups;
 mod handovers;
 mod laggards;
 mod lineages;
@@ -202,6 +203,8 @@ pub const STORIES: &[Story] = &stories![
     reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
     reads::an_owner_is_suspended_with_a_read_lease in reads::leased_trio,
     reads::each_style_waits_as_often_as_it_must in reads::steady_trio,
+    groups::storm_of_neighbours in groups::crowd_a_group,
+    groups::a_deposed_owner_is_asked_for_a_new_name in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,
     handovers::a_newcomer_is_told_who_holds_its_shards in loner_and_spare,
     handovers::a_shard_arrives_at_a_node_that_is_leaving in loner_and_spare,

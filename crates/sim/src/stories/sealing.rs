@@ -184,7 +184,7 @@ pub async fn a_void_truncation_point_takes_a_freed_key(cluster: &Cluster) -> Ste
 /// The first sleeps just before its claim, long enough for the other to claim in its place.
 pub async fn two_successors_claim(cluster: &Cluster) -> Step {
     let [owner, one, another] = cluster.cast()?;
-    let claiming = cluster.traps.freeze(Point::before(Verb::Create, "/d0/lease/"));
+    let claiming = cluster.traps.freeze(Point::before(Verb::Create, crate::leases_of("d0")));
     cluster.kill(owner);
     let (_, sleeper) = join!(cluster.read(one, 0), cluster.reach(&claiming));
     let sleeper = sleeper?;
@@ -197,7 +197,7 @@ pub async fn two_successors_claim_by_the_index(cluster: &Cluster) -> Step {
     cluster.sleep(secs(2)).await;
     let _no_snapshot = cluster.traps.stall(Point::before(Verb::Create, "/d0/image/"));
     cluster.commit(owner).await?;
-    let claiming = cluster.traps.freeze(Point::before(Verb::Create, "/d0/lease/"));
+    let claiming = cluster.traps.freeze(Point::before(Verb::Create, crate::leases_of("d0")));
     cluster.kill(owner);
     let sleeper = cluster.reach(&claiming).await?;
     claim_in_its_place(cluster, sleeper, one + another - sleeper).await

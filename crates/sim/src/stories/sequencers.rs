@@ -6,7 +6,7 @@ use bucket::envelope;
 use bytes::Bytes;
 use futures::{future::join_all, join};
 use lab::history::{Action, Outcome, database_name};
-use protocol::{Lease, ShardId, keys};
+use protocol::Directory;
 
 use super::{Step, chains::within, crowds};
 use crate::{
@@ -122,13 +122,11 @@ pub async fn a_node_leaves_as_the_sequencer_is_paused(cluster: &Cluster) -> Step
     };
     let (times, (), ()) = join!(join_all(payers), pause, leave);
     // A database that was handed to the sequencer is no bystander.
-    let is_new_lease = |key: &String| {
-        key.starts_with(&(keys::shard(&ShardId(database_name(near).into())) + "lease/"))
-            && !before.contains_key(key)
-    };
+    let is_new_lease =
+        |key: &String| key.starts_with(&crate::leases_of(&database_name(near))) && !before.contains_key(key);
     let names_sequencer = |(key, stored): (&String, &Bytes)| {
         is_new_lease(key)
-            && envelope::unwrap(key, stored).is_ok_and(|it: Lease| it.holder.to_string() == paused)
+            && envelope::unwrap(key, stored).is_ok_and(|it: Directory| it.lease.holder.to_string() == paused)
     };
     if cluster.bucket.content().iter().any(names_sequencer) {
         return Err(Halt::Astray);

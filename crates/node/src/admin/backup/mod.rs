@@ -23,8 +23,8 @@ use host::Host;
 use pages::{Image, PageError};
 use protocol::{Epoch, ShardId, Timestamp, Version, keys};
 
-pub(super) use self::target::Copied;
-use self::target::Record;
+pub(super) use self::target::Unserved;
+use self::target::{Copied, Record};
 pub use self::{
     source::Source,
     target::{BackupError, Target},
@@ -33,6 +33,11 @@ use crate::rpc::message::Forked;
 
 /// Each later moment has less left to copy.
 const MOMENTS: usize = 4;
+
+struct Staged {
+    copied: Copied,
+    exists: bool,
+}
 
 pub struct Backup {
     pub host: Host,
@@ -109,7 +114,14 @@ impl Backup {
         let mut record = Record { number: last.number + 1, moment, retention, ..last.clone() };
         let mut left_out = BTreeMap::new();
         for (shard, copied, damage) in outcomes {
-            record.databases.extend(copied.map(|copied| (shard.clone(), copied)));
+            if let Some(Staged { copied, exists }) = copied {
+                record.databases.insert(shard.clone(), copied);
+                if exists {
+                    record.present.insert(shard.clone())
+                } else {
+                    record.present.remove(&shard)
+                };
+            }
             left_out.extend(damage.map(|damage| (shard, damage)));
         }
         Ok((record, left_out))
@@ -121,7 +133,7 @@ impl Backup {
         shard: &ShardId,
         last: &Record,
         damage: &BackupError,
-    ) -> Result<Option<Copied>, BackupError> {
+    ) -> Result<Option<Staged>, BackupError> {
         match last.databases.get(shard) {
             None => self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some),
             Some(before) if before.changed_at == Timestamp::default() => Ok(None),
@@ -135,7 +147,7 @@ impl Backup {
         shard: &ShardId,
         moment: Timestamp,
         last: &Record,
-    ) -> Result<Option<Copied>, BackupError> {
+    ) -> Result<Option<Staged>, BackupError> {
         let mut missed = Vec::new();
         loop {
             match self.copy(shard, moment, last).await {
@@ -153,7 +165,7 @@ impl Backup {
         shard: &ShardId,
         moment: Timestamp,
         last: &Record,
-    ) -> Result<Option<Copied>, BackupError> {
+    ) -> Result<Option<Staged>, BackupError> {
         let known = last.databases.get(shard).map(|copied| copied.changed_at).unwrap_or_default();
         let Some(Forked { moment: changed_at, fork, .. }) = self.source.fork(shard, moment, known).await?
         else {
@@ -170,16 +182,17 @@ impl Backup {
         changed_at: Timestamp,
         image: Image,
         last: &Record,
-    ) -> Result<Copied, BackupError> {
+    ) -> Result<Staged, BackupError> {
+        let exists = !image.is_empty();
         let epoch = last.databases.get(shard).map_or(Epoch(0), |copied| copied.epoch.next());
         let copied = Copied { changed_at, epoch, nonce: self.host.random(), record: last.number + 1 };
-        if let Some(nonce) = self.target.claim(shard, &copied).await {
-            return Ok(Copied { nonce, ..copied });
+        if let Some(nonce) = self.target.staged_before(shard, &copied).await {
+            return Ok(Staged { copied: Copied { nonce, ..copied }, exists });
         }
         let note = envelope::wrap(&Version { epoch, counter: 1 });
         let manifest =
             self.target.pages.import(&keys::shard(shard), epoch.0, &image, changed_at.0, note).await?;
         self.target.stage(shard, &copied, manifest).await;
-        Ok(copied)
+        Ok(Staged { copied, exists })
     }
 }

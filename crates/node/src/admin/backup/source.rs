@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use front::Terms;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Map, TICK};
 use pages::PageStore;
 use parking_lot::Mutex;
-use protocol::{IncarnationId, Members, ShardId, Timestamp, keys};
+use protocol::{Directory, IncarnationId, Members, ShardId, Timestamp};
 use values::SqlState;
 
 use super::target::{BackupError, page_store};
@@ -27,7 +27,7 @@ const TENANT: &str = "pg_backup";
 const CALL_PATIENCE: Duration = Duration::from_secs(30);
 /// For one database, through any number of failures.
 const PATIENCE: Duration = Duration::from_secs(120);
-const LISTINGS_AT_ONCE: usize = 64;
+const LISTINGS_AT_ONCE: usize = 256;
 
 pub struct Source {
     host: Host,
@@ -58,9 +58,9 @@ impl Source {
         let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {
             return Err(BackupError::Source("a node did not name a moment".into()));
         };
-        let folders =
-            stream::iter(keys::shard_folders()).map(|folder| protocol::shards_in(&self.bucket, folder));
-        Ok((moment, retention, folders.buffered(LISTINGS_AT_ONCE).concat().await))
+        let groups = stream::iter(protocol::all_groups(&self.bucket).await);
+        let names = groups.map(|group| Directory::names(&self.bucket, group)).buffered(LISTINGS_AT_ONCE);
+        Ok((moment, retention, names.try_concat().await?))
     }
 
     /// What a name held at `moment`, unless its last change by then was at `known`. The fork's moment is that change's.
@@ -76,6 +76,7 @@ impl Source {
             |resolve| Request::Owner { shard: shard.clone(), task: task.clone(), creates: false, resolve };
         match self.insist(request).await? {
             Reply::BackedUp(forked) => Ok(forked.into_inner().map(|forked| *forked)),
+            Reply::Done => Ok(None),
             _ => Err(BackupError::Source(format!("the owner of {shard} did not give it"))),
         }
     }
@@ -87,6 +88,8 @@ impl Source {
             let node = self.choose(sent_to).await?;
             let refusal = match self.call(&node, request(sent_to.take().is_some())).await {
                 Ok(reply) => return Ok(reply),
+                // A deposed owner had filed the name, and logged nothing for it.
+                Err(Refusal::NoSuchShard(_)) => return Ok(Reply::Done),
                 Err(Refusal::Failed(error)) if error.state == SqlState::INVALID_PARAMETER => {
                     return Err(BackupError::Expired(error.message));
                 }

@@ -4,6 +4,7 @@
 //! where no node looks. It commits by creating the next numbered *record*, which names those manifests. Only then does
 //! it *install* them, one by one. Whoever finds a record that is not installed finishes that first, and needs no source
 //! for it. Before a node serves the target, it takes the next number itself, so no backup can commit under it.
+//! It then stores a directory for each group, and one more record, without databases, to say that it has.
 //! `models/backup.py` checks all this.
 //!
 //! ```text
@@ -13,7 +14,11 @@
 //! <hash>/backup/<shard's prefix><epoch>-<last change>-<nonce>    a staged manifest
 //! ```
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bucket::{
     Bucket, Created, FORMAT_KEY,
@@ -23,7 +28,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Host;
 use pages::{CacheConfig, PageError, PageStore};
-use protocol::{Epoch, IncarnationId, Lease, Retention, ShardId, Timestamp, keys};
+use protocol::{Epoch, Retention, ShardId, SnapshotId, Summary, Timestamp, keys};
 use serde::{Deserialize, Serialize};
 
 const RECORDS: &str = "cluster/backup/";
@@ -31,6 +36,8 @@ const COPIES: &str = "cluster/backup-copy/";
 const INSTALLED: &str = "-installed";
 /// Each takes a few small requests, and a node may be waiting to start.
 const INSTALLS_AT_ONCE: usize = 256;
+/// A guess. A longer manifest takes a second request to open.
+const MANIFEST_BYTES: u32 = 64 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
@@ -79,6 +86,8 @@ pub(super) struct Record {
     pub retention: Duration,
     pub is_served: bool,
     pub databases: BTreeMap<ShardId, Copied>,
+    /// Those of the names that are known to hold a database.
+    pub present: BTreeSet<ShardId>,
 }
 
 /// One version of a database, or of a name that no longer holds one.
@@ -94,6 +103,16 @@ pub(in crate::admin) struct Copied {
 }
 
 impl Record {
+    /// What a directory says of a database in this backup.
+    fn in_directory(&self, shard: &ShardId, &Copied { changed_at, epoch, .. }: &Copied) -> protocol::Record {
+        protocol::Record {
+            snapshot: Some(SnapshotId { epoch, count: pages::imported_as(epoch.0).count }),
+            snapshot_bytes: MANIFEST_BYTES,
+            summary: self.present.contains(shard).then_some(Summary { exists: true, changed_at }),
+            ..Default::default()
+        }
+    }
+
     fn key(number: u64) -> String {
         format!("{RECORDS}{:020}", u64::MAX - number)
     }
@@ -149,6 +168,8 @@ pub(super) fn page_store(host: &Host, bucket: &Bucket) -> Arc<PageStore> {
     PageStore::new(host.clone(), bucket.clone(), CacheConfig { memory_bytes: 128 << 20, disk: None })
 }
 
+pub(in crate::admin) type Unserved = BTreeMap<ShardId, (protocol::Record, Option<Copied>)>;
+
 /// A bucket that may hold backups.
 pub struct Target {
     bucket: Bucket,
@@ -166,15 +187,22 @@ impl Target {
             if record.is_served {
                 // The backup's manifests have no ancestors, so any earlier moment would seem to hold nothing.
                 Retention::begin_at(&self.bucket, record.moment, record.retention).await;
-                break;
+                if record.databases.is_empty() {
+                    break;
+                }
+                let records = record
+                    .databases
+                    .iter()
+                    .map(|(shard, it)| (shard.clone(), it.epoch, record.in_directory(shard, it)));
+                protocol::found_groups(&self.bucket, records.collect(), record.moment).await;
+                let (databases, present) = Default::default();
+                self.create(&Record { number: record.number + 1, databases, present, ..record }).await;
             } else if record.number == 0 {
                 return Err(BackupError::Unfinished);
+            } else {
+                tracing::info!(number = record.number, "serving a backup, so this bucket will take no more");
+                self.create(&Record { number: record.number + 1, is_served: true, ..record }).await;
             }
-            tracing::info!(number = record.number, "serving a backup, so this bucket will take no more");
-            let epochs = record.databases.iter().map(|(shard, copied)| (shard.clone(), copied.epoch));
-            protocol::expect_snapshots(&self.bucket, IncarnationId::BACKUP, epochs).await;
-            let databases = BTreeMap::new();
-            self.create(&Record { number: record.number + 1, is_served: true, databases, ..record }).await;
         }
         Ok(())
     }
@@ -217,16 +245,24 @@ impl Target {
         }
     }
 
-    /// The versions that the newest backup has committed, and may not have installed. It writes nothing.
-    pub(in crate::admin) async fn uninstalled(&self) -> Result<BTreeMap<ShardId, Copied>, BackupError> {
-        match self.read_newest().await? {
-            Some((Record { number: 0, .. }, _)) => Err(BackupError::Unfinished),
-            Some((Record { number, mut databases, .. }, false)) => {
-                databases.retain(|_, copied| copied.record == number);
-                Ok(databases)
-            }
-            _ => Ok(BTreeMap::new()),
+    /// The databases of the newest backup, unless directories have them. Each comes with the version that must be
+    /// installed first, if that may not have been done. It writes nothing.
+    pub(in crate::admin) async fn unserved(&self) -> Result<Unserved, BackupError> {
+        let Some((record, is_installed)) = self.read_newest().await? else { return Ok(Unserved::new()) };
+        let describe = |(shard, copied): (&ShardId, &Copied)| {
+            let uninstalled = Some(*copied).filter(|it| !is_installed && it.record == record.number);
+            (shard.clone(), (record.in_directory(shard, copied), uninstalled))
+        };
+        if record.number == 0 {
+            Err(BackupError::Unfinished)
+        } else {
+            Ok(record.databases.iter().map(describe).collect())
         }
+    }
+
+    /// Whether this is the key of a backup's record.
+    pub fn is_record(key: &str) -> bool {
+        Record::number_in(key).is_some()
     }
 
     /// Also says whether it is installed.
@@ -258,20 +294,10 @@ impl Target {
         self.bucket.create(&Record::key(record.number), envelope::wrap(record)).await == Created::Ours
     }
 
-    /// Takes the lease of the epoch that `copied` is for. Returns the nonce of a manifest that an earlier run has
-    /// staged for the same version, if there is one.
-    pub(super) async fn claim(&self, shard: &ShardId, copied: &Copied) -> Option<u64> {
-        // A node may have taken it instead, and then we cannot commit.
-        let lease = Lease {
-            holder: IncarnationId::BACKUP,
-            handed_over_at: None,
-            for_load: false,
-            clock: copied.changed_at,
-        };
+    /// The nonce of a manifest that an earlier run has staged for the same version, if there is one.
+    pub(super) async fn staged_before(&self, shard: &ShardId, copied: &Copied) -> Option<u64> {
         let begins = copied.staged_as(shard);
-        let claim = lease.create(&self.bucket, shard, copied.epoch);
-        let (_, staged) =
-            futures::join!(claim, self.bucket.first(&begins, |key| installed_as(key).is_some()));
+        let staged = self.bucket.first(&begins, |key| installed_as(key).is_some()).await;
         // To commit a damaged one would spoil the backup that the target holds.
         let key = &staged?.key;
         check_staged(key, &self.bucket.get(key).await?).ok()?;

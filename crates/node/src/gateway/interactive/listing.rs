@@ -123,13 +123,13 @@ impl Interactive {
         beside: &ShardId,
         cancel: &Cancel,
     ) -> Result<Names, Refusal> {
-        let mut before = self.client.census(among.as_ref(), self.listing.is_none(), cancel).await?;
+        let mut before = self.client.census(among.as_ref(), cancel).await?;
         let mut probed = Names::new();
         // Until the list has been checked where the pins are, not even ROLLBACK TO may let it read on.
         self.is_outdated = self.listing.is_some();
         for _ in 0..ATTEMPTS {
             let mut found = self.probe_jointly(&probed, beside, cancel).await?;
-            let after = self.client.census(among.as_ref(), false, cancel).await?;
+            let after = self.client.census(among.as_ref(), cancel).await?;
             let has_changed =
                 |shard: &&ShardId| before.get(*shard) != after.get(*shard) && !probed.contains(*shard);
             let changed: Names = before.keys().chain(after.keys()).filter(has_changed).cloned().collect();

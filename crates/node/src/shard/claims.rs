@@ -1,0 +1,268 @@
+//! The groups that we hold, and claiming one when it is first asked for.
+
+use std::sync::Arc;
+
+use bucket::{Bucket, Class, envelope::Corrupt};
+use futures::{StreamExt, stream};
+use host::{Host, Instant, Map};
+use parking_lot::{Mutex, RwLock};
+use protocol::{
+    Arrival, Clock, Directory, Epoch, GroupId, IncarnationId, Lease, Log, Members, ShardId, Succession,
+};
+
+use super::{filing::Filer, group::Group};
+use crate::{
+    cluster::{recovery::Recovery, routes::Router},
+    shared::Context,
+};
+
+/// A directory is replaced under us only when another node makes progress.
+pub const ATTEMPTS: usize = 8;
+/// On a full link, a directory that is not read early adds two waits to its takeover. See journal/groups.md.
+const READS_AHEAD: usize = 128;
+
+/// What a group is wanted for.
+#[derive(Clone, Copy)]
+pub enum Purpose<'a> {
+    Serve(&'a ShardId),
+    Create(&'a ShardId),
+    /// Serve the shard if it can be read, and otherwise let it be dropped.
+    Drop(&'a ShardId),
+    List,
+}
+
+#[derive(Clone)]
+pub enum NotClaimed {
+    /// There was no such name, or no such group, at some moment during the call.
+    Absent,
+    Elsewhere(IncarnationId),
+    Contended,
+    Unreadable(Corrupt),
+}
+
+impl From<Corrupt> for NotClaimed {
+    fn from(corrupt: Corrupt) -> Self {
+        Self::Unreadable(corrupt)
+    }
+}
+
+/// What one attempt to claim a group leaves for the next.
+#[derive(Default)]
+struct Attempts {
+    /// The last epoch that we have held. A lease that names us is new only if it is later.
+    last_held: Option<Epoch>,
+    /// The directory of a dead holder, as it was some time ago.
+    read_ahead: Option<Directory>,
+    last_failure: Option<(Instant, NotClaimed)>,
+}
+
+pub struct Groups {
+    host: Host,
+    bucket: Bucket,
+    me: IncarnationId,
+    clock: Arc<Clock>,
+    log: Arc<Log>,
+    members: Arc<Members>,
+    router: Arc<Router>,
+    recovery: Arc<Recovery>,
+    pub filer: Arc<Filer>,
+    /// Also those whose claim is in flight.
+    entered: RwLock<Map<GroupId, Arc<Group>>>,
+    /// Each lock is held while the bucket is asked about its group.
+    attempts: Mutex<Map<GroupId, Arc<tokio::sync::Mutex<Attempts>>>>,
+}
+
+impl Groups {
+    pub fn new(
+        cx: &Context,
+        router: &Arc<Router>,
+        recovery: &Arc<Recovery>,
+        filer: &Arc<Filer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            me: cx.me,
+            clock: cx.shared.clock.clone(),
+            log: cx.log.clone(),
+            members: cx.members.clone(),
+            router: router.clone(),
+            recovery: recovery.clone(),
+            filer: filer.clone(),
+            entered: RwLock::default(),
+            attempts: Mutex::default(),
+        })
+    }
+
+    pub fn held(&self) -> Vec<Arc<Group>> {
+        self.entered.read().values().filter(|group| group.is_won.get() == Some(&true)).cloned().collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entered.read().is_empty()
+    }
+
+    pub fn get(&self, id: GroupId) -> Option<Arc<Group>> {
+        self.entered.read().get(&id).cloned()
+    }
+
+    fn attempts_at(&self, id: GroupId) -> Arc<tokio::sync::Mutex<Attempts>> {
+        self.attempts.lock().entry(id).or_default().clone()
+    }
+
+    /// Only once the next lease exists.
+    pub async fn release(&self, group: &Group) {
+        self.attempts_at(group.id).lock().await.last_held = Some(group.epoch);
+        self.entered.write().remove(&group.id);
+    }
+
+    /// Reads the directories of a dead node's busy groups that hash to us, so that claiming one takes a single round trip.
+    pub async fn read_ahead(&self, dead: IncarnationId, groups: Vec<GroupId>) {
+        let bucket = &self.bucket.for_class(Class::Takeover);
+        let read = async |id| {
+            let is_wanted = self.members.roster().home_of(id, |_| true) == Some(self.me)
+                && self.get(id).is_none()
+                && self.attempts_at(id).try_lock().is_ok_and(|it| it.read_ahead.is_none());
+            if is_wanted
+                && let Ok(Some(found)) = Directory::newest(bucket, id).await
+                && found.lease.holder == dead
+                && self.get(id).is_none()
+                && let Ok(mut attempts) = self.attempts_at(id).try_lock()
+            {
+                attempts.read_ahead = Some(found);
+            }
+        };
+        stream::iter(groups).for_each_concurrent(READS_AHEAD, read).await;
+    }
+
+    /// Returns the group if it is ours, or as soon as our claim to it has been sent. See [`Group::is_won`].
+    pub async fn enter(
+        self: &Arc<Self>,
+        id: GroupId,
+        purpose: Purpose<'_>,
+        bucket: &Bucket,
+    ) -> Result<Arc<Group>, NotClaimed> {
+        let (asked_at, attempts) = (self.host.now(), self.attempts_at(id));
+        let mut attempts = attempts.lock().await;
+        if let Some(group) = self.get(id) {
+            return Ok(group);
+        }
+        // Those who have waited together share one answer, unless it depends on their purpose.
+        match (attempts.last_failure.clone().filter(|(at, _)| *at > asked_at), purpose) {
+            (Some((_, failure @ NotClaimed::Elsewhere(_))), _)
+            | (Some((_, failure @ NotClaimed::Unreadable(_))), Purpose::Serve(_) | Purpose::List) => {
+                return Err(failure);
+            }
+            _ => {}
+        }
+        let (lease, garbage) =
+            self.next_lease(id, purpose, &mut attempts, bucket).await.inspect_err(|failure| {
+                attempts.last_failure = Some((self.host.now(), failure.clone()));
+                if let NotClaimed::Elsewhere(holder) = failure {
+                    self.router.set_holder(id, Some(*holder));
+                }
+            })?;
+        let group = Arc::new(Group::new(lease.clone(), self.host.now()));
+        self.entered.write().insert(id, group.clone());
+        self.host.duty(self.clone().claim(group.clone(), lease, garbage, bucket.clone()));
+        Ok(group)
+    }
+
+    /// The lease for us to create, or one that has been created for us. Also returns what it makes garbage.
+    async fn next_lease(
+        &self,
+        id: GroupId,
+        purpose: Purpose<'_>,
+        attempts: &mut Attempts,
+        bucket: &Bucket,
+    ) -> Result<(Directory, Vec<String>), NotClaimed> {
+        let first_home = self.members.roster().home_of(id, |_| true);
+        let will_do = |found: &Directory| match purpose {
+            Purpose::Serve(shard) | Purpose::Drop(shard) => found.records.contains_key(shard),
+            Purpose::Create(_) | Purpose::List => true,
+        };
+        for _ in 0..ATTEMPTS {
+            let found = match attempts.read_ahead.take() {
+                Some(found) if will_do(&found) && Some(found.epoch) > attempts.last_held => Some(found),
+                _ => Directory::newest(bucket, id).await?,
+            };
+            let garbage = found.as_ref().map(Directory::garbage).unwrap_or_default();
+            let next = match found {
+                None if matches!(purpose, Purpose::Create(_)) => {
+                    let lease = Lease { holder: self.me, arrival: Arrival::New, clock: self.clock.latest() };
+                    Some(Directory::first(id, Epoch(0), lease))
+                }
+                Some(found) if Some(found.epoch) <= attempts.last_held => {
+                    let lost = Directory::first(id, found.epoch.next(), found.lease).key(false);
+                    return Err(Corrupt::new(&lost, "it is missing").into());
+                }
+                Some(found) if will_do(&found) && found.lease.holder == self.me => {
+                    self.clock.observe(found.lease.clock);
+                    return Ok((found, Vec::new()));
+                }
+                Some(found) if will_do(&found) => self.succeed(found, purpose, bucket).await?,
+                _ => return Err(NotClaimed::Absent),
+            };
+            let Some(mut next) = next else { continue };
+            // When a whole cluster starts, the first node is home to every group until the others have joined,
+            // and they do so while it waits for the logs. If every node is cordoned, a group has no home.
+            let roster = self.members.roster();
+            if let Some(home) = roster.home_of(id, |_| true).filter(|&home| home != self.me)
+                && (Some(home) != first_home || roster.is_cordoned(self.me))
+            {
+                return Err(NotClaimed::Elsewhere(home));
+            }
+            if let Purpose::Create(shard) = purpose {
+                next.records.entry(shard.clone()).or_default();
+            }
+            return Ok((next, garbage));
+        }
+        Err(NotClaimed::Contended)
+    }
+
+    async fn succeed(
+        &self,
+        found: Directory,
+        purpose: Purpose<'_>,
+        bucket: &Bucket,
+    ) -> Result<Option<Directory>, NotClaimed> {
+        let (recovery, holder) = (&self.recovery.logs, found.lease.holder);
+        if holder != IncarnationId::NOBODY
+            && !recovery.has_recovered(holder)
+            && !self.members.is_gone(holder).await
+        {
+            return Err(NotClaimed::Elsewhere(holder));
+        }
+        let succession = Succession { bucket, recovery, peers: &*self.recovery, me: self.me };
+        Ok(match (succession.after(found.clone()).await, purpose) {
+            (Err(_), Purpose::Create(_) | Purpose::Drop(_)) if !recovery.has_recovered(holder) => {
+                succession.after_fencing(&found).await?
+            }
+            (next, _) => next?,
+        })
+    }
+
+    /// The witness is stored beside the group's first write, whose answer waits for both.
+    async fn claim(
+        self: Arc<Self>,
+        group: Arc<Group>,
+        lease: Directory,
+        garbage: Vec<String>,
+        bucket: Bucket,
+    ) {
+        let is_given = matches!(group.lease.arrival, Arrival::HandedOver | Arrival::ForLoad);
+        if !is_given && !lease.claim(&bucket).await {
+            self.entered.write().remove(&group.id);
+            let _ = group.is_won.set(false);
+            return;
+        }
+        let away_from_home = self.members.roster().home_of(group.id, |_| true) != Some(self.me);
+        self.router.set_holder(group.id, away_from_home.then_some(self.me));
+        let _ = group.is_won.set(true);
+        if !lease.store_witness(&bucket).await {
+            return self.log.end("a lease of ours had been lost, and another node holds its epoch");
+        }
+        let _ = group.witnessed.set(());
+        self.filer.discard(garbage);
+    }
+}

@@ -1,0 +1,221 @@
+//! Giving a group to another living node: stop serving, let its shards settle, snapshot those that we have changed, and
+//! create the next lease.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use bucket::Bucket;
+use futures::future::join_all;
+use host::{Host, TICK};
+use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement};
+use tokio::sync::oneshot;
+
+use super::{
+    group::Group,
+    open::Shards,
+    snapshots::{Snapshotter, time_for},
+    state::{Shard, Tenure},
+};
+use crate::{
+    cluster::routes::Router,
+    health::Health,
+    proof::Prover,
+    rpc::{
+        message::{Request, Task},
+        peers::Peers,
+        place::{Rank, Wait, Waiter},
+        refusal::{Cause, Refusal},
+    },
+    shared::Context,
+};
+
+/// A shard that takes longer than this to settle, and than a few log writes, has been held up by some fault.
+const SETTLES_WITHIN: Duration = Duration::from_millis(300);
+/// This long after a fault, those whom it stalled have had their answers.
+pub const STALLS_LAST: Duration = Duration::from_millis(1200);
+/// How long a shard that is fleeing waits for its last entries to be stored.
+const SLOWEST_LOG: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reason {
+    /// Nodes have joined or are leaving.
+    Membership,
+    Load,
+    /// Our log is so slow that the group is out already.
+    SlowLog,
+}
+
+pub struct Handovers {
+    host: Host,
+    bucket: Bucket,
+    clock: Arc<Clock>,
+    log: Arc<Log>,
+    members: Arc<Members>,
+    health: Arc<Health>,
+    prover: Arc<Prover>,
+    peers: Arc<Peers>,
+    router: Arc<Router>,
+    snapshotter: Arc<Snapshotter>,
+    shards: Arc<Shards>,
+}
+
+impl Handovers {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        peers: &Arc<Peers>,
+        router: &Arc<Router>,
+        snapshotter: &Arc<Snapshotter>,
+        shards: &Arc<Shards>,
+    ) -> Self {
+        Self {
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            clock: cx.shared.clock.clone(),
+            log: cx.log.clone(),
+            members: cx.members.clone(),
+            health: health.clone(),
+            prover: prover.clone(),
+            peers: peers.clone(),
+            router: router.clone(),
+            snapshotter: snapshotter.clone(),
+            shards: shards.clone(),
+        }
+    }
+
+    pub async fn hand_over(&self, group: &Group, to: IncarnationId, reason: Reason) -> Result<(), Refusal> {
+        // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
+        self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
+        all(self.shards.open_in(group).iter().map(|shard| self.prepare(shard, reason))).await?;
+        self.host.timeout(STALLS_LAST, self.outwait_stalls()).await;
+
+        if mem::replace(&mut group.state.lock().is_leaving, true) {
+            return Err(Cause::Moving.into());
+        }
+        let shards = self.shards.open_in(group);
+        let emptied = async {
+            all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
+            all(shards.iter().map(|shard| self.empty_log(shard, reason))).await
+        };
+        emptied.await.inspect_err(|_| {
+            shards.iter().for_each(|shard| shard.state.lock().tenure = Tenure::Serving);
+            group.state.lock().is_leaving = false;
+        })?;
+
+        // Once the create is sent, it may land at any time, so there is no going back.
+        for shard in &shards {
+            let _not_publishing = shard.archive.lock().await;
+            shard.state.lock().tenure = Tenure::Left;
+        }
+        // We have stopped serving, so no moment above this one has been read.
+        let clock = self.clock.latest();
+        let arrival = if reason == Reason::Load { Arrival::ForLoad } else { Arrival::HandedOver };
+        let ours = group.pass_on();
+        let (garbage, next) = (ours.garbage(), ours.passed_on(Lease { holder: to, arrival, clock }));
+        if !next.claim(&self.bucket).await {
+            self.log.end("a successor claimed a group that we were handing over");
+            return Err(Cause::Fenced.into());
+        }
+        tracing::debug!(group = %group.id, shards = shards.len(), %to, ?reason, "handed a group over");
+        self.router.set_holder(group.id, Some(to));
+        self.shards.release(group, &shards).await;
+
+        // What they owe, such as an expiry or a purge, is done only while they are open.
+        let open = |shard: &Arc<Shard>| {
+            let (shard, task) = (shard.id.clone(), Task::Exists);
+            self.peers.call(to, Request::Owner { shard, task, creates: false, resolve: true })
+        };
+        let (bucket, filer) = (self.bucket.clone(), self.shards.groups.filer.clone());
+        join_all(shards.iter().map(open)).await;
+        self.host.duty(async move {
+            // The taker has usually stored it by now, and a GET costs a twelfth of a PUT.
+            if bucket.get(&next.key(true)).await.is_some() || next.store_witness(&bucket).await {
+                filer.note_stored(&next);
+                filer.discard(garbage);
+            }
+        });
+        Ok(())
+    }
+
+    /// Does what can be done while we still serve, and fails if we would stop serving in vain.
+    async fn prepare(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
+        drop(self.health.within_deadline(shard.archive.lock()).await?);
+        let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
+        if !has_logged(shard) {
+            return Ok(());
+        } else if let Some(damage) = shard.state.lock().damage.clone() {
+            return Err(damage);
+        }
+        let can_wait = !self.members.is_leaving() && reason != Reason::SlowLog;
+        if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
+            self.snapshotter.snapshot(shard, false).await?;
+            // The next snapshot would be late too, with nobody serving the group meanwhile.
+            if can_wait && self.host.now() - began > time_for(dirty_bytes) {
+                return Err(Cause::BucketSlow.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// A handover goes before other waiters, but does not wait for slow work.
+    async fn stop_serving(&self, shard: &Shard) -> Result<(), Refusal> {
+        let wait = Wait::new(Waiter::Last(Rank::SLOW.next(false)));
+        let _lock = shard.lock(&self.host, wait).await.map_err(|_| Cause::LockBusy)?;
+        shard.state.lock().tenure = Tenure::Leaving;
+        Ok(())
+    }
+
+    /// Nobody will read this epoch's log, so a snapshot must hold all of it.
+    async fn empty_log(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
+        if !has_logged(shard) {
+            drop(self.health.within_deadline(shard.archive.lock()).await?);
+            return Ok(());
+        }
+        let ticket = shard.state.lock().history.tip().read(&self.log);
+        let began = self.host.now();
+        if reason == Reason::SlowLog {
+            let settlement = self.host.timeout(SLOWEST_LOG, ticket.wait()).await;
+            settlement.filter(|&it| it == Settlement::Settled).ok_or(Cause::BucketSlow)?;
+        } else {
+            self.prover.settle(ticket, false).await?;
+            // Its clients have waited for the fault, and must not wait for the move straight after.
+            let is_late = self.host.now() - began > SETTLES_WITHIN.max(4 * self.bucket.round_trip());
+            if is_late && !mem::replace(&mut shard.state.lock().was_put_off, true) {
+                return Err(Cause::Moving.into());
+            }
+        }
+        self.snapshot_in_time(shard).await?;
+        // Another thread may be slow to mark an entry durable.
+        let state = shard.state.lock();
+        let is_complete = state.covered == Some(state.history.newest());
+        if is_complete { Ok(()) } else { Err(Cause::Moving.into()) }
+    }
+
+    /// A peer that has just stopped answering stalls other shards' payments too, and a handover would add to that.
+    async fn outwait_stalls(&self) {
+        let has_just_failed = |&node: &_| {
+            self.peers.is_unresponsive(node) && self.peers.silent_for(node, self.host.now()) < STALLS_LAST
+        };
+        while self.members.roster().live.keys().any(has_just_failed) {
+            self.host.sleep(TICK).await;
+        }
+    }
+
+    /// Nobody serves the group meanwhile, so the wait has a limit. The snapshot goes on after it, like any other.
+    async fn snapshot_in_time(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
+        let (snapshotter, shard, (done, published)) =
+            (self.snapshotter.clone(), shard.clone(), oneshot::channel());
+        self.host.duty(async move { drop(done.send(snapshotter.snapshot(&shard, false).await)) });
+        self.health.within_deadline(published).await?.map_err(|_| Cause::Fenced)?.map(drop)
+    }
+}
+
+/// If not, its record is still true.
+fn has_logged(shard: &Shard) -> bool {
+    shard.state.lock().history.newest().counter > 0
+}
+
+/// Lets every step end, so that none changes its shard after the handover has been called off.
+async fn all(steps: impl Iterator<Item = impl Future<Output = Result<(), Refusal>>>) -> Result<(), Refusal> {
+    join_all(steps).await.into_iter().collect()
+}
