@@ -28,6 +28,8 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | Only the time that an observer waits counts towards its 14 s | 1 seed kept a node that froze for one second in two, and a payment waited 30 s | The whole episode counts, up to three times the wait |
 | Observers try a request only once the brake is off | 1 of 20 seeds kept a node that stayed sick after an outage for 20 s | They begin 4 s after the others' last complaint |
 | Only observers who reach most nodes may depose a sequencer | With two of four vanished, its payments stayed in doubt for 14 s, and 1 of 150 seeds missed a limit | Two who hear each other may, after 1.5 s |
+| A node gives way the moment that its lease seems to have lapsed while most peers are silent | In 1 of 12,600 storms, a jump of its clock made the survivor of a pair turn its clients away | Not in the second after a pause or a jump |
+| A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | Not while the bucket dates its heartbeats too close together |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 
 **Real processes.** `bench --nodes 8 --merchants 2000 --rate 3000 --connections 600 --warm-up 4s --duration 42s --fault pause@8s+20s`, with nodes of two threads.
@@ -42,8 +44,8 @@ Dev builds of 18e2d771 and 83518944 ran alternately, three times each, on 32 cor
 [The backlog commits](one-judge-pause.svg) with a p99 of 2.6 to 3.0 s. A second spike comes at 5 s, which is the client's timeout. We take it for requests that were sent to the paused node itself, but have not traced them.
 With five idle nodes, a login, `SELECT now()` and an advisory lock waited 2.6 to 2.8 s for a paused node, in one run.
 
-**Healthy nodes replaced.** `sim` and `chaos` now count nodes that lose their lease though no fault named them. That was 2 in 500 seeds of `storm`, 2 in 320 of `storm_of_sick_nodes`, and 4 in 320 of `storm_of_lasting_faults`.
-Of the two whose cause we saw, one came in a squall of the whole bucket, and one during a stall that was aimed at another node. We have no such count for the old rules.
+**Healthy nodes replaced.** `sim` and `chaos` now count nodes that lose their lease though no fault named them. That was 2 in 500 seeds of `storm`, 12 in 920 of `storm_of_sick_nodes`, and 4 in 320 of `storm_of_lasting_faults`.
+Three came from the racing clock above. Of two others whose cause we saw, one came in a squall of the whole bucket, and one during a stall that was aimed at another node. We have no such count for the old rules.
 
 **What is not in the judge.** A port that refuses (`rpc/witness.rs`) needs no patience, and must work for any number of nodes at once. A log on a slow server is still fled by `shard/placement.rs`. The lease stays as the last resort.
 
@@ -52,5 +54,5 @@ Of the two whose cause we saw, one came in a squall of the whole bucket, and one
 - Nothing has run on 200 nodes, at 60,000 tx/s, or in a restart of real processes at size. The brake for a restart is tested only by the table.
 - A refusal takes 32 ms, mostly because the gateway retries for 20 ms even when the owner is known to be silent.
 - A node that is cut from its peers comes back cordoned, and by the code `SELECT now()` then waits 15 s for it (`HOLDS_NOTHING_AFTER`).
-- A node whose clock has stopped makes no complaint, so it comes back with no probation. If its creates also fail, it is replaced twice, which took over 20 s in 1 of 320 seeds of `storm_of_sick_nodes`. Probation could begin from any request that was overdue at the fence.
+- A node whose clock has stopped makes no complaint, so it comes back with no probation. If its creates also fail, it is replaced twice, which took over 20 s in 1 of 920 seeds of `storm_of_sick_nodes`. Probation could begin from any request that was overdue at the fence.
 - Every node with a payment in doubt seals the term itself. Among 200, the observers could do that, and the rest read the final copy.

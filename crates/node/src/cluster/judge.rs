@@ -48,6 +48,8 @@ pub struct Circumstances<'a> {
     pub roster: &'a Roster,
     /// Whether our listings would show a heartbeat that had changed.
     pub sees_heartbeats: bool,
+    /// Whether our clock runs much faster than the bucket's.
+    pub clock_races: bool,
     /// Whether most nodes have just been started, and so are busier than they will be.
     pub is_restarting: bool,
     /// How many nodes have lately been replaced.
@@ -188,7 +190,8 @@ impl<'a> Case<'a> {
                     && may_hurry(others)
             }
             Late => {
-                let would_have_given_way = sees_heartbeats && !self.complains(me, SlowRequests);
+                let would_have_given_way =
+                    sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
                 is_convicted(slow_for, Well) || would_have_given_way && is_convicted(DOUBTFUL_FOR, Alone)
             }
             SlowRequests | Limping => {
@@ -253,7 +256,11 @@ impl<'a> Case<'a> {
         let is_one_way = |node| self.find(me, node, &[OneWay]).is_some();
         let (mut with_us, mut beyond) = (Vec::new(), Vec::new());
         for node in self.serving() {
-            let silent_for = self.silence(node).map_or(Duration::ZERO, |it| it.stuck_for);
+            // After a pause or a jump of our clock, our own lease seems to have lapsed until it is renewed.
+            let silent_for = self
+                .silence(node)
+                .filter(|it| it.standing >= Alone)
+                .map_or(Duration::ZERO, |it| it.stuck_for);
             let lives = !sees_heartbeats || silent_for > now - roster.live[&node].beat_at || is_one_way(node);
             if silent_for < patience {
                 with_us.push(node);

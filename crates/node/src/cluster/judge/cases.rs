@@ -15,6 +15,7 @@ struct Scene {
     reports: Vec<Report>,
     me: u64,
     sees_heartbeats: bool,
+    clock_races: bool,
     is_restarting: bool,
     replaced: usize,
     deposed: usize,
@@ -30,6 +31,7 @@ fn nodes(count: u64) -> Scene {
         reports: Vec::new(),
         me: 1,
         sees_heartbeats: true,
+        clock_races: false,
         is_restarting: false,
         replaced: 0,
         deposed: 0,
@@ -85,11 +87,20 @@ impl Scene {
     }
 
     fn verdict(&self) -> Vec<Action> {
-        let Self { ref roster, sees_heartbeats, is_restarting, replaced, deposed, .. } = *self;
+        let Self { ref roster, sees_heartbeats, clock_races, is_restarting, replaced, deposed, .. } = *self;
         let me = IncarnationId(self.me);
         judge(
             &self.reports,
-            &Circumstances { me, now: NOW, roster, sees_heartbeats, is_restarting, replaced, deposed },
+            &Circumstances {
+                me,
+                now: NOW,
+                roster,
+                sees_heartbeats,
+                clock_races,
+                is_restarting,
+                replaced,
+                deposed,
+            },
         )
     }
 }
@@ -168,6 +179,7 @@ fn a_slow_node_is_replaced_unless_many_are() {
         ("to observers without a majority", late(8.0).standing(Alone), NOTHING),
         ("for long", late(14.0).standing(Alone), &is_late[1..]),
         ("who would not notice a split", late(14.0).standing(Alone).with(|it| it.sees_heartbeats = false), NOTHING),
+        ("or whose clock races", late(14.0).standing(Alone).with(|it| it.clock_races = true), NOTHING),
         ("the higher of a slow pair", slow_pair(), is_late),
         ("the lower", slow_pair().with(|it| it.me = 0), AVOID),
     ]);
@@ -182,6 +194,7 @@ fn the_smaller_side_of_a_split_gives_way() {
         ("three against two", without(5, 3..=4).beating(3..=4), NOTHING),
         ("three who may be dead", without(5, 2..=4), NOTHING),
         ("or whose heartbeats we cannot see", without(5, 2..=4).with(|it| it.sees_heartbeats = false), &[GiveWay]),
+        ("just after our clock has jumped", without(5, 2..=4).standing(Standing::Unwell).with(|it| it.sees_heartbeats = false), NOTHING),
         ("three who keep being paused", without(5, 2..=4).beating(2..=4).complain(2..=4, Limping, 0.0), NOTHING),
         ("a tie with higher ids", without(4, 2..=3).beating(2..=3), &[GiveWay]),
         ("a tie with a lower id", without(2, 0..=0).beating(0..=0), AVOID),
