@@ -261,7 +261,8 @@ class Checker:
                 allowed = ["40001", "40003", "57P01", *MISTAKES.get(step["op"], [])]
                 allowed += ["57014"] * bool(transaction["interrupt"]) + ["25P02", "3B001"] * failed
                 allowed += ["3D000"] * (step["op"] == "lodge" and step["effect"] == "drop")
-                allowed += ["40P01"] * (not is_whole(transaction))  # It locks the rows that it changes and reads back.
+                # One that stays open locks the rows that it changes. A read waits for no lock.
+                allowed += ["40P01"] * (not is_whole(transaction) and not step["sql"].startswith("SELECT"))
                 allowed += ["22P03"] * (step.get("format") == "binary")  # A type changed just before COPY began.
                 if code not in allowed:
                     self.fail("error", f"{transaction['id']} heard {code} {step['message']} for {step['sql']}")
