@@ -57,3 +57,4 @@ We read every change to an existing test, story, model, mistake, limit or known 
 | 0258f36d waits for a line of the log | Accepted: the same line, and P65 says that a node does not wait for it |
 | e3738754 adds four known differences | Harmless: two oids, a schema that only we had created, and a TOAST table |
 | Thirteen more known differences | Eight read a row after its type was altered, one has another type oid, and two are definitions or grants that only we accept. In the two of `triggers` we delete where PostgreSQL gives 27000, as in the open finding above |
+| c35f7d96 lists a `FULL JOIN` on an expression, which gives no answer in time, as a known difference | Weaker: a failing test became a listed one. Its author measured it as quadratic on 83518944 too |
