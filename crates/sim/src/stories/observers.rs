@@ -77,7 +77,9 @@ pub async fn nobody_can_reach_the_heartbeats(cluster: &Cluster) -> Step {
 pub async fn links_to_the_sequencer_falter_one_by_one(cluster: &Cluster) -> Step {
     cluster.warm_up().await;
     let term = || cluster.machines().filter_map(|node| cluster.status(node)?.term).max();
-    let (sequencer, before) = (cluster.sequencer()?, term());
+    let sequencer = cluster.sequencer()?;
+    // If there has been no payment yet, the first term must be that of the first in line.
+    let before = term().or(Some((0, cluster.incarnation(sequencer)?)));
     for node in cluster.machines().filter(|&node| node != sequencer) {
         cluster.wires.set_cut(sequencer, node, true);
         cluster.sleep(secs(1)).await;
