@@ -27,12 +27,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [A batch reserves its sequence values at once, and each statement has its own timeout](batches-and-timeouts.md) | current |
+| committing | [A position carries the batches that are still in flight](carrying-batches.md) | current |
 | committing | [A transaction across databases that was refused for 60 s](cold-parts.md) | current |
 | committing | [Releasing a lock at the prepare, not at the verdict](early-release.md) | current |
 | committing | [Leased reads, and a takeover that waits only for those who used them](leased-reads.md) | current |
 | committing | [The owner says how busy a shard is, and everyone locks in that order](lock-order.md) | current |
 | committing | [One decision log, in place of chained records](one-decision-log.md) | current |
 | committing | [A log that acknowledges out of order, and reads that do not wait for the tip](out-of-order-log.md) | current |
+| committing | [Fewer PUTs for thin logs, and more for the sequencer](paying-for-the-right-puts.md) | current |
 | committing | [Answers need a proof, and `pg_database` joins the order](proven-answers.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
@@ -43,15 +45,17 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
+| ownership | [One lease and one directory for each group of databases](groups.md) | current |
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |
-| ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | current |
 | ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
 | ownership | [One node winds a dead log up, and a last floor replaces the floor re-check](winding-up-a-log.md) | current |
 | ownership | [How many takeovers at once](many-takeovers-at-once.md) | replaced |
+| ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
+| failover | [One judge of a node's health](one-judge.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
 | bucket | [Bad luck is not congestion](bad-luck-is-not-congestion.md) | current |
@@ -82,11 +86,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md) | current |
 | sql | [Planning without statistics](planning-without-statistics.md) | current |
 | sql | [Plans and connections belong to a schema, and each thread has its own](plans-by-schema.md) | current |
+| sql | [A row is a value that carries its own fields](rows-as-values.md) | current |
 | sql | [The client's node scans, and only the owner parses](scanning-without-parsing.md) | current |
 | sql | [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md) | current |
 | sql | [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md) | current |
+| sql | [Splitting the `sql` crate](splitting-the-sql-crate.md) | current |
 | sql | [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md) | current |
 | sql | [How a value is held in SQLite](storage-cells.md) | current |
+| sql | [Stored code](stored-code.md) | current |
 | sql | [How often a volatile call is evaluated](volatile-calls.md) | current |
 | sql | [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md) | current |
 | sql | [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md) | current |
@@ -96,6 +103,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Dumping and restoring a table in slices](dumping-in-slices.md) | current |
 | sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
 | sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
+| sessions | [Row locks that decide only who waits](row-locks.md) | current |
 | sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
 | sessions | [Sessions run ahead, and go back on an error](sessions-run-ahead.md) | current |
 | sessions | [A bounded life for every request](overdue-requests.md) | replaced |
@@ -111,17 +119,19 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
+| speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
+| speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
-| speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | current |
 | speed | [PostgreSQL as a rival](postgres-as-a-rival.md) | current |
 | speed | [What changed when the nodes left one machine](separate-machines.md) | current |
 | speed | [The ceiling was set by stalls, not by CPU](stalls.md) | current |
 | speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
 | speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
+| speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | replaced |
 | speed | [Spare workers stand by, and what else was tried to make a transaction cheaper](workers-on-standby.md) | replaced |
 | testing | [Faults on real processes](chaos.md) | current |
 | testing | [A bucket that is finite](finite-bucket.md) | current |
@@ -130,9 +140,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A load generator that is cheap, honest, and checks every answer](load-generator.md) | current |
 | testing | [The local bucket, and local clusters](local-bucket.md) | current |
 | testing | [The mistakes live in a patched copy, not in the code that ships](mistakes-as-edits.md) | current |
+| testing | [Imitating real buckets](real-buckets.md) | current |
 | testing | [Simulating the real node](simulation.md) | current |
 | testing | [Deliberate mistakes, to test the tests](testing-the-tests.md) | current |
 | testing | [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md) | current |
+| release | [A shorter release build](a-shorter-build.md) | current |
 | release | [Samples of old formats, made by the builds that wrote them](samples-of-old-formats.md) | current |
 
 ## Open bugs
@@ -144,8 +156,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
-| failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | open |
-| failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
@@ -173,9 +183,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A sealer acted on the only copy of a decision](bug-a-sealer-acted-on-one-copy.md) | fixed |
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
+| committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
+| committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
@@ -183,8 +195,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A purge published a snapshot after the one that a handover's lease named](bug-a-purge-outran-a-handover.md) | fixed |
 | ownership | [After a restart of every node, one node's takeovers starved](bug-a-restart-starved-one-node.md) | fixed |
 | ownership | [A database whose last owner's log was unreadable could not be dropped](bug-an-unreadable-log-could-not-be-fenced.md) | fixed |
+| failover | [A heartbeat that lands late prolongs a dead node's lease](bug-a-late-heartbeat-prolongs-a-dead-nodes-lease.md) | fixed |
 | failover | [A log on a slow server kept its databases out](bug-a-log-stayed-on-a-slow-server.md) | fixed |
 | failover | [In a cluster of two, one slow link could stop payments for as long as it lasted](bug-a-pairs-slow-link-stopped-payments.md) | fixed |
+| failover | [A racing clock is believed when the bucket's clock leaps](bug-a-racing-clock-and-a-leap-of-the-buckets.md) | fixed |
 | failover | [A node that restarted on a slow path kept its databases out for over 20 s](bug-a-slow-start-was-followed-by-a-whole-stall.md) | fixed |
 | failover | [While the bucket's clock stood still, two vanished nodes kept their databases for two minutes](bug-a-stopped-bucket-clock-kept-dead-nodes.md) | fixed |
 | failover | [A node that woke after it was replaced ran abandoned writes](bug-a-woken-node-ran-abandoned-writes.md) | fixed |
@@ -350,6 +364,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [An attack on the new core](attacking-the-core.md) | done |
+| failover | [Looking for the half-speed restart in the simulator](the-slow-restart-in-the-simulator.md) | done |
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
@@ -359,6 +374,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
+| testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |
 | testing | [An independent check](independent-check.md) | done |
 | testing | [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md) | done |
 | testing | [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md) | done |

@@ -25,7 +25,7 @@ fn holds(story: Story, seeds: Range<u64>) -> (Census, u64) {
         let Err(failure) = report.result else { return ControlFlow::Continue(()) };
         failures
             .push(format!("cargo run -p sim -- --story {} --seed {}\n{failure}", story.name, report.seed));
-        ControlFlow::Break(())
+        if failures.len() < 10 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     (census, astray)
@@ -78,7 +78,7 @@ fn storms_read_the_past_while_it_is_being_deleted() {
     assert!(census.contains_key(&(Verb::Delete, "/image/")), "no history was ever deleted");
 }
 
-/// The promises hold on many more seeds. All of these take about two minutes on 32 cores.
+/// The promises hold on many more seeds. All of these take about a quarter of an hour on 32 cores.
 mod long_storm {
     macro_rules! sweeps {
         ($($story:ident: $seeds:expr,)*) => {$(
@@ -128,9 +128,13 @@ fn the_promises_hold_in_every_story() {
     };
     // One story has too few seeds to keep every core busy until its slowest has ended.
     const AT_ONCE: usize = 4;
+    // A story that fails must not hide those after it.
+    let fails = |story: &&Story| std::panic::catch_unwind(|| sweep(story)).is_err();
     std::thread::scope(|scope| {
         for first in 0..AT_ONCE {
-            scope.spawn(move || STORIES.iter().skip(first).step_by(AT_ONCE).for_each(sweep));
+            scope.spawn(move || {
+                assert_eq!(STORIES.iter().skip(first).step_by(AT_ONCE).filter(fails).count(), 0)
+            });
         }
     });
 }
