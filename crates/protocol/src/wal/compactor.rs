@@ -12,7 +12,7 @@ use bucket::{Bucket, Class, Created, envelope};
 use futures::future::join_all;
 use host::{Host, Instant, Set};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use super::{
     entry::Batch,
@@ -79,7 +79,8 @@ pub struct Compactor {
     snapshotted: Mutex<Snapshotted>,
     holdings_changed: Notify,
     /// How many of those snapshots a stored point leads to.
-    named: watch::Sender<u64>,
+    named: Mutex<u64>,
+    named_more: Notify,
 }
 
 impl Compactor {
@@ -90,7 +91,8 @@ impl Compactor {
             bucket: bucket.for_task(Class::Bulk),
             log: log.clone(),
             snapshotted: Mutex::default(),
-            named: watch::Sender::new(0),
+            named: Mutex::new(0),
+            named_more: Notify::new(),
             holdings_changed: Notify::new(),
         });
         host.duty(compactor.clone().run(tuning.compact_every, tuning.compact_bytes));
@@ -116,7 +118,13 @@ impl Compactor {
     /// Returns once no successor can start from a snapshot of this shard that is older than our newest so far.
     pub async fn has_named(&self, shard: &ShardId) {
         let serial = self.snapshotted.lock().serial_of(shard);
-        drop(self.named.subscribe().wait_for(|&named| named >= serial).await);
+        loop {
+            let more = self.named_more.notified();
+            if *self.named.lock() >= serial {
+                return;
+            }
+            more.await;
+        }
     }
 
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
@@ -154,7 +162,7 @@ impl Compactor {
             let (upload, holdings, summaries, needs, all);
             ((segments, upload), (holdings, summaries), needs, all) = self.host.offload(work).await;
             let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
-            if position == point.position && names == point.segments && all.count == *self.named.borrow() {
+            if position == point.position && names == point.segments && all.count == *self.named.lock() {
                 continue;
             }
             if let Some(body) = upload {
@@ -186,7 +194,8 @@ impl Compactor {
             {
                 return self.log.end("a successor recovered our log");
             }
-            self.named.send_replace(all.count);
+            *self.named.lock() = all.count;
+            self.named_more.notify_waiters();
             self.snapshotted.lock().forget(&all, position, &next.holdings);
             let passed =
                 (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
