@@ -55,11 +55,12 @@ async fn starved<T>(cluster: &Cluster, nodes: &[usize], wait: Duration, work: im
     }
 }
 
-/// The gateway has not heard of the handover. It sends the write to the last owner, and waits 2.5 s before it hangs up.
+/// The gateway has not heard of the handover. It sends the write to the last owner, and waits until that is replaced.
+/// Few seeds take that long.
 #[test]
 #[should_panic(expected = "a write to a healthy owner took over 2s")]
 fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
-    holds(prepare, 10, |cluster| {
+    holds(prepare, 600, |cluster| {
         Box::pin(async move {
             let home = cluster.owner(0).ok_or(Halt::Astray)?;
             let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;

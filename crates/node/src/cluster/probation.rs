@@ -52,8 +52,9 @@ impl Probation {
                 complaints.push(old.clone());
             }
         }
+        // Our peers may have begun to wait for us before we did for them.
         let is_cut_off =
-            cause == CUT_OFF || !is_true_of_most(cx, |node| peers.silent_for(node, now) < SILENT_FOR);
+            cause == CUT_OFF || !is_true_of_most(cx, |node| peers.silent_for(node, now) < SILENT_FOR / 2);
         let had_bad_links = is_cut_off || !has_sound_links(cx, peers, |_| true);
         let least = if complaints.iter().any(|it| it.symptom != Symptom::CutFromBucket) {
             SLOW_FOR
