@@ -110,6 +110,10 @@ impl Collation {
             .filter_map(Type::collation)
     }
 
+    pub fn is_of_rows(self) -> bool {
+        self.0.holds_records()
+    }
+
     /// A plain identifier. The `sqlite3` shell knows `decimal`, so it can query exported databases.
     pub fn name(self) -> Cow<'static, str> {
         match self.0 {

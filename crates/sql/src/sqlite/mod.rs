@@ -144,8 +144,8 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
                 let error =
                     SqlError::new(SqlState::CORRUPT, "a value that was to be compared cannot be read");
                 // Two rows may have no order.
-                let is_own =
-                    [SqlState::DATATYPE_MISMATCH, SqlState::UNDEFINED_FUNCTION, SqlState::NOT_SUPPORTED]
+                let is_own = collation.is_of_rows()
+                    && [SqlState::DATATYPE_MISMATCH, SqlState::UNDEFINED_FUNCTION, SqlState::NOT_SUPPORTED]
                         .contains(&cause.state);
                 context.lock().shelf.disorder.get_or_insert(if is_own {
                     cause
