@@ -172,6 +172,8 @@ class Model:
     def fault(self, state: State, is_last: bool) -> str | None:
         if state.acknowledged and state.newest.record is None:
             return "the newest directory lacks the name of a database"
+        if state.newest.epoch + 1 < state.epochs:
+            return "a deposed owner's directory hides the lease, so every claim starts again for ever"
         for n, (_, held, tip, *_) in enumerate(state.nodes):
             if held and held.epoch + 1 == state.epochs and not state.logs[n].is_sealed:
                 version = self.rebuild(state, held.record) if tip is None else tip
