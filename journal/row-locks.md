@@ -22,13 +22,13 @@ COMMIT still compares every answer, so nothing about committing changed, and the
 
 ## Figures
 
-Three nodes on the simulator's clock, with a bucket of 20-80 ms (`sim/tests/row_locks.rs`, one seed each). The older figures are from real processes.
+Three nodes on the simulator's clock, with a bucket of 20-80 ms (`sim/tests/row_locks.rs`, one seed each). That seed also draws the network, whose hops may take up to 15 ms. The older figures are from real processes.
 
 | | Before | Now | Goal |
 |---|---:|---:|---:|
-| 32 clients lock one row and write it, commits a second | 7 to 13, with conflicts | 12.6, in order | 11 |
-| 16 workers with SKIP LOCKED, jobs a second | 12 | 93 | 120 |
-| The same with leased reads | | 168 | 180 |
+| 32 clients lock one row and write it, commits a second | 7 to 13, with conflicts | 11.7, in order | 11 |
+| 16 workers with SKIP LOCKED, jobs a second | 12 | 91 | 120 |
+| The same with leased reads | | 160 | 180 |
 
 Both goals for workers are missed. A job takes two writes of the log with confirmed reads, and one with leased reads. The figures were 104 and 194 on a build from before logs were paced by their load.
  Also skipping rows whose commit has not settled lets a worker stay on a settled version.

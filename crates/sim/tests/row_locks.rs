@@ -3,7 +3,10 @@
 #[allow(dead_code)]
 mod one_node;
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+};
 
 use futures::{future::join_all, join};
 use lab::client::Connection;
@@ -72,21 +75,34 @@ fn sixteen_workers_do_each_job_once() {
 fn waiters_are_served_in_order_at_one_commit_for_each_round_trip() {
     on_three_nodes(async |cluster| {
         let clients = join_all((0..32).map(|number| Client::new(cluster, number))).await;
-        let began = cluster.world.now();
+        let (began, may_start) = (Cell::new(cluster.world.now()), Cell::new(0));
+        // Sending first is not arriving first, so each starts only once the one before it is seen in the queue.
+        let line_up = async || {
+            const WAITING: &str = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+            for number in 1..32 {
+                may_start.set(number);
+                assert!(
+                    cluster.until(SECOND, async || ask(cluster, WAITING).await == number.to_string()).await
+                );
+            }
+            began.set(cluster.world.now());
+        };
         let count = async |(number, mut client): (usize, Client)| {
-            cluster.sleep(SECOND / 50 * number as u32).await;
+            while may_start.get() < number {
+                cluster.sleep(SECOND / 50).await;
+            }
             for round in 0..3 {
                 let cents = 100 + 32 * round + number;
                 assert_eq!(client.say(LOCK).await, cents.to_string());
                 if cents == 100 {
-                    cluster.sleep(SECOND).await;
+                    line_up().await;
                 }
                 assert_eq!(client.say(&format!("UPDATE balance SET cents = {}", cents + 1)).await, "");
                 assert_eq!(client.say("COMMIT").await, "");
             }
         };
         join_all(clients.into_iter().enumerate().map(count)).await;
-        let rate = 96.0 / (cluster.world.now() - began - SECOND).as_secs_f64();
+        let rate = 96.0 / (cluster.world.now() - began.get()).as_secs_f64();
         println!("{rate:.1} commits a second");
         assert!(rate > 11.0);
     });
