@@ -1,0 +1,23 @@
+# One pool of tests
+
+Kind: decision. Area: testing. Status: current.
+
+`./test` took 42 minutes on 32 cores, since cargo runs one test binary after another, and most tests on real processes sleep. The goal is 25 minutes.
+
+Installs, lints and models now run beside the build, and cargo-nextest runs every test in one pool. Sweeps of the simulator fill every core, and would make the tests on real clocks miss their times.
+Their own clock is simulated, so they run at idle priority and take what is left.
+
+These times are from a machine that was also doing other work.
+
+| Part | Takes |
+|---|---|
+| The 844 tests that are no sweeps | 276 s in the pool, and 4,900 s added up |
+| Every story | About 240 minutes of processor time |
+| The long storm | About 0.2 s of processor time for each of 125,000 seeds |
+
+**So the goal is not met: the sweeps alone need over 20 minutes of 32 cores.** We had believed a comment that gave the long storm two minutes. Its seeds used to depend on the number of cores, and are now those of 32 everywhere, so 8 cores take four times as long.
+
+Optimising the simulator at level 2, without debug assertions, made a seed 25% cheaper. We did not take that, since it checks less. Its profile is flat, with 8% in the allocator.
+
+**What went wrong.** The mistakes' copy was first built inside its test, at idle priority, and did not finish in eight minutes. It is now built before the pool.
+A sweep stopped at its first failing story, which hid the rest until the next run. It now goes on. The test of a hanging cache disk fails if `target` is in memory, where reads reach no device.
