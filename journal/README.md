@@ -140,6 +140,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A load generator that is cheap, honest, and checks every answer](load-generator.md) | current |
 | testing | [The local bucket, and local clusters](local-bucket.md) | current |
 | testing | [The mistakes live in a patched copy, not in the code that ships](mistakes-as-edits.md) | current |
+| testing | [One pool of tests](one-pool-of-tests.md) | current |
 | testing | [Imitating real buckets](real-buckets.md) | current |
 | testing | [Simulating the real node](simulation.md) | current |
 | testing | [Deliberate mistakes, to test the tests](testing-the-tests.md) | current |
@@ -352,6 +353,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
 | testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
 | testing | [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md) | fixed |
+| testing | [A watch channel kept seeds from replaying](bug-a-watch-channel-broke-replay.md) | fixed |
 | testing | [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md) | fixed |
 | testing | [The comparisons with PostgreSQL passed requests that differed](bug-the-comparisons-passed-differences.md) | fixed |
 | testing | [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md) | fixed |
