@@ -29,7 +29,7 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | Observers try a request only once the brake is off | 1 of 20 seeds kept a node that stayed sick after an outage for 20 s | They begin 4 s after the others' last complaint |
 | Only observers who reach most nodes may depose a sequencer | With two of four vanished, its payments stayed in doubt for 14 s, and 1 of 150 seeds missed a limit | Two who hear each other may, after 1.5 s |
 | A node gives way the moment that its lease seems to have lapsed while most peers are silent | In 1 of 12,600 storms, a jump of its clock made the survivor of a pair turn its clients away | Not in the second after a pause or a jump |
-| A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | Not while the bucket dates its heartbeats too close together |
+| A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | Still open. We had it hold back while the bucket dates its heartbeats too close together. But a bucket whose clock stands looks the same, and two vanished nodes then kept their databases for over 30 s, so that was taken out |
 | A node counts as cut off if its peers were silent for 1.5 s when it was fenced | In 1 of 60 seeds they had begun to wait first, so it came back uncordoned, and its databases were out for 3.2 s | Half of that |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 

@@ -301,7 +301,7 @@ impl Court {
 
     fn deliberate(&self) -> Vec<Action> {
         let (now, roster) = (self.host.now(), self.members.roster());
-        let (sees_heartbeats, clock_races) = (self.members.sees_heartbeats(), self.members.clock_races());
+        let sees_heartbeats = self.members.sees_heartbeats();
         let state = &mut *self.state.lock();
         state.reports.retain(|_, reports| {
             reports.retain(|it| now - it.heard_at < LATELY);
@@ -314,7 +314,6 @@ impl Court {
             now,
             roster: &roster,
             sees_heartbeats,
-            clock_races,
             is_restarting: roster.is_restarting() && now - self.joined_at < RESTART_LASTS,
             replaced: state.replaced.len(),
             deposed: state.deposed.len(),

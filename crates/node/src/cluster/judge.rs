@@ -48,8 +48,6 @@ pub struct Circumstances<'a> {
     pub roster: &'a Roster,
     /// Whether our listings would show a heartbeat that had changed.
     pub sees_heartbeats: bool,
-    /// Whether our clock runs much faster than the bucket's.
-    pub clock_races: bool,
     /// Whether most nodes have just been started, and so are busier than they will be.
     pub is_restarting: bool,
     /// How many nodes have lately been replaced.
@@ -190,8 +188,7 @@ impl<'a> Case<'a> {
                     && may_hurry(others)
             }
             Late => {
-                let would_have_given_way =
-                    sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
+                let would_have_given_way = sees_heartbeats && !self.complains(me, SlowRequests);
                 is_convicted(slow_for, Well) || would_have_given_way && is_convicted(DOUBTFUL_FOR, Alone)
             }
             SlowRequests | Limping => {

@@ -93,7 +93,6 @@ struct State {
     /// When our last heartbeat was answered, which is about when our peers could first see it.
     renewed_at: Instant,
     in_touch_at: Instant,
-    clock_races: bool,
     /// The bucket's date of our own heartbeat.
     date: Option<i64>,
 }
@@ -186,11 +185,6 @@ impl Members {
     /// Notes that our peers answer and the bucket takes our writes. Then we serve on, though it refuses heartbeats.
     pub fn note_in_touch(&self) {
         self.state.lock().in_touch_at = self.host.now();
-    }
-
-    /// Whether the bucket dated our last two heartbeats much closer together than we meant them to be.
-    pub fn clock_races(&self) -> bool {
-        self.state.lock().clock_races
     }
 
     /// Whether we would notice if the others' heartbeats changed.
@@ -380,9 +374,6 @@ impl Members {
             .zip(our_date)
             .map(|(last, date)| last.abs_diff(date));
         let step = Duration::from_micros(step.unwrap_or(0));
-        if !step.is_zero() {
-            state.clock_races = step <= BEAT_EVERY * 5 / 8;
-        }
         // If the bucket takes none of our heartbeats either, that is nobody's fault.
         let longest_term = if now - state.renewed_at < LEASE_TERM { LONGEST_TERM } else { Duration::MAX };
         for (node, marks) in seen {
