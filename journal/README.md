@@ -370,6 +370,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
+| speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
 | speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
 | speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
 | speed | [Runs on separate machines](runs-on-separate-machines.md) | done |
