@@ -123,11 +123,14 @@ impl Observer {
 
         // A clock of ours that races makes the bucket seem as much slower as it does a peer.
         let slow = (4 * self.bucket.round_trip()).clamp(SLOW, SILENT_FOR) + allowance;
+        // Payments hold a lock for a round trip, so they jam behind a link that is steadily a little short of that.
+        let is_steadily_slow = |node| (slow * 3 / 4..slow).contains(&self.peers.round_trip(node));
         // About twice what our own writes take, whether of late or at this moment.
         let tolerable_lag =
             self.decisions.write_patience().max(2 * self.log.lag().max(self.bucket.latency()));
         self.is_uneasy = false;
         for (&node, subject) in &mut self.subjects {
+            let slow = if is_steadily_slow(node) { slow / 2 } else { slow };
             subject.count_lateness(now, slept, Some(self.peers.ping_wait(node, now)).filter(|&it| it > slow));
             if !subject.late_for.is_zero() && now - subject.late_at < HANG_UP_AFTER {
                 // One that is answering again is not convicted, but its own word stays in doubt.
