@@ -31,6 +31,7 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | A node gives way the moment that its lease seems to have lapsed while most peers are silent | In 1 of 12,600 storms, a jump of its clock made the survivor of a pair turn its clients away | Not in the second after a pause or a jump |
 | A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | Still open. We had it hold back while the bucket dates its heartbeats too close together. But a bucket whose clock stands looks the same, and two vanished nodes then kept their databases for over 30 s, so that was taken out |
 | A node counts as cut off if its peers were silent for 1.5 s when it was fenced | In 1 of 60 seeds they had begun to wait first, so it came back uncordoned, and its databases were out for 3.2 s | Half of that |
+| Only a ping of over 400 ms is late | In 1 of 6,400 storms of short terms, a node 380 ms away kept its databases, and a payment waited 20 s for their locks | After a ping that was nearly late, half as long counts |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
 
 **Real processes.** `bench --nodes 8 --merchants 2000 --rate 3000 --connections 600 --warm-up 4s --duration 42s --fault pause@8s+20s`, with nodes of two threads.
