@@ -1,7 +1,7 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `status`, `verify`, `export`, `backup`, `migrate` and `query`, and no fault can be injected
+//! binary has only `node`, `status`, `verify`, `export`, `backup`, `import`, `migrate` and `query`, and no fault can be injected
 //! into it.
 
 mod allocator;
@@ -18,6 +18,7 @@ mod demo;
 mod dev;
 mod export;
 mod http;
+mod import;
 mod location;
 mod logging;
 mod migrate;
@@ -67,6 +68,8 @@ enum Command {
     Verify(verify::Args),
     /// Write one database as a plain SQLite file, from a running cluster or a stopped one
     Export(export::Args),
+    /// Make a database of each matching schema or database of a PostgreSQL server, and compare the two
+    Import(import::Args),
     /// Apply a folder of SQL files to every matching database, each file atomically and exactly once
     Migrate(migrate::Args),
     /// Run one read-only statement on every matching database at one moment, and print CSV
@@ -99,6 +102,7 @@ impl Command {
             Self::Verify(args) => verify::run(args).await,
             Self::Backup(args) => backup::run(args).await,
             Self::Export(args) => export::run(args).await,
+            Self::Import(args) => import::run(args).await,
             Self::Query(args) => query::run(args).await,
             Self::Migrate(args) => migrate::run(args).await,
             #[cfg(feature = "lab")]

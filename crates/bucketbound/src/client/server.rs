@@ -4,6 +4,7 @@
 //! node if it was given several. So **every query must be safe to run twice.**
 
 use std::{
+    ffi::OsString,
     fmt,
     future::poll_fn,
     io,
@@ -80,6 +81,11 @@ pub fn printable(text: &str) -> String {
 pub struct Row(SimpleQueryRow);
 
 impl Row {
+    fn all_in(messages: Vec<SimpleQueryMessage>) -> Vec<Self> {
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(Row(row)) } else { None };
+        messages.into_iter().filter_map(row).collect()
+    }
+
     /// Empty if it is NULL.
     pub fn exact(&self, column: usize) -> String {
         self.0.try_get(column).ok().flatten().unwrap_or_default().into()
@@ -108,14 +114,15 @@ struct Silence {
 
 impl Server {
     /// Waits for a cluster that is away. A wrong password or certificate fails at once, and a wrong address is warned of.
-    pub async fn reach(target: Target, patience: Duration) -> anyhow::Result<Self> {
+    /// `door` is a database that the role may log in to.
+    pub async fn reach(target: Target, door: &str, patience: Duration) -> anyhow::Result<Self> {
         let silences = Mutex::new(vec![None; target.nodes.len()]);
         let server = Self { target, patience, turn: AtomicUsize::new(0), silences };
         let mut pause = FIRST_PAUSE;
         loop {
             let mut errors = Vec::new();
             for node in 0..server.target.nodes.len() {
-                match server.connect(node, ALWAYS_THERE, None).await {
+                match server.connect(node, door, None).await {
                     Ok(_) => return Ok(server),
                     Err(error) => errors.push(error.to_string()),
                 }
@@ -140,6 +147,15 @@ impl Server {
         Session { server: self, database, options: None, connection: None }
     }
 
+    /// For work that depends on what its connection has done before, and so cannot be sent again on another.
+    pub async fn open(&self, database: &str) -> Result<Connection<'_>, Error> {
+        self.connect(self.next_node(), database, None).await
+    }
+
+    pub fn libpq_variables(&self) -> Vec<(&'static str, OsString)> {
+        self.target.libpq_variables()
+    }
+
     fn next_node(&self) -> usize {
         let (silences, turn) = (self.silences.lock(), self.turn.fetch_add(1, Relaxed));
         let mut nodes = (turn..turn + silences.len()).map(|node| node % silences.len());
@@ -148,11 +164,16 @@ impl Server {
     }
 
     /// Once the whole cluster has been gone for that long, the databases in the queue do not each wait as long again.
-    fn is_gone(&self) -> bool {
+    pub fn is_gone(&self) -> bool {
         self.silences.lock().iter().all(|it| it.is_some_and(|it| it.last - it.first > self.patience))
     }
 
-    async fn connect(&self, node: usize, database: &str, options: Option<&str>) -> Result<Connection, Error> {
+    async fn connect(
+        &self,
+        node: usize,
+        database: &str,
+        options: Option<&str>,
+    ) -> Result<Connection<'_>, Error> {
         let (host, port) = &self.target.nodes[node];
         let log_in = async {
             let stream = TcpStream::connect((host.as_str(), *port)).await?;
@@ -176,7 +197,7 @@ impl Server {
                         tracing::trace!(?notice);
                     }
                 });
-                return Ok(Connection { node, client, _driver: task });
+                return Ok(Connection { server: self, node, client, _driver: task });
             }
             Ok(Ok(Err(error))) if error.code().is_some_and(|it| *it != SqlState::CANNOT_CONNECT_NOW) => {
                 self.silences.lock()[node] = None;
@@ -213,18 +234,37 @@ fn is_mismatch(error: &tokio_postgres::Error) -> bool {
         && std::error::Error::source(error).is_some_and(|cause| !cause.downcast_ref().is_some_and(is_cut))
 }
 
-struct Connection {
+pub struct Connection<'a> {
+    server: &'a Server,
     node: usize,
-    client: Client,
+    pub client: Client,
     /// Dropping it closes the socket, even if the node is not reading.
     _driver: JoinSet<()>,
+}
+
+impl Connection<'_> {
+    /// The rows of all its statements. It is sent once.
+    pub async fn query(&self, sql: &str) -> Result<Vec<Row>, Error> {
+        self.watch(self.client.simple_query(sql)).await.map(Row::all_in)
+    }
+
+    /// Waits for a request of `client`, unless its node falls silent.
+    pub async fn watch<T>(
+        &self,
+        request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            answer = request => Ok(answer?),
+            error = self.server.until_silent(self.node) => Err(error),
+        }
+    }
 }
 
 pub struct Session<'a> {
     server: &'a Server,
     database: &'a str,
     options: Option<&'a str>,
-    connection: Option<Connection>,
+    connection: Option<Connection<'a>>,
 }
 
 impl<'a> Session<'a> {
@@ -235,9 +275,7 @@ impl<'a> Session<'a> {
 
     /// The rows of all its statements. Afterwards no transaction is open.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Row>, Error> {
-        let messages = self.stream(sql, Vec::new).await?;
-        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(Row(row)) } else { None };
-        Ok(messages.into_iter().filter_map(row).collect())
+        self.stream(sql, Vec::new).await.map(Row::all_in)
     }
 
     /// Hands the answer to a receiver as it arrives. Each attempt has a `new` one.
@@ -281,21 +319,18 @@ impl<'a> Session<'a> {
     }
 
     async fn send<R: Extend<SimpleQueryMessage>>(&mut self, sql: &str, mut receiver: R) -> Result<R, Error> {
-        let Connection { node, client, .. } = match &mut self.connection {
+        let connection = match &mut self.connection {
             Some(connection) => connection,
             absent => absent
                 .insert(self.server.connect(self.server.next_node(), self.database, self.options).await?),
         };
         let receive = async {
-            let mut messages = pin!(client.simple_query_raw(sql).await?);
+            let mut messages = pin!(connection.client.simple_query_raw(sql).await?);
             while let Some(message) = messages.try_next().await? {
                 receiver.extend([message]);
             }
             Ok(receiver)
         };
-        tokio::select! {
-            received = receive => received,
-            error = self.server.until_silent(*node) => Err(error),
-        }
+        connection.watch(receive).await
     }
 }

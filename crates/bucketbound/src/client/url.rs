@@ -1,12 +1,12 @@
-//! Reads `--url` as libpq would. No error quotes it, since it may hold a password.
+//! Reads a URL as libpq would. No error quotes it, since it may hold a password.
 
-use std::env;
+use std::{env, ffi::OsString, os::unix::ffi::OsStringExt};
 
 use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use tokio_postgres::{
     Config,
-    config::{Host, SslMode},
+    config::{ChannelBinding, Host, SslMode},
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -18,11 +18,51 @@ pub struct Target {
     pub nodes: Vec<(String, u16)>,
     pub config: Config,
     pub tls: MakeRustlsConnect,
+    trust: Trust,
+    roots: Option<String>,
 }
 
-pub fn parse(url: &str, command: &str) -> Result<Target> {
+impl Target {
+    /// The variables that lead libpq to the first node. Unlike arguments, other users cannot read them.
+    pub fn libpq_variables(&self) -> Vec<(&'static str, OsString)> {
+        let mode = match (self.config.get_ssl_mode(), self.trust) {
+            (SslMode::Disable, _) => "disable",
+            (SslMode::Prefer, _) => "prefer",
+            (_, Trust::Anyone) => "require",
+            (_, Trust::Chain) => "verify-ca",
+            (_, Trust::ChainAndName) => "verify-full",
+        };
+        let (host, port) = &self.nodes[0];
+        let must_bind = self.config.get_channel_binding() == ChannelBinding::Require;
+        let variables = [
+            ("PGHOST", Some(host.into())),
+            ("PGPORT", Some(port.to_string().into())),
+            ("PGUSER", self.config.get_user().map(Into::into)),
+            ("PGPASSWORD", self.config.get_password().map(|it| OsString::from_vec(it.into()))),
+            ("PGSSLMODE", Some(mode.into())),
+            ("PGSSLROOTCERT", self.roots.as_ref().map(Into::into)),
+            ("PGCHANNELBINDING", must_bind.then(|| "require".into())),
+        ];
+        variables.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+    }
+}
+
+/// Where a URL was given. Of two servers, neither is sent the other's password.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    Url,
+    From,
+    UrlBesideFrom,
+}
+
+pub fn parse(url: &str, flag: Flag, command: &str) -> Result<Target> {
+    let (flag, passwords): (_, &[_]) = match flag {
+        Flag::Url => ("--url", &["PGPASSWORD", "BUCKETBOUND_PASSWORD"]),
+        Flag::From => ("--from", &["PGPASSWORD"]),
+        Flag::UrlBesideFrom => ("--url", &["BUCKETBOUND_PASSWORD"]),
+    };
     let is_url = url.starts_with("postgres://") || url.starts_with("postgresql://");
-    ensure!(is_url, "--url must look like postgres://USER@HOST:PORT");
+    ensure!(is_url, "{flag} must look like postgres://USER@HOST:PORT");
 
     // The driver knows neither `sslrootcert` nor the modes that verify, so we take those two options out.
     let (address, options) = url.split_once('?').unwrap_or((url, ""));
@@ -47,13 +87,13 @@ pub fn parse(url: &str, command: &str) -> Result<Target> {
     let tls = tls::connector(trust, roots.as_deref().filter(|&roots| roots != "system"))?;
 
     let mut config: Config =
-        format!("{address}?{}", options.join("&")).parse().context("cannot read --url")?;
+        format!("{address}?{}", options.join("&")).parse().with_context(|| format!("cannot read {flag}"))?;
     config.ssl_mode(mode);
     if config.get_user().is_none() {
         config.user(env::var("PGUSER").unwrap_or("postgres".into()));
     }
-    if let (None, Ok(password)) =
-        (config.get_password(), env::var("PGPASSWORD").or(env::var("BUCKETBOUND_PASSWORD")))
+    if let (None, Some(password)) =
+        (config.get_password(), passwords.iter().find_map(|variable| env::var(variable).ok()))
     {
         config.password(password);
     }
@@ -64,9 +104,9 @@ pub fn parse(url: &str, command: &str) -> Result<Target> {
     let ports = config.get_ports();
     let node = |(at, host): (usize, &Host)| match host {
         Host::Tcp(name) => Ok((name.clone(), *ports.get(at).or(ports.first()).unwrap_or(&DEFAULT_PORT))),
-        Host::Unix(_) => bail!("nodes do not listen on Unix sockets"),
+        Host::Unix(_) => bail!("{flag} must name a host, and not a Unix socket"),
     };
     let nodes: Vec<_> = config.get_hosts().iter().enumerate().map(node).collect::<Result<_>>()?;
-    ensure!(!nodes.is_empty(), "--url names no host");
-    Ok(Target { nodes, config, tls })
+    ensure!(!nodes.is_empty(), "{flag} names no host");
+    Ok(Target { nodes, config, tls, trust, roots })
 }

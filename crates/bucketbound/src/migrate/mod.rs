@@ -65,7 +65,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let files = folder::read(&args.dir)?;
-    let server = args.client.connect("migrate").await?;
+    let server = args.client.cluster.connect("migrate").await?;
     let fleet = Fleet::new(server, files, args.client.concurrency.get());
 
     // Whatever is in flight at a signal commits whole or not at all, so there is nothing to wait for.

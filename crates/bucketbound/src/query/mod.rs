@@ -61,7 +61,7 @@ type Turn = (String, oneshot::Receiver<Result<Spool, Error>>);
 
 pub async fn run(args: Args) -> Result<()> {
     statement::check(&args.sql)?;
-    let server = args.client.connect("query").await?;
+    let server = args.client.cluster.connect("query").await?;
     let moment = moment(&server, args.as_of.as_deref()).await?;
     let names = client::matching(&server, &args.client.databases, &setting(&moment)).await?;
     ensure!(!names.is_empty(), "no database matches {} as of {moment}", args.client.databases.join(","));

@@ -1,6 +1,8 @@
 //! What the tests on real processes share.
 #![allow(dead_code, reason = "each test file uses its own part")]
 
+pub mod command;
+
 use std::{
     path::Path,
     process::{Command, Stdio},

@@ -6,18 +6,14 @@ mod faults;
 mod gate;
 mod usage;
 
-use std::{fmt::Display, fs, path::PathBuf, process::Stdio};
+use std::{fmt::Display, fs, path::PathBuf};
 
 use anyhow::Result;
-use common::*;
+use common::{command::*, *};
 use futures::future::try_join_all;
 use lab::cluster::{Cluster, Options};
-use serde_json::Value;
 use tempfile::TempDir;
-use tokio::{
-    process::{Child, Command},
-    time::timeout,
-};
+use tokio::process::Command;
 
 /// A cluster with the merchants `m01`, `m02` and so on, each with one balance of 0, and a folder for files.
 struct Fleet {
@@ -77,47 +73,10 @@ impl Fleet {
             format!("postgres://{}", Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","));
         let mut command = Command::new(BINARY);
         command.args(["migrate", "--url", &url, "--databases", "m*"]).args(flags.split_whitespace());
-        command.arg(self.folder()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
-        Run(command.spawn().unwrap())
+        Run::start(command.arg(self.folder()))
     }
 
     async fn migrate(&self, flags: &str) -> Ended {
         self.spawn(&self.cluster.sql_addresses(), flags).ended().await
-    }
-}
-
-struct Run(Child);
-
-impl Run {
-    async fn ended(self) -> Ended {
-        let output = timeout(300 * SECOND, self.0.wait_with_output()).await.expect("it hangs").unwrap();
-        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        Ended { code: output.status.code(), stdout, stderr }
-    }
-}
-
-#[derive(Debug)]
-struct Ended {
-    code: Option<i32>,
-    stdout: String,
-    stderr: String,
-}
-
-impl Ended {
-    #[track_caller]
-    fn exits(self, code: i32) -> Self {
-        assert_eq!(self.code, Some(code), "{}{}", self.stdout, self.stderr);
-        self
-    }
-
-    #[track_caller]
-    fn says(self, text: &str) -> Self {
-        let printed = format!("{}{}", self.stdout, self.stderr);
-        assert!(printed.contains(text), "{text:?} is not in:\n{printed}");
-        self
-    }
-
-    fn json(&self) -> Value {
-        serde_json::from_str(&self.stdout).unwrap()
     }
 }

@@ -1,0 +1,151 @@
+//! What the source's catalogs say is in a database.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use postgres_protocol::escape::escape_identifier;
+use serde::Deserialize;
+
+use crate::client::{Connection, matches};
+
+pub const IS_USERS: &str = "nspname !~ '^pg_' AND nspname <> 'information_schema'";
+
+/// The names of each schema's relations, types and functions, without those of extensions.
+pub type Names = HashMap<String, HashSet<String>>;
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+pub enum Kind {
+    #[serde(rename = "r")]
+    Table,
+    #[serde(rename = "S")]
+    Sequence,
+    /// One that has been filled.
+    #[serde(rename = "m")]
+    MaterializedView,
+}
+
+#[derive(Deserialize)]
+pub struct Relation {
+    pub oid: u32,
+    pub kind: Kind,
+    pub schema: String,
+    /// Its schema in the cluster.
+    pub new_schema: String,
+    pub name: String,
+    pub bytes: u64,
+    pub is_readable: bool,
+    /// Without the generated ones.
+    pub columns: Vec<Column>,
+}
+
+#[derive(PartialEq, Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// Its place in the primary key.
+    pub key: Option<u16>,
+    pub is_text: bool,
+    pub is_array: bool,
+}
+
+impl Relation {
+    pub fn at_source(&self) -> String {
+        qualified(&self.schema, &self.name)
+    }
+
+    pub fn in_cluster(&self) -> String {
+        qualified(&self.new_schema, &self.name)
+    }
+
+    pub fn column_list(&self) -> String {
+        Vec::from_iter(self.columns.iter().map(|column| escape_identifier(&column.name))).join(", ")
+    }
+}
+
+pub fn qualified(schema: &str, name: &str) -> String {
+    format!("{}.{}", escape_identifier(schema), escape_identifier(name))
+}
+
+/// No database can be called `public`.
+fn is_chosen(patterns: &[String]) -> String {
+    format!("{IS_USERS} AND nspname <> 'public' AND {}", matches("nspname", patterns))
+}
+
+fn is_no_extensions(oid: &str) -> String {
+    format!("{oid} NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')")
+}
+
+pub async fn schemas(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<String>> {
+    let select = format!("SELECT nspname FROM pg_namespace WHERE {} ORDER BY 1", is_chosen(patterns));
+    Ok(source.query(&select).await?.iter().map(|row| row.exact(0)).collect())
+}
+
+/// Those of the matching schemas, or without patterns those of the whole database.
+pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<Relation>> {
+    let (new_schema, is_wanted) =
+        if patterns.is_empty() { ("nspname", IS_USERS.into()) } else { ("'public'", is_chosen(patterns)) };
+    let select = format!(
+        "SELECT json_build_object(
+             'oid', c.oid::int8, 'kind', relkind, 'schema', nspname, 'new_schema', {new_schema}, 'name', relname,
+             'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
+             'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
+             'columns', ARRAY(
+                 SELECT json_build_object(
+                     'name', attname, 'key', array_position(k.conkey, attnum), 'is_text', attcollation <> 0,
+                     'is_array', (SELECT typcategory = 'A' FROM pg_type WHERE oid = atttypid))
+                 FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                 ORDER BY attnum))
+         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+         LEFT JOIN pg_constraint k ON conrelid = c.oid AND contype = 'p'
+         WHERE relkind IN ('r', 'S', 'm') AND relispopulated AND {is_wanted} AND {} ORDER BY nspname, relname",
+        is_no_extensions("c.oid")
+    );
+    let rows = source.query(&select).await.context("cannot list the source's tables")?;
+    rows.iter().map(|row| Ok(serde_json::from_str(&row.exact(0))?)).collect()
+}
+
+pub async fn names(source: &Connection<'_>) -> Result<Names> {
+    let select = format!(
+        "SELECT nspname, name FROM (
+             SELECT oid, relnamespace, relname FROM pg_class
+             UNION ALL SELECT oid, typnamespace, typname FROM pg_type WHERE typrelid = 0 AND typelem = 0
+             UNION ALL SELECT oid, pronamespace, proname FROM pg_proc
+         ) o (oid, home, name) JOIN pg_namespace n ON n.oid = home WHERE {IS_USERS} AND {}",
+        is_no_extensions("o.oid")
+    );
+    let mut names = Names::new();
+    for row in source.query(&select).await? {
+        names.entry(row.exact(0)).or_default().insert(row.exact(1));
+    }
+    Ok(names)
+}
+
+/// For each thing in a matching schema that needs something in another: its schema, and a sentence about it.
+pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(String, String)>> {
+    let select = format!(
+        "WITH homes (class, object, home, whole) AS (
+             SELECT tableoid, oid, relnamespace, oid FROM pg_class WHERE relkind <> 'i' OR oid NOT IN (SELECT conindid FROM pg_constraint)
+             UNION ALL SELECT tableoid, oid, typnamespace, coalesce(nullif(typelem, 0), oid) FROM pg_type
+             UNION ALL SELECT tableoid, oid, pronamespace, oid FROM pg_proc
+             UNION ALL SELECT tableoid, oid, connamespace, oid FROM pg_constraint
+             UNION ALL SELECT class, object, relnamespace, object FROM (
+                 SELECT tableoid, oid, adrelid FROM pg_attrdef
+                 UNION ALL SELECT tableoid, oid, ev_class FROM pg_rewrite
+                 UNION ALL SELECT tableoid, oid, tgrelid FROM pg_trigger WHERE NOT tgisinternal
+             ) parts (class, object, relation) JOIN pg_class ON oid = relation)
+         SELECT DISTINCT nspname, pg_describe_object(classid, objid, objsubid), pg_describe_object(refclassid, refobjid, 0)
+         FROM pg_depend JOIN homes own ON (own.class, own.object) = (classid, objid)
+         JOIN homes other ON (other.class, other.object) = (refclassid, refobjid)
+         JOIN pg_namespace n ON n.oid = own.home
+         WHERE deptype = 'n' AND other.home NOT IN (own.home, 'pg_catalog'::regnamespace, 'information_schema'::regnamespace)
+             AND {} AND {} ORDER BY 1, 2, 3",
+        is_chosen(patterns),
+        is_no_extensions("other.whole")
+    );
+    let rows = source.query(&select).await?;
+    let tie = |own, other| format!("{own} needs {other}, which is in another schema");
+    Ok(rows.iter().map(|row| (row.exact(0), tie(row.text(1), row.text(2)))).collect())
+}
+
+pub async fn has_large_objects(source: &Connection<'_>) -> Result<bool> {
+    Ok(!source.query("SELECT FROM pg_largeobject_metadata LIMIT 1").await?.is_empty())
+}

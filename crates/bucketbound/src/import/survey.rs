@@ -1,0 +1,192 @@
+//! All that is known of one of the source's databases before a row is read.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use postgres_protocol::escape::escape_identifier;
+
+use super::{
+    Import,
+    definitions::{self, Definitions, Statement},
+    dump::{self, Dump},
+    inventory::{self, Kind, Names, Relation},
+    moving::Mover,
+    source::{self, Snapshot},
+};
+use crate::client::{Connection, printable};
+
+/// A schema or a database of the source, which is to become a database.
+#[derive(Default)]
+pub struct Tenant {
+    pub name: String,
+    /// See [`Snapshot::origin`].
+    pub origin: String,
+    pub tables: Vec<Relation>,
+    pub sequences: Vec<Relation>,
+    filled_views: Vec<Relation>,
+    pub definitions: Definitions,
+    /// Those that the source alone shows.
+    pub refusals: Vec<String>,
+    /// What will work, but otherwise than it did.
+    pub notes: Vec<String>,
+}
+
+impl Tenant {
+    fn new(name: &str, snapshot: &Snapshot) -> Self {
+        let Snapshot { origin, collation, .. } = snapshot;
+        let sorts_alike = matches!(collation.split('.').next(), Some("C" | "POSIX"));
+        let note = (!sorts_alike).then(|| format!("text will sort as in collation C, and not {collation}"));
+        Self { name: name.into(), origin: origin.clone(), notes: Vec::from_iter(note), ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.bytes).sum()
+    }
+
+    fn add_relation(&mut self, relation: Relation) {
+        if !relation.is_readable {
+            self.refusals.push(format!("the role of --from may not read {}", relation.in_cluster()));
+        }
+        match relation.kind {
+            Kind::Table => self.tables.push(relation),
+            Kind::Sequence => self.sequences.push(relation),
+            Kind::MaterializedView => self.filled_views.push(relation),
+        }
+    }
+
+    fn define(&mut self, statement: &Statement, sql: String, follows_rows: bool) {
+        self.definitions.add(statement, sql, follows_rows);
+        if statement.begins("create materialized view")
+            && let Some((schema, name)) = statement.subject()
+            && let Some(view) = self.filled_views.iter().find(|it| it.schema == schema && it.name == name)
+        {
+            self.definitions.refreshes.push(format!("REFRESH MATERIALIZED VIEW {}", view.in_cluster()));
+        }
+    }
+
+    fn define_moved(&mut self, statement: &Statement, names: &Names, follows_rows: bool) {
+        let is_column = |name: &str| self.tables.iter().flat_map(|it| &it.columns).any(|it| it.name == name);
+        let subject = statement.subject().unwrap_or_default().1;
+        match (Mover { schema: &self.name, names, is_column: &is_column }).statement(statement) {
+            Ok(sql) => {
+                let lowercase = sql.to_ascii_lowercase();
+                let asks =
+                    ["current_schema", "tg_table_schema"].into_iter().find(|it| lowercase.contains(it));
+                self.notes.extend(asks.map(|word| format!("in {subject}, {word} will be public")));
+                self.define(statement, sql, follows_rows);
+            }
+            Err(why) => self.refusals.push(format!("function {subject}: {why}")),
+        }
+    }
+}
+
+pub struct Survey<'a> {
+    pub snapshot: Snapshot,
+    pub tenants: Vec<Arc<Tenant>>,
+    _holder: Connection<'a>,
+}
+
+impl<'a> Survey<'a> {
+    pub(super) async fn take(import: &'a Import, database: &str) -> Result<Self> {
+        let holder = source::connect(&import.source, database).await?;
+        let snapshot = Snapshot::take(&holder).await?;
+        let tenants = match import.args.schemas.is_empty() {
+            true => whole(import, &holder, &snapshot).await.map(|tenant| vec![tenant]),
+            false => schemas(import, &holder, &snapshot).await,
+        };
+        let tenants = tenants.with_context(|| format!("in the source's database {}", printable(database)))?;
+        Ok(Self { snapshot, tenants: tenants.into_iter().map(Arc::new).collect(), _holder: holder })
+    }
+}
+
+async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) -> Result<Tenant> {
+    let mut tenant = Tenant::new(&snapshot.database, snapshot);
+    inventory::relations(holder, &[]).await?.into_iter().for_each(|it| tenant.add_relation(it));
+    if inventory::has_large_objects(holder).await? {
+        tenant.refusals.push("it has large objects. Keep them in bytea columns".into());
+    }
+    let dump = dump::run(&import.args.pg_dump, &import.source, snapshot, &[]).await?;
+    for (statement, follows_rows) in in_order(&dump)? {
+        tenant.define(&statement, statement.sql().into(), follows_rows);
+    }
+    Ok(tenant)
+}
+
+async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) -> Result<Vec<Tenant>> {
+    let patterns = &import.args.schemas;
+    let schemas = inventory::schemas(holder, patterns).await?;
+    ensure!(!schemas.is_empty(), "no schema matches {}. For public, use --databases", patterns.join(","));
+    eprintln!("Reading the definitions of {} schemas", schemas.len());
+    let mut tenants = BTreeMap::from_iter(schemas.iter().map(|it| (it.clone(), Tenant::new(it, snapshot))));
+    const LISTED: &str = "the snapshot has listed its schema";
+    for relation in inventory::relations(holder, patterns).await? {
+        tenants.get_mut(&relation.schema).expect(LISTED).add_relation(relation);
+    }
+    for (schema, tie) in inventory::ties(holder, patterns).await? {
+        tenants.get_mut(&schema).expect(LISTED).refusals.push(tie);
+    }
+    let select = "SELECT extname, nspname FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace
+                  WHERE extname <> 'plpgsql' ORDER BY e.oid";
+    let (extensions, has_large_objects) =
+        (holder.query(select).await?, inventory::has_large_objects(holder).await?);
+    for (name, tenant) in &mut tenants {
+        tenant.notes.extend(has_large_objects.then(|| "the source's large objects are left behind".into()));
+        tenant.definitions.extensions.extend(extensions.iter().map(|row| {
+            let create = format!("CREATE EXTENSION {}", escape_identifier(&row.exact(0)));
+            match row.exact(1) {
+                home if [name, "public", "pg_catalog"].contains(&&*home) => create,
+                home => {
+                    format!("CREATE SCHEMA IF NOT EXISTS {0}; {create} SCHEMA {0}", escape_identifier(&home))
+                }
+            }
+        }));
+    }
+
+    let names = inventory::names(holder).await?;
+    for batch in batches(holder, &schemas, &tenants).await? {
+        let dump = dump::run(&import.args.pg_dump, &import.source, snapshot, &batch).await?;
+        let mut owner = batch[0].to_owned();
+        for (statement, follows_rows) in in_order(&dump)? {
+            if statement.begins("create schema") || statement.begins("comment on schema") {
+                continue;
+            }
+            // A statement with no subject of ours is the rest of one with semicolons in it, which will be refused.
+            if let Some((schema, _)) = statement.subject().filter(|it| tenants.contains_key(&*it.0)) {
+                owner = schema.into();
+            }
+            tenants.get_mut(&owner).expect(LISTED).define_moved(&statement, &names, follows_rows);
+        }
+    }
+    Ok(tenants.into_values().collect())
+}
+
+/// Each `pg_dump` reads the whole catalog, so there should be few. But it locks every table that it dumps, and
+/// must leave most of the source's room for locks to others.
+async fn batches<'a>(
+    source: &Connection<'_>,
+    schemas: &'a [String],
+    tenants: &BTreeMap<String, Tenant>,
+) -> Result<Vec<Vec<&'a str>>> {
+    let select =
+        "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int";
+    let room: usize = source.query(select).await?.first().context("no answer")?.exact(0).parse()?;
+    let (mut batches, mut locks) = (Vec::<Vec<&str>>::new(), 0);
+    for schema in schemas {
+        let tables = tenants[schema].tables.len().max(1);
+        locks += tables;
+        match batches.last_mut() {
+            Some(batch) if locks <= room / 3 => batch.push(schema),
+            _ => {
+                batches.push(vec![schema]);
+                locks = tables;
+            }
+        }
+    }
+    Ok(batches)
+}
+
+/// Each statement, and whether it follows the rows.
+fn in_order(dump: &Dump) -> Result<Vec<(Statement<'_>, bool)>> {
+    let before = definitions::statements(&dump.before_rows)?.into_iter().map(|it| (it, false));
+    Ok(before.chain(definitions::statements(&dump.after_rows)?.into_iter().map(|it| (it, true))).collect())
+}
