@@ -1,6 +1,6 @@
 """A group's lease and directory, through takeovers and handovers.
 
-One database of one group passes through three nodes, each of which may or may not open it. Any node may be deposed at
+One database of one group passes through three nodes, each of which may open and close it at will. Any node may be deposed at
 any step, and goes on running. Whoever holds the current lease must be able to rebuild every acknowledged write from the
 record in its directory, with no listing. And the newest directory must have the name of a database that has been written.
 
@@ -44,6 +44,7 @@ class Node(NamedTuple):
     filed: tuple[int, Snapshot] = (0, EMPTY)
     pointed: Snapshot = EMPTY  # what its stored point leads to
     has_left: bool = False
+    skipped: int = 0  # how far the numbers of its entries are behind their versions
 
 
 class State(NamedTuple):
@@ -139,12 +140,15 @@ class Model:
                 yield "opens the database", with_node(state, n, node._replace(tip=self.rebuild(state, held.record)))
         else:
             if not log.is_sealed and node.tip < self.writes:
-                logged = with_log(state, n, log._replace(entries=log.entries | {node.tip + 1}))
+                logged = with_log(state, n, log._replace(entries=log.entries | {node.tip + 1 - node.skipped}))
                 yield "commits", with_node(logged, n, node._replace(tip=node.tip + 1))._replace(acknowledged=node.tip + 1)
             snapshot = (held.epoch, node.tip)
             if snapshot > node.published:
                 after = node._replace(published=snapshot, held=held._replace(record=Record(snapshot)))
                 yield "publishes a snapshot", with_node(state, n, after)._replace(manifests=state.manifests | {snapshot})
+            if node.published[1] >= max(log.entries, default=0) or self.mistake == "dirty-closing":
+                skipped = node.published[1] if self.mistake == "reopened-counts-afresh" else 0
+                yield "closes the database", with_node(state, n, node._replace(tip=None, skipped=skipped))
         is_clean = max(log.entries, default=0) <= node.published[1] or self.mistake == "dirty-handover"
         taker = next((it for it, other in enumerate(state.nodes) if other.held is None), None)
         if is_clean and taker is not None and state.epochs == held.epoch + 1:
@@ -191,6 +195,8 @@ MISTAKES = {
     "key-without-epoch": ("three-owners", "order directories by revision alone"),
     "unfiled-name": ("two-owners", "log for a name that no stored directory has"),
     "dirty-handover": ("two-owners", "hand over with entries that no snapshot holds"),
+    "dirty-closing": ("two-owners", "close a database with entries that no snapshot holds"),
+    "reopened-counts-afresh": ("two-owners", "number a reopened database's entries from the start again"),
     "handover-drops-logs": ("three-owners", "take a handover for the end of the sealed logs of unopened databases"),
     "expire-unnamed": ("two-owners", "expire for the sake of a snapshot that no truncation point leads to"),
     "collect-unnamed": ("three-owners", "collect a sealed log for the sake of such a snapshot"),

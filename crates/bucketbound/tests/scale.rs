@@ -93,3 +93,19 @@ fn the_books_balance_after_an_overload() {
 fn the_books_balance_after_a_squeeze() {
     assert_eq!(figures_of("squeeze --nodes 2 --merchants 20 --rate 200 --duration 2s").len(), 2);
 }
+
+#[test]
+fn a_fleet_is_whole_after_restarts_and_is_listed_while_it_grows() {
+    let bars = figures_of(
+        "fleet --nodes 2 --merchants 20 --idle 100 --rate 100 --duration 1s --askers 16 --back-up",
+    );
+    assert_eq!(bars.len(), 6);
+}
+
+#[test]
+fn the_books_balance_while_uploads_are_counted() {
+    assert_eq!(
+        figures_of("uploads --merchants 5 --size 2MB --memories 256MiB --rate 100 --duration 1s").len(),
+        1
+    );
+}

@@ -6,12 +6,16 @@
 //!
 //! The pools for tenants' work (`statements` and `transit`) are usually empty, so they have no share of their
 //! own. The cache shrinks by what they hold. They are two, or requests that wait could leave none of them room to run.
-//! It shrinks by the platform's prepared statements too.
+//! It shrinks by the platform's prepared statements too, and by what open shards and the names of all take.
 
 /// Code, stacks, connections, plans and SQLite's own memory.
 const RESERVE: usize = 160 << 20;
-/// The part of that for plans, schemas and SQLite's connections. The cache shrinks by what they take beyond it.
+/// The part of that for plans, schemas, shards and SQLite's connections. The cache shrinks by what they take beyond it.
 pub const RESERVED_FOR_PLANS: usize = 32 << 20;
+
+/// What a shard takes beside its pages while it is open, and what its name takes in its group at any time.
+pub const OPEN_SHARD_BYTES: usize = 4 << 10;
+pub const NAME_BYTES: usize = 320;
 
 /// With less, the code and the threads alone take the quarter, and smaller pools would only refuse everyday statements.
 const LEAST_MEMORY: usize = 192 << 20;
@@ -25,6 +29,8 @@ pub struct Budget {
     pub dirty: usize,
     /// With more than this, writers wait.
     pub most_dirty: usize,
+    /// With more than this in open shards, idle ones are closed.
+    pub open_shards: usize,
     /// With this much in the log, it is compacted early.
     pub compaction: usize,
     /// With more than this, writers wait.
@@ -50,6 +56,7 @@ impl Budget {
             cache: bytes / 8 * 3,
             dirty: bytes / 6,
             most_dirty: bytes / 4,
+            open_shards: bytes / 6,
             compaction: bytes / 48,
             most_uncompacted: bytes / 10,
             transit: (memory_bytes / 8).max(least_pool),

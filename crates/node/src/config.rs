@@ -34,6 +34,10 @@ pub struct Tuning {
     pub snapshot_bytes: usize,
     /// How often a node looks whether some of its shards have history to expire.
     pub expire_every: Duration,
+    /// How long deleted rows wait for a purge that nobody has asked for. None waits less than twelve snapshots do.
+    pub purge_after: Duration,
+    /// With more shards open than this, idle ones are closed. `None` to go by the memory.
+    pub most_open: Option<usize>,
     /// How long a dead node's sealed log is left before we clean it up, so that clients' takeovers go first.
     pub clean_up_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
@@ -59,6 +63,8 @@ impl Default for Tuning {
             expire_every: Duration::from_secs(10),
             clean_up_after: Duration::from_secs(30),
             inline_steps: 100_000,
+            purge_after: Duration::from_secs(24 * 3600),
+            most_open: None,
             lanes: None,
             lane_delay: Duration::ZERO,
             threads_may_block: true,
@@ -76,6 +82,7 @@ impl Tuning {
             protocol: protocol::Tuning::eager(),
             snapshot_after: soon,
             expire_every: soon / 5,
+            purge_after: Duration::ZERO,
             clean_up_after: soon,
             ..Self::default()
         }

@@ -70,8 +70,8 @@ impl Handler for Incarnation {
             Request::Confirm => {
                 Box::pin(async move { plain(self.prover.confirm().await.map(|()| Reply::Done)) })
             }
-            Request::Catalog { group, moment, resolve } => Box::pin(async move {
-                let listed = self.catalog.list(group, moment, resolve);
+            Request::Catalog { group, survey, resolve } => Box::pin(async move {
+                let listed = self.catalog.list(group, survey, resolve);
                 plain(self.health.unless_canceled(&cancel.unwrap_or_default(), listed).await)
             }),
             Request::Holding(holder, groups) => {
@@ -215,7 +215,7 @@ impl Incarnation {
         cancel: Cancel,
     ) -> Response {
         // Opening it would cost bucket requests, and whoever changes it will have done that.
-        if matches!(task, Task::Revision) && !resolve && self.shards.is_home_of_closed(&shard) {
+        if matches!(task, Task::Revision) && !resolve && self.shards.is_home_of_unopened(&shard) {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;

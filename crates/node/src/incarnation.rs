@@ -35,9 +35,10 @@ use crate::{
         server::Server,
     },
     shard::{
-        backpressure::Backpressure, claims::Groups, expiry::Expirer, filing::Filer, handover::Handovers,
-        locker::Locker, open::Shards, pins::Pins, placement::Placement, purge::Purger, run::Runner,
-        snapshots::Snapshotter, turns::Turns, unowned::UnownedShards, uploads::Uploads, write::Writer,
+        backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
+        handover::Handovers, locker::Locker, open::Shards, pins::Pins, placement::Placement, purge::Purger,
+        run::Runner, snapshots::Snapshotter, turns::Turns, unowned::UnownedGroups, uploads::Uploads,
+        write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -245,7 +246,8 @@ impl Incarnation {
         host.duty(self.timekeeper.clone().keep_marking());
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
-        host.duty(UnownedShards::new(&cx, &self.recovery, &self.shards).keep_opening());
+        host.duty(UnownedGroups::new(&cx, &self.recovery, &self.shards).keep_claiming());
+        host.duty(Closer::new(&cx, &self.snapshotter, &self.shards).keep_closing());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick());
         host.duty(self.clone().balance_memory());
@@ -332,8 +334,8 @@ impl Incarnation {
             if self.pins.readers.weigh(engine.pool(), tip_of) || engine.pool().debtor().is_some() {
                 self.pins.lapse_pins();
             }
-            let plans =
-                (engine.kept_bytes() + front.plan_bytes()).saturating_sub(crate::budget::RESERVED_FOR_PLANS);
+            let plans = (engine.kept_bytes() + front.plan_bytes() + self.shards.memory_bytes())
+                .saturating_sub(crate::budget::RESERVED_FOR_PLANS);
             // It grows back slowly, since a cache that is emptied every few moments is no use.
             let pooled = engine.pool().bytes_held() + front.transit.bytes_held();
             lent = (lent - lent / 16).max(pooled + front.prepared_bytes() + plans);

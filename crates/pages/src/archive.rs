@@ -18,7 +18,7 @@ use crate::{
     dirty::Pruned,
     fork::Lenders,
     image::Generation,
-    manifest::{self, Era, Manifest, Object, Root, SnapshotName, Tail},
+    manifest::{self, Era, Manifest, Object, PurgeOwed, Root, SnapshotName, Tail},
     page::PAGE_SIZE,
     publish::Draft,
     purge::Purge,
@@ -36,7 +36,7 @@ pub struct Archive {
     /// Earlier snapshots that images may still stand on.
     superseded: Vec<Weak<Snapshot>>,
     first_stamp: Option<Stamp>,
-    holds_deleted: bool,
+    purge_owed: Option<PurgeOwed>,
     purge: Option<Purge>,
 }
 
@@ -98,7 +98,7 @@ impl PageStore {
             has_published: false,
             superseded: Vec::new(),
             first_stamp: None,
-            holds_deleted: false,
+            purge_owed: None,
             purge: None,
         };
         let Some(Listed { key, size, .. }) = newest.cloned() else {
@@ -138,8 +138,8 @@ impl Archive {
     }
 
     /// Whether the newest snapshot owes a [purge](crate::purge).
-    pub fn holds_deleted(&self) -> bool {
-        self.holds_deleted
+    pub fn purge_owed(&self) -> Option<PurgeOwed> {
+        self.purge_owed
     }
 
     /// Has the next snapshots purge what had been deleted by the time of `cleared`. The pages that were free in that image
@@ -151,6 +151,17 @@ impl Archive {
     /// If so, a snapshot is worth publishing even though nothing has changed.
     pub fn is_purging(&self) -> bool {
         self.purge.is_some()
+    }
+
+    /// For a holder that had closed the shard, when its [next number](Self::close) was this. An upload that was given up
+    /// would otherwise stay above the floors of later snapshots, and so never expire.
+    pub fn resume(&mut self, next_number: u64) {
+        self.has_published = self.own_count() > 0;
+        self.staging.number_above(next_number);
+    }
+
+    pub fn close(self) -> u64 {
+        self.staging.take_number()
     }
 
     pub fn staging(&self) -> Staging {
@@ -189,7 +200,7 @@ impl Archive {
         *self.shelf.newest.lock() = Arc::downgrade(&snapshot);
         self.superseded.retain(|snapshot| snapshot.strong_count() > 0);
         self.superseded.extend(self.newest.replace(snapshot.clone()).as_ref().map(Arc::downgrade));
-        self.holds_deleted = manifest.root.holds_deleted;
+        self.purge_owed = manifest.root.purge_owed;
         self.first_stamp =
             Some(manifest.root.ancestors.first().map_or(manifest.era.stamp, |first| first.stamp));
         snapshot
@@ -223,7 +234,7 @@ impl Archive {
         // If this snapshot fails, the next is an ordinary one, which reads less.
         let purge = self.purge.take();
         let Draft { mut root, superseded, purge, .. } =
-            Draft::write(&shelf, &image, before, &self.staging, purge).await?;
+            Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp).await?;
         root.wide |= old_root.as_ref().is_some_and(|old| old.wide);
         let chained = previous.as_ref().zip(old_root.as_ref());
         root.ancestors = chained

@@ -179,7 +179,7 @@ impl PageStore {
         let head = self.read_head(&only.key, manifest::guess_head(only.size), Urgency::Bulk).await?;
         let (manifest, shelf) = (Manifest::decode(&only.key, &head)?, self.shelf(prefix, Default::default()));
         let snapshot = Snapshot::new(&shelf, &manifest, head.len() as u32, Generation::next());
-        Ok(manifest.root.holds_deleted || snapshot.has_unneeded_uploads(&manifest.root).await)
+        Ok(manifest.root.purge_owed.is_some() || snapshot.has_unneeded_uploads(&manifest.root).await)
     }
 }
 

@@ -46,7 +46,7 @@ impl PageStore {
         let (staging, origin) = (Staging::new(&shelf, epoch), image.0.base.as_deref());
         let origin_root = root_of(origin).await?;
         origin.inspect(|origin| staging.number_above(origin.number));
-        let draft = Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None);
+        let draft = Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None, stamp);
         let (Draft { mut root, .. }, last) = futures::try_join!(draft, self.last_import(prefix, epoch))?;
         root.ancestors.clear();
         root.wide |= last.as_ref().is_some_and(|last| last.wide);

@@ -63,7 +63,7 @@ pub use fetch::Held;
 pub use fork::Fork;
 pub use image::Image;
 pub use import::imported_as;
-pub use manifest::{SnapshotName, implies_commit, is_upload, parse_numbers};
+pub use manifest::{PurgeOwed, SnapshotName, implies_commit, is_upload, parse_numbers};
 pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, pin_of_receipt};

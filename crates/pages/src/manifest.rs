@@ -192,7 +192,15 @@ pub struct Root {
     pub pin: Option<Pin>,
     /// Whether a [purge](crate::purge) is owed. It is stored after the manifest's other fields, since earlier ones lack it.
     #[serde(skip)]
-    pub holds_deleted: bool,
+    pub purge_owed: Option<PurgeOwed>,
+}
+
+/// Earlier formats have only a flag, and so read as having owed it for ever.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PurgeOwed {
+    /// The stamp of the first snapshot to hold those deleted rows.
+    pub since: Stamp,
+    pub is_asked_for: bool,
 }
 
 /// Where a page is stored.
@@ -222,7 +230,7 @@ impl Root {
             ancestors,
             lenders,
             pin,
-            holds_deleted: false,
+            purge_owed: None,
         }
     }
 
@@ -287,7 +295,7 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        let wrapped = envelope::wrap_tightly(&(self, self.root.holds_deleted));
+        let wrapped = envelope::wrap_tightly(&(self, self.root.purge_owed));
         [&((LENGTH_BYTES + wrapped.len()) as u32).to_le_bytes(), &wrapped[..]].concat().into()
     }
 
@@ -295,8 +303,8 @@ impl Manifest {
         if head_bytes(head) != Some(head.len()) {
             return Err(Corrupt::new(key, "its head has the wrong length"));
         }
-        let (mut manifest, holds_deleted): (Self, _) = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
-        Arc::make_mut(&mut manifest.root).holds_deleted = holds_deleted;
+        let (mut manifest, purge_owed): (Self, _) = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
+        Arc::make_mut(&mut manifest.root).purge_owed = purge_owed;
         let (root, era) = (&manifest.root, manifest.era);
         let sound = SnapshotName::from_key(key) == Some(manifest.name)
             && manifest.header.len() == HEADER_SIZE

@@ -19,13 +19,14 @@ use futures::{StreamExt, stream};
 use crate::{
     Image, PageError, Staging, btree,
     cache::{Cached, Key, Shelf},
+    changes::Stamp,
     compact,
     frame::{self, Packed},
     image::Generation,
     index::Index,
     manifest::{Object, Place, Root, Section},
     page::{PAGE_SIZE, Page, PageNumber},
-    purge::{Purge, deletion_mark},
+    purge::{self, Purge, deletion_mark},
     snapshot::Snapshot,
     spare,
     staging::{Staged, StagedPage},
@@ -62,15 +63,14 @@ impl<'a> Draft<'a> {
         previous: Option<Previous<'a>>,
         staging: &Staging,
         purge: Option<Purge>,
+        stamp: Stamp,
     ) -> Result<Self, PageError> {
         let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
         let changed: Vec<_> =
             image.0.changed_since(Generation::default()).iter().map(|(number, _)| *number).collect();
         let wide = page_count > tuning.wide_pages || previous.is_some_and(|(_, root)| root.wide);
-        let mark = deletion_mark(&image.0.header);
-        let holds_deleted = mark != 0
-            && previous
-                .is_none_or(|(snapshot, root)| root.holds_deleted || deletion_mark(&snapshot.header) != mark);
+        let mark = previous.map_or(0, |(snapshot, _)| deletion_mark(&snapshot.header));
+        let owed = purge::owed(previous.and_then(|(_, root)| root.purge_owed), mark, image, stamp);
         let previous = previous.filter(|_| changed.len() < image.0.stored_pages() as usize);
         let root = previous
             .map_or(Root::empty(tuning.section_pages, wide), |(_, root)| Root { wide, ..root.clone() });
@@ -96,8 +96,8 @@ impl<'a> Draft<'a> {
         let borrows = draft.root.needs().any(|object| shelf.lenders.of(object.number).is_some());
         let pin = previous.and_then(|(snapshot, root)| snapshot.held_by.as_deref().or(root.pin.as_ref()));
         (draft.root.lenders, draft.root.pin) = (shelf.lenders.clone(), pin.filter(|_| borrows).cloned());
-        let is_purged = !draft.has_more_to_purge() && draft.purge.take().is_some_and(|it| it.covers(image));
-        draft.root.holds_deleted = holds_deleted && !is_purged;
+        let ended = if draft.has_more_to_purge() { None } else { draft.purge.take() };
+        draft.root.purge_owed = ended.map_or(owed, |purge| purge.leaves(image, stamp));
         Ok(draft)
     }
 

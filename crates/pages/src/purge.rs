@@ -9,6 +9,7 @@
 //!
 //! Every payment leaves dead pages too, so only a deletion leads to a purge. It changes a mark in the file's header, and
 //! from then on each manifest says that it may hold deleted rows, until a purge ends with the mark that it began with.
+//! The mark's highest bits count the times that a purge was asked for, which makes it due sooner.
 //! A purge deletes nothing: what it replaces is history like any other.
 
 use std::{
@@ -19,13 +20,16 @@ use std::{
 use crate::{
     Image, PageError, btree,
     cache::Shelf,
+    changes::Stamp,
     image::Version,
-    manifest::{Object, ObjectNumber, Root},
+    manifest::{Object, ObjectNumber, PurgeOwed, Root},
     page::{Header, PAGE_SIZE, Page, PageNumber, ZEROS, number_at, set_number},
 };
 
 /// Where the header holds the mark, which is zero until the first deletion. SQLite reserves these bytes.
 pub(crate) const DELETION_MARK: Range<usize> = 88..92;
+/// The bits of the mark that deletions change.
+const DELETIONS: u32 = (1 << 20) - 1;
 /// One snapshot rewrites this many objects' worth of bytes. No other can be published meanwhile.
 const OBJECTS_AT_ONCE: usize = 4;
 
@@ -43,9 +47,9 @@ impl Purge {
         Self { identity: cleared.identity(), mark: deletion_mark(&cleared.0.header), before }
     }
 
-    /// Whether nothing has been deleted since it began.
-    pub fn covers(&self, image: &Image) -> bool {
-        (self.identity, self.mark) == (image.identity(), deletion_mark(&image.0.header))
+    /// What is still owed once it has ended with `image`, whose last change was at `stamp`.
+    pub fn leaves(&self, image: &Image, stamp: Stamp) -> Option<PurgeOwed> {
+        owed(None, if self.identity == image.identity() { self.mark } else { 0 }, image, stamp)
     }
 
     /// One borrowed object keeps all that the lender's snapshot had.
@@ -66,6 +70,18 @@ impl Purge {
             .take_while(fits)
             .collect()
     }
+}
+
+/// What `image` owes, if `earlier` was owed when the mark was `before`.
+pub(crate) fn owed(
+    earlier: Option<PurgeOwed>,
+    before: u32,
+    image: &Image,
+    stamp: Stamp,
+) -> Option<PurgeOwed> {
+    let mark = Some(deletion_mark(&image.0.header)).filter(|&mark| mark != 0)?;
+    let owed = earlier.or((mark != before).then_some(PurgeOwed { since: stamp, is_asked_for: false }))?;
+    Some(PurgeOwed { is_asked_for: owed.is_asked_for || mark ^ before > DELETIONS, ..owed })
 }
 
 /// The next trunk of the free list after this one, and the leaves that this one lists.
@@ -94,10 +110,12 @@ pub(crate) fn deletion_mark(header: &Header) -> u32 {
 
 impl Version {
     /// The step depends on the identity, so that the databases that have had one name do not share marks.
-    pub fn mark_deletion(&mut self) {
+    pub fn mark_deletion(&mut self, asks_for_purge: bool) {
         let step = number_at(&self.header, crate::image::IDENTITY.start).expect("within the header") | 1;
-        let mark = deletion_mark(&self.header).wrapping_add(step);
-        set_number(&mut self.header, DELETION_MARK.start, if mark == 0 { step } else { mark });
+        let before = deletion_mark(&self.header);
+        let asked = before.wrapping_add(u32::from(asks_for_purge) * (DELETIONS + 1)) & !DELETIONS;
+        let mark = asked | before.wrapping_add(step) & DELETIONS;
+        set_number(&mut self.header, DELETION_MARK.start, if mark == 0 { step & DELETIONS } else { mark });
     }
 
     /// Clears the trunks that were written after `ancestor`, and returns whether that changed any. They cannot wait, because

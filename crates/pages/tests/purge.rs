@@ -48,7 +48,7 @@ async fn a_purge_leaves_only_the_rows_that_are_there() {
             owner.tip = cleared;
         }
         owner.publish().await;
-        assert!(world.open(&world.node(1 << 20), 2).await.unwrap().archive.holds_deleted());
+        assert!(world.open(&world.node(1 << 20), 2).await.unwrap().archive.purge_owed().is_some());
         owner.archive.begin_purge(&{ before });
         while owner.archive.is_purging() {
             owner.publish().await;
@@ -56,7 +56,7 @@ async fn a_purge_leaves_only_the_rows_that_are_there() {
         assert!(!owner.collect().await);
 
         let successor = world.open(&world.node(16 << 20), 2).await.unwrap();
-        assert!(!successor.archive.holds_deleted() && world.manifests(PREFIX).len() == 1);
+        assert!(successor.archive.purge_owed().is_none() && world.manifests(PREFIX).len() == 1);
         assert_eq!(successor.ask("PRAGMA integrity_check").await.unwrap(), "ok");
         assert_eq!(successor.ask(ROWS).await.unwrap(), rows);
         successor.audit().await.unwrap();

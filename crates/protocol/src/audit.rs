@@ -24,7 +24,7 @@ use crate::{
         former::{self, FormerLease},
     },
     retention::Record,
-    wal::{Entry, entry::Parcel, segment, truncation::TruncationPoint},
+    wal::{Entry, entry::Parcel, rolls, segment, truncation::TruncationPoint},
 };
 
 /// What one incarnation has left in the bucket.
@@ -155,6 +155,7 @@ impl Audit {
                     trace.newest_point = Some(point);
                 }
             }
+            "roll" => drop(rolls::decode(key, body)?),
             "milestone" => envelope::unwrap(key, body)?,
             _ => return Ok(false),
         }
@@ -231,6 +232,8 @@ impl Audit {
                 .segments
                 .iter()
                 .for_each(|name| need(keys::segment(owner, name.id), "a truncation point names it"));
+            let rolls = point.rolls.iter().flat_map(|&number| keys::roll(owner, number));
+            rolls.for_each(|key| need(key, "a truncation point names it"));
             if point.sealed_index.is_some() {
                 need(
                     keys::position(owner, point.position),

@@ -17,6 +17,7 @@
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/truncation/<incarnation>/<number>   truncation points
+//! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
 //! <hash>/decision/<incarnation>/<term>/<position>   decisions and seals
@@ -78,15 +79,24 @@ pub(crate) fn is_signpost(key: &str) -> bool {
         || is_ours && first.rsplit_once('/').is_some_and(|(folder, _)| signpost(folder) == key)
 }
 
-/// Splits the key of a log position, a truncation point, a milestone or a segment into its kind, owner and number.
+/// Splits the key of a log position, a truncation point, a milestone, a roll or a segment into its kind, owner and number.
 pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
-        "log" | "truncation" | "milestone" => number_in(&folder(kind, owner, 0), key),
+        "log" | "truncation" | "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
         _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
     };
     Some((kind, owner, number?))
+}
+
+pub(crate) fn rolls(writer: IncarnationId) -> String {
+    folder("roll", writer, 0)
+}
+
+/// Both copies.
+pub(crate) fn roll(writer: IncarnationId, number: u64) -> [String; 2] {
+    [0, 1].map(|copy| numbered(rolls(writer), number << 1 | copy))
 }
 
 pub(crate) fn mark(node: IncarnationId, kind: &str) -> String {

@@ -47,12 +47,12 @@ pub use names::{
     Version,
 };
 pub use ownership::{
-    Arrival, Directory, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots, Succession,
+    Arrival, Chores, Directory, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots, Succession,
     all_groups, convert, found_groups, groups_in,
 };
-pub use recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog};
+pub use recovery::{LogRecovery, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};
-pub use stored::Stored;
+pub use stored::{Damage, Stored};
 pub use tuning::Tuning;
 pub use wal::{
     Compactor, Cut, Durability, Entry, Frontier, Gate, History, Holding, Log, Rewound, Settlement, Summary,

@@ -30,3 +30,12 @@ impl Stored {
 
 /// The terms in which a log has lately prepared, each with the position after the last that it is known to have stored.
 pub(crate) type Terms = BTreeMap<Term, Position>;
+
+/// An object that recovery needs is absent or unreadable.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Damage {
+    #[error("object {0} is missing")]
+    Missing(String),
+    #[error(transparent)]
+    Corrupt(#[from] bucket::envelope::Corrupt),
+}

@@ -71,6 +71,7 @@ impl Setup {
 fn tuning(dice: &Dice) -> node::Tuning {
     let mut tuning = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
     (tuning.lanes, tuning.lane_delay) = (Some(dice.within(1..5)), micros(dice.pick(&[0, 0, 200, 1000])));
+    tuning.purge_after = Duration::ZERO;
     if dice.chance(0.85) {
         let soon = || dice.any_scale(millis(50), secs(2));
         tuning.protocol.compact_every = soon();

@@ -3,17 +3,21 @@
 mod one_node;
 
 use bucket::envelope;
-use one_node::{SECOND, ask, on_one_node, restart, with_pages};
+use one_node::{SECOND, ask, on_one_node, restart, with_pages, with_tuning};
 use protocol::{Arrival, Directory, ShardId};
 use sim::{Cluster, Point, Verb};
 
 /// It repeats nothing, so compression leaves it as it is.
 const SECRET: &str = "Qx7Lm2Vb9Kd4Zr1Tw8Hn5Jc3";
+/// What stands for one here.
+const DAY: std::time::Duration = SECOND.saturating_mul(3000);
 const PAYMENTS: &str = "CREATE TABLE shop.payments (id INT PRIMARY KEY, payer TEXT)";
 const DELETION: &str = "DELETE FROM shop.payments WHERE id = 0";
+const VACUUM: &str = "VACUUM FULL shop.balance";
 
 fn with_a_short_retention(story: impl AsyncFnOnce(&Cluster)) {
-    on_one_node(20 * SECOND, async |cluster| {
+    let tuning = node::Tuning { snapshot_after: 20 * SECOND, purge_after: DAY, ..node::Tuning::default() };
+    with_tuning(pages::Tuning::default(), 1, tuning, async |cluster| {
         run(cluster, &["ALTER SYSTEM SET bucketbound.retention = '2s'", PAYMENTS]).await;
         story(cluster).await;
     });
@@ -29,8 +33,9 @@ async fn let_history_expire(cluster: &Cluster) {
     cluster.sleep(300 * SECOND).await;
 }
 
-/// A purge waits twelve times as long as a snapshot does.
+/// A purge that is asked for waits twelve times as long as a snapshot does.
 async fn let_rows_be_purged(cluster: &Cluster) {
+    run(cluster, &[VACUUM]).await;
     cluster.sleep(500 * SECOND).await;
 }
 
@@ -96,15 +101,30 @@ fn a_deleted_row_leaves_a_database_of_any_size_however_it_was_deleted() {
     }
 }
 
+/// No restart makes it wait afresh.
+#[test]
+fn a_purge_that_nobody_asks_for_waits_for_a_day() {
+    with_a_short_retention(async |cluster| {
+        run(cluster, &[&payments(5000), DELETION]).await;
+        for _ in 0..3 {
+            cluster.sleep(DAY * 3 / 10).await;
+            restart(cluster).await;
+        }
+        assert!(is_in(cluster, ""));
+        cluster.sleep(DAY / 10 + 300 * SECOND).await;
+        assert!(!is_in(cluster, ""));
+    });
+}
+
 /// By then its database has one manifest and nothing in any log, and no client asks for it.
 #[test]
 fn a_deleted_row_is_purged_though_its_owner_dies_first() {
     with_a_short_retention(async |cluster| {
-        run(cluster, &[&payments(5000), DELETION]).await;
+        run(cluster, &[&payments(5000), DELETION, VACUUM]).await;
         cluster.sleep(200 * SECOND).await;
         assert!(is_in(cluster, "") && cluster.bucket.keys("/shop/image/").len() == 1);
         restart(cluster).await;
-        let_rows_be_purged(cluster).await;
+        cluster.sleep(500 * SECOND).await;
         assert!(!is_in(cluster, ""));
     });
 }
@@ -116,6 +136,9 @@ fn a_deleted_row_leaves_a_database_that_never_stops_deleting() {
         let_history_expire(cluster).await;
         for id in 0..120 {
             run(cluster, &[&format!("DELETE FROM shop.payments WHERE id = {id} * 20")]).await;
+            if id == 0 {
+                run(cluster, &[VACUUM]).await;
+            }
             cluster.sleep(5 * SECOND).await;
         }
         assert!(!is_in(cluster, ""));
@@ -128,7 +151,7 @@ fn a_copy_does_not_keep_a_row_that_was_deleted_before_it_was_made() {
     with_a_short_retention(async |cluster| {
         run(cluster, &[&payments(5000)]).await;
         let_history_expire(cluster).await;
-        run(cluster, &[DELETION]).await;
+        run(cluster, &[DELETION, VACUUM]).await;
         cluster.sleep(60 * SECOND).await;
         run(cluster, &["CREATE DATABASE branch TEMPLATE shop"]).await;
         let_rows_be_purged(cluster).await;
@@ -167,7 +190,7 @@ fn a_database_is_purged_once_for_a_deletion_and_never_for_a_payment() {
         run(cluster, &[payment]).await;
         cluster.sleep(100 * SECOND).await;
         let manifests = cluster.bucket.keys("/shop/image/");
-        let_rows_be_purged(cluster).await;
+        cluster.sleep(DAY + 500 * SECOND).await;
         assert_eq!(cluster.bucket.keys("/shop/image/"), manifests);
     });
 }
@@ -180,7 +203,7 @@ fn a_purge_publishes_nothing_after_the_snapshot_of_a_handover() {
         with_pages(small, 2, 20 * SECOND, async |cluster| {
             run(cluster, &[PAYMENTS, &payments(20_000)]).await;
             cluster.sleep(60 * SECOND).await;
-            run(cluster, &["DELETE FROM shop.payments WHERE id % 300 = 0"]).await;
+            run(cluster, &["DELETE FROM shop.payments WHERE id % 300 = 0", VACUUM]).await;
             cluster.sleep(60 * SECOND).await;
             cluster.join(1).await;
             let purging = cluster.traps.stall(Point::before(Verb::Put, "/pages/"));

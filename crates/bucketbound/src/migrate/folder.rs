@@ -132,7 +132,7 @@ fn check_query(query: &Query) -> Result<()> {
         bail!("it names the database \"{database}\", but a file runs in each database alone");
     }
     match query.placement {
-        Placement::Alone("VACUUM") => bail!("VACUUM cannot be part of a transaction, and does nothing here"),
+        Placement::Alone("VACUUM") => bail!("VACUUM cannot be part of a transaction"),
         Placement::Alone(command) => {
             bail!(
                 "{command} cannot be part of a transaction. Leave out CONCURRENTLY, which changes nothing here"

@@ -18,6 +18,7 @@ pub(super) fn kind_of(path: &str, prefix_depth: usize) -> &'static str {
         (word @ Some("cluster" | "nodes"), _) => word,
         (_, Some("db")) => Some("lease"),
         (_, Some("history")) => Some("image"),
+        (_, Some("roll")) => Some("truncation"),
         (_, word) => word,
     };
     KINDS.into_iter().find(|kind| word == Some(kind)).unwrap_or("other")

@@ -8,6 +8,7 @@
 mod cold;
 mod documents;
 mod findings;
+mod fleet;
 mod large;
 mod merchants;
 mod pressure;
@@ -16,6 +17,7 @@ mod serve;
 mod site;
 mod soak;
 mod traffic;
+mod uploads;
 
 use anyhow::Result;
 
@@ -36,6 +38,10 @@ pub struct Args {
 enum Case {
     /// Create many databases with their schema, and count requests once the cluster is idle
     Idle(merchants::Idle),
+    /// Run month-end beside very many idle databases, then restart, list and back up all of them
+    Fleet(fleet::Fleet),
+    /// Count what a month-end transaction uploads, and its processor time, with data beyond memory and within it
+    Uploads(uploads::Uploads),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
     Restart(restart::Restart),
     /// Time the first read and the first commit on a large and on a small cold database
@@ -61,6 +67,8 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
     findings.note_load("before");
     let outcome = match case {
         Case::Idle(case) => case.run(&site, &mut findings).await,
+        Case::Fleet(case) => case.run(&site, &mut findings).await,
+        Case::Uploads(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,
         Case::Takeover(case) => case.run(&site, &mut findings).await,

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// What a customer and its two invoices take in a database.
-const CUSTOMER_BYTES: u64 = 550;
+pub(super) const CUSTOMER_BYTES: u64 = 550;
 /// The bucket's size, unless flags give another.
 const FINITE: Capacity =
     Capacity { bandwidth: Some(200_000_000), connection_limit: Some(4_000), ..Capacity::ABSENT };

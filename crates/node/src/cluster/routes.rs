@@ -8,12 +8,12 @@ use std::{sync::Arc, time::Duration};
 use front::{Cancel, no_room};
 use host::{Host, Instant, Map};
 use parking_lot::RwLock;
-use protocol::{GroupId, IncarnationId, Members, ShardId, Timestamp};
+use protocol::{GroupId, IncarnationId, Members, ShardId};
 
 use crate::{
     rpc::{
         link::HANG_UP_AFTER,
-        message::{Reply, Request, Response, Task},
+        message::{Reply, Request, Response, Survey, Task},
         peers::{CallError, Peers},
         plan::Heat,
         refusal::{Cause, Refusal},
@@ -132,16 +132,16 @@ impl Router {
         .await
     }
 
-    /// Asks a group's owner which of its names hold a database, or did at `moment`.
+    /// Asks a group's owner which of its names hold a database.
     pub async fn ask_for_catalog(
         &self,
         group: GroupId,
-        moment: Option<Timestamp>,
+        survey: Survey,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         let ask = |node, resolve| async move {
             let response =
-                self.peers.call_cancellably(node, Request::Catalog { group, moment, resolve }, Some(cancel));
+                self.peers.call_cancellably(node, Request::Catalog { group, survey, resolve }, Some(cancel));
             response.await.map_err(|error| self.refusal(error, &Task::Exists))?.result
         };
         Ok(self.follow(group, ask).await?.1)

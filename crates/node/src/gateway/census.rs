@@ -1,19 +1,16 @@
 //! Asking which databases exist. The bucket says which groups have ever had a name, and each one's
 //! [owner](crate::txn::catalog) which of its names hold a database.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use front::Cancel;
 use futures::{StreamExt, TryStreamExt, stream};
-use host::TICK;
-use protocol::{GroupId, ShardId, Timestamp};
+use host::{Map, TICK};
+use protocol::{GroupId, ShardId};
 
 use super::client::{Client, why_canceled};
 use crate::rpc::{
-    message::{Existence, Listed, Reply, Task},
+    message::{Existence, Listed, Reply, Survey, Task},
     refusal::{Cause, Refusal},
 };
 
@@ -25,7 +22,7 @@ const MOVES_WITHIN: Duration = Duration::from_secs(8);
 const PASSES_WITHIN: Duration = Duration::from_secs(1);
 
 /// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
-pub type Census = BTreeMap<ShardId, Existence>;
+pub type Census = Map<ShardId, Existence>;
 
 impl Client {
     pub(super) async fn existence(&self, shard: &ShardId, cancel: &Cancel) -> Result<Existence, Refusal> {
@@ -41,6 +38,7 @@ impl Client {
     pub(super) async fn census(
         &self,
         among: Option<&BTreeSet<ShardId>>,
+        new_names_wait: Duration,
         cancel: &Cancel,
     ) -> Result<Census, Refusal> {
         let ask = |shard| async move {
@@ -55,24 +53,20 @@ impl Client {
             Some(among) => {
                 stream::iter(among).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?
             }
-            None => self.list_all(None, cancel).await?,
+            None => self.list_all(Survey::Present { new_names_wait }, cancel).await?,
         };
         found.retain(|(_, existence)| *existence != Existence::default());
         Ok(Census::from_iter(found))
     }
 
-    /// Every name, and whether it holds a database, or did at `moment`.
-    pub(super) async fn list_all(
-        &self,
-        moment: Option<Timestamp>,
-        cancel: &Cancel,
-    ) -> Result<Listed, Refusal> {
+    /// Every name, and whether it holds a database.
+    pub(super) async fn list_all(&self, survey: Survey, cancel: &Cancel) -> Result<Listed, Refusal> {
         let incarnation = self.node.current();
         let listed = async {
             let groups =
                 incarnation.health.within_deadline(protocol::all_groups(&incarnation.bucket)).await?;
-            let lists = stream::iter(groups).map(|group| self.list_group(group, moment, cancel));
-            lists.buffer_unordered(QUESTIONS_AT_ONCE).try_concat().await
+            let lists = stream::iter(groups).map(|group| self.list_group(group, survey, cancel));
+            lists.buffer_unordered(GroupId::COUNT.into()).try_concat().await
         };
         tokio::select! {
             biased;
@@ -81,15 +75,10 @@ impl Client {
         }
     }
 
-    async fn list_group(
-        &self,
-        group: GroupId,
-        moment: Option<Timestamp>,
-        cancel: &Cancel,
-    ) -> Result<Listed, Refusal> {
+    async fn list_group(&self, group: GroupId, survey: Survey, cancel: &Cancel) -> Result<Listed, Refusal> {
         let (host, mut first_refused) = (&self.node.shared.host, None);
         loop {
-            let cause = match self.node.current().router.ask_for_catalog(group, moment, cancel).await {
+            let cause = match self.node.current().router.ask_for_catalog(group, survey, cancel).await {
                 Ok(Reply::Catalog(found)) => return Ok(found.into_inner()),
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
                 Err(Refusal::Retry(cause)) => cause,

@@ -12,7 +12,7 @@ use sql::{ALWAYS_THERE, Statement};
 
 use super::client::{Client, new_part};
 use crate::rpc::{
-    message::{Reply, Task},
+    message::{Reply, Survey, Task},
     plan::{Part, Results},
     refusal::Refusal,
 };
@@ -97,7 +97,7 @@ impl Client {
                 self.fix_names(moment, cancel).await?;
                 let always = ShardId(ALWAYS_THERE.into());
                 let found = self
-                    .list_all(Some(moment), cancel)
+                    .list_all(Survey::At(moment), cancel)
                     .await?
                     .into_iter()
                     .filter(|(name, it)| it.exists && *name != always);

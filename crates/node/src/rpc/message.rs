@@ -238,10 +238,10 @@ pub enum Request {
     Confirm,
     /// These groups hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(IncarnationId, Vec<GroupId>),
-    /// Which of this group's names hold a database, or did at this moment?
+    /// Which of this group's names hold a database?
     Catalog {
         group: GroupId,
-        moment: Option<Timestamp>,
+        survey: Survey,
         resolve: bool,
     },
     /// Which of these claims of yours have ended?
@@ -298,6 +298,18 @@ pub struct Existence {
     pub epoch: Epoch,
     /// How often a database has been created or dropped there in this epoch.
     pub changes: u64,
+    /// Only as of a moment: the stamp of its last change of any kind, unless it has had another since.
+    pub changed_at: Option<Timestamp>,
+}
+
+/// When a list of databases is to be true.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Survey {
+    /// The node then adds no name for so long, which lets the next list agree with this one.
+    Present {
+        new_names_wait: Duration,
+    },
+    At(Timestamp),
 }
 
 pub type Listed = Vec<(ShardId, Existence)>;

@@ -1,6 +1,6 @@
 //! The groups that we hold, and claiming one when it is first asked for.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
 use futures::{StreamExt, stream};
@@ -20,6 +20,9 @@ use crate::{
 pub const ATTEMPTS: usize = 8;
 /// On a full link, a directory that is not read early adds two waits to its takeover. See journal/groups.md.
 const READS_AHEAD: usize = 128;
+
+/// However many lists are being made. It is less than a client waits for a shard to be opened.
+const LONGEST_WAIT_OF_A_NAME: Duration = Duration::from_secs(3);
 
 /// What a group is wanted for.
 #[derive(Clone, Copy)]
@@ -70,6 +73,7 @@ pub struct Groups {
     entered: RwLock<Map<GroupId, Arc<Group>>>,
     /// Each lock is held while the bucket is asked about its group.
     attempts: Mutex<Map<GroupId, Arc<tokio::sync::Mutex<Attempts>>>>,
+    new_names_wait_until: Mutex<Instant>,
 }
 
 impl Groups {
@@ -91,6 +95,7 @@ impl Groups {
             filer: filer.clone(),
             entered: RwLock::default(),
             attempts: Mutex::default(),
+            new_names_wait_until: Mutex::default(),
         })
     }
 
@@ -133,6 +138,28 @@ impl Groups {
             }
         };
         stream::iter(groups).for_each_concurrent(READS_AHEAD, read).await;
+    }
+
+    /// See [`Survey::Present`](crate::rpc::message::Survey::Present).
+    pub fn keep_new_names_waiting(&self, time: Duration) {
+        let mut until = self.new_names_wait_until.lock();
+        *until = (self.host.now() + time.min(LONGEST_WAIT_OF_A_NAME)).max(*until);
+    }
+
+    pub async fn await_turn_to_add(&self, name: &ShardId) {
+        let gives_up_at = self.host.now() + LONGEST_WAIT_OF_A_NAME;
+        let until = || gives_up_at.min(*self.new_names_wait_until.lock());
+        let has_it = |group: Arc<Group>| group.state.lock().directory.records.contains_key(name);
+        while until() > self.host.now() && !self.get(name.group()).is_some_and(has_it) {
+            self.host.sleep_until(until()).await;
+        }
+    }
+
+    /// Returns the group once it is ours.
+    pub async fn hold(self: &Arc<Self>, id: GroupId, bucket: &Bucket) -> Result<Arc<Group>, NotClaimed> {
+        let group = self.enter(id, Purpose::List, bucket).await?;
+        let is_won = *group.is_won.wait().await;
+        is_won.then_some(group).ok_or(NotClaimed::Contended)
     }
 
     /// Returns the group if it is ours, or as soon as our claim to it has been sent. See [`Group::is_won`].

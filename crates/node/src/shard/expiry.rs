@@ -1,7 +1,7 @@
 //! Deleting the history that has passed the horizon. [`pages::Expiry`] says what that is, and this says when.
 //!
-//! We go round our shards 24 times in a retention, and at least hourly. A shard with nothing to expire costs no
-//! request, but for a rare look for what has [landed late](gap_before_look). The horizon moves only when that frees
+//! We go round our groups 24 times in a retention, and at least hourly. A closed shard's record says when it is due.
+//! So one with nothing to expire costs no request, but for a rare look for what has [landed late](gap_before_look). The horizon moves only when that frees
 //! something, and it is a round or a quarter of an hour behind.
 
 use std::{sync::Arc, time::Duration};
@@ -11,9 +11,9 @@ use front::Cancel;
 use futures::{StreamExt, stream};
 use host::{Host, Instant};
 use pages::{Garbage, PageError, Pinned};
-use protocol::{Durability, Log, Policy, Timestamp, keys};
+use protocol::{Chores, Durability, Log, Policy, ShardId, Timestamp, keys};
 
-use super::{open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard};
+use super::{group::Group, open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard};
 use crate::{
     cluster::routes::Router,
     rpc::message::Task,
@@ -33,6 +33,9 @@ const LOOK_AGAIN: Duration = Duration::from_secs(10);
 /// cannot move the horizon without finding out.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 
+/// Before the chores that a takeover leaves, so that those whom clients wait for go first.
+pub(super) const REST: Duration = Duration::from_secs(30);
+
 /// Few PUTs are on their way for longer.
 const SHORTEST_GAP: Duration = Duration::from_secs(60);
 
@@ -40,6 +43,12 @@ const SHORTEST_GAP: Duration = Duration::from_secs(60);
 /// for ever, and double the gap each time: what lands late stays about as long again, and the looks soon cost nothing.
 pub(super) fn gap_before_look(retention: Duration, earlier_looks: u32) -> Duration {
     retention.clamp(SHORTEST_GAP, 24 * LONGEST_ROUND) * (1 << earlier_looks.min(16))
+}
+
+struct ClosedShard {
+    group: Arc<Group>,
+    id: ShardId,
+    chores: Option<Chores>,
 }
 
 /// Takes our shards in turn, and deletes what no readable moment needs.
@@ -83,30 +92,83 @@ impl Expirer {
             self.host.sleep(step).await;
             let mut shards = self.shards.all();
             shards.iter().for_each(|shard| self.purger.start_if_due(shard));
-            shards.retain(|shard| shard.state.lock().expires.is_expected());
-            if !shards.is_empty() && self.host.now() >= refresh_at {
+            if !self.shards.is_empty() && self.host.now() >= refresh_at {
                 refresh_at = self.host.now() + REFRESH_EVERY;
                 let _ = retention.newest().await;
             }
             let round = (retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND);
             let slices = (round.div_duration_f64(step) as u64).max(1);
-            shards.retain(|shard| shard.id.digest() % slices == turn % slices);
+            let is_in_slice = |group: &Group| u64::from(group.id.0) % slices == turn % slices;
+            shards.retain(|shard| is_in_slice(&shard.group));
+            let mut groups = self.shards.groups.held();
+            groups.retain(|group| is_in_slice(group) && self.host.now() - group.arrived_at > REST);
+            let mut closed = Vec::from_iter(groups.iter().flat_map(|group| self.closed_with_chores(group)));
 
-            let (horizon, now) = (self.horizon_for(&shards, round).await, self.host.now());
+            let open = shards.iter().filter_map(|shard| shard.state.lock().expires.at);
+            let awaited = Vec::from_iter(open.chain(closed.iter().filter_map(|it| it.chores?.horizon)));
+            let (horizon, now) = (self.horizon_for(&awaited, round).await, self.host.now());
             shards.retain(|shard| shard.state.lock().expires.take_if_due(horizon, now));
             stream::iter(shards)
                 .for_each_concurrent(SHARDS_AT_ONCE, |shard| self.visit(shard, horizon))
                 .await;
+            closed.retain(|it| self.is_due(it.chores, horizon));
+            stream::iter(closed)
+                .for_each_concurrent(SHARDS_AT_ONCE, |closed| self.visit_closed(closed, horizon))
+                .await;
         }
     }
 
-    /// A horizon that is in the bucket. It is moved first if it is far enough behind, and one of these shards waits for it.
-    async fn horizon_for(&self, shards: &[Arc<Shard>], round: Duration) -> Timestamp {
+    fn is_due(&self, chores: Option<Chores>, horizon: Timestamp) -> bool {
+        chores.is_none_or(|it| {
+            it.horizon.is_some_and(|at| at <= horizon)
+                || it.look_at.is_some_and(|at| at <= self.shared.clock.bucket_time())
+        })
+    }
+
+    /// Those that would be due if the horizon were moved.
+    fn closed_with_chores(&self, group: &Arc<Group>) -> Vec<ClosedShard> {
+        let retention = &self.shared.retention;
+        let (horizon, state) = (retention.due_horizon().max(retention.known().horizon), group.state.lock());
+        let records = state.directory.records.iter();
+        let due = records.filter(|(id, it)| self.is_due(it.chores, horizon) && self.shards.get(id).is_none());
+        due.map(|(id, it)| ClosedShard { group: group.clone(), id: id.clone(), chores: it.chores }).collect()
+    }
+
+    /// A look mostly finds nothing, so the shard is not opened for it.
+    async fn visit_closed(&self, ClosedShard { group, id, chores }: ClosedShard, horizon: Timestamp) {
+        let Chores { horizon: awaited, looks, .. } = chores.unwrap_or_default();
+        if awaited.is_some() || self.has_history(&id).await {
+            if let Ok(shard) = self.shards.open(&id, false, false, true).await {
+                self.purger.start_if_due(&shard);
+                shard.state.lock().expires.take_if_due(horizon, self.host.now());
+                self.visit(shard, horizon).await;
+            }
+            return;
+        }
+        let gap = gap_before_look(self.shared.retention.known().period, looks);
+        let look_at = Some(self.shared.clock.bucket_time().plus(gap));
+        if let Some(record) =
+            group.state.lock().directory.records.get_mut(&id).filter(|it| it.chores == chores)
+        {
+            record.chores = Some(Chores { horizon: None, look_at, looks: looks.saturating_add(1) });
+        }
+        self.shards.groups.filer.file_later(&group);
+    }
+
+    async fn has_history(&self, id: &ShardId) -> bool {
+        match &self.bucket.list_page(&keys::snapshots(id), None, 2).await[..] {
+            [] => false,
+            [only] => self.shared.pages.needs_cleaning(&keys::shard(id), only).await.unwrap_or(false),
+            _ => true,
+        }
+    }
+
+    /// A horizon that is in the bucket. It is moved first if it is far enough behind, and that reaches one that is `awaited`.
+    async fn horizon_for(&self, awaited: &[Timestamp], round: Duration) -> Timestamp {
         let retention = &self.shared.retention;
         let (Policy { horizon, .. }, due) = (retention.known(), retention.due_horizon());
-        let waits =
-            |shard: &Arc<Shard>| shard.state.lock().expires.at.is_some_and(|at| horizon < at && at <= due);
-        if due.since(horizon) < round.min(LONGEST_LAG) || !shards.iter().any(waits) {
+        if due.since(horizon) < round.min(LONGEST_LAG) || !awaited.iter().any(|&at| horizon < at && at <= due)
+        {
             return horizon;
         }
         retention.advance_horizon().await.unwrap_or_else(|error| {
@@ -130,7 +192,14 @@ impl Expirer {
         let (period, mut state) = (self.shared.retention.known().period, shard.state.lock());
         let gap = if is_done { gap_before_look(period, state.expires.finished) } else { LOOK_AGAIN };
         state.expires.retry_at = Some(self.host.now() + gap);
-        state.expires.finished += u32::from(is_done);
+        state.expires.finished = state.expires.finished.saturating_add(is_done.into());
+        let is_tidy = is_done && state.expires.at.is_none();
+        drop(state);
+        let filer = &self.shards.groups.filer;
+        filer.note_chores_of(&shard);
+        if is_tidy {
+            filer.file_later(&shard.group);
+        }
     }
 
     /// Returns whether nothing is left that is older than the horizon's snapshot.

@@ -6,10 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
 use host::Host;
-use protocol::{Compactor, Directory, Holding, Record, ShardId, Summary};
+use protocol::{Chores, Compactor, Directory, Holding, Record, ShardId, Summary};
 
-use super::group::Group;
-use crate::shared::Context;
+use super::{group::Group, state::Shard};
+use crate::shared::{Context, Shared};
 
 /// How long a snapshot waits to be filed, in times that a change waits for a snapshot. That is ten minutes, so a
 /// cluster that is busy in every group makes 14 PUTs a second for this.
@@ -18,14 +18,16 @@ const PATIENCE_IN_SNAPSHOTS: u32 = 4;
 pub struct Filer {
     host: Host,
     bucket: Bucket,
+    shared: Arc<Shared>,
     patience: Duration,
     pub compactor: Arc<Compactor>,
 }
 
 impl Filer {
     pub fn new(cx: &Context, compactor: Arc<Compactor>) -> Arc<Self> {
-        let patience = cx.shared.config.tuning.snapshot_after * PATIENCE_IN_SNAPSHOTS;
-        Arc::new(Self { host: cx.host.clone(), bucket: cx.bucket.clone(), patience, compactor })
+        let (shared, patience) =
+            (cx.shared.clone(), cx.shared.config.tuning.snapshot_after * PATIENCE_IN_SNAPSHOTS);
+        Arc::new(Self { host: cx.host.clone(), bucket: cx.bucket.clone(), shared, patience, compactor })
     }
 
     /// Returns once a stored directory has this name.
@@ -54,7 +56,23 @@ impl Filer {
         self.compactor.hold(shard, holding, summary);
         let mut state = group.state.lock();
         state.directory.records.entry(shard.clone()).or_default().note_snapshot(holding, Some(summary));
-        if !std::mem::replace(&mut state.is_filing_due, true) {
+        drop(state);
+        self.file_later(group);
+    }
+
+    /// Puts in an open shard's record when it next needs looking after. That goes with the next revision.
+    pub fn note_chores_of(&self, shard: &Shard) {
+        let state = shard.state.lock();
+        let chores = state.expires.to_chores((self.host.now(), self.shared.clock.bucket_time()));
+        let look_at = chores.look_at.into_iter().chain(state.purge_at(&self.shared.config.tuning)).min();
+        drop(state);
+        if let Some(record) = shard.group.state.lock().directory.records.get_mut(&shard.id) {
+            record.chores = Some(Chores { look_at, ..chores });
+        }
+    }
+
+    pub fn file_later(self: &Arc<Self>, group: &Arc<Group>) {
+        if !std::mem::replace(&mut group.state.lock().is_filing_due, true) {
             let (this, group) = (self.clone(), Arc::downgrade(group));
             self.host.duty(async move {
                 this.host.sleep(this.host.jitter(this.patience)).await;

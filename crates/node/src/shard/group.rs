@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use host::{Instant, Set};
+use host::{Instant, Map, Set};
 use parking_lot::Mutex;
 use protocol::{Directory, Epoch, GroupId, Lease, ShardId};
 use tokio::sync::SetOnce;
@@ -27,10 +27,19 @@ pub struct GroupState {
     /// The names in it that no stored directory has yet.
     pub unfiled_names: Set<ShardId>,
     pub is_filing_due: bool,
+    pub closed: Map<ShardId, Closed>,
     /// It is being handed over, or has been. No shard is opened meanwhile, and nothing is said of those that are closed.
     pub is_leaving: bool,
     /// The next lease has been made from the directory. A later revision of ours would outnumber that lease's.
     pub has_passed_on: bool,
+}
+
+/// The counts with which a shard that we have [closed](super::closing) goes on, since its epoch has not ended.
+#[derive(Clone, Copy, Default)]
+pub struct Closed {
+    pub uploads: u64,
+    pub rewinds: u64,
+    pub changes_of_existence: u64,
 }
 
 impl Group {
@@ -54,6 +63,7 @@ impl Group {
                 directory,
                 unfiled_names: Set::default(),
                 is_filing_due: false,
+                closed: Map::default(),
                 is_leaving: false,
                 has_passed_on: false,
             }),

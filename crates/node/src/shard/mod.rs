@@ -5,6 +5,7 @@
 
 pub mod backpressure;
 pub mod claims;
+pub mod closing;
 pub mod expiry;
 pub mod filing;
 pub mod group;

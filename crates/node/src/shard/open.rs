@@ -8,18 +8,20 @@ use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::RwLock;
 use protocol::{
-    Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, ShardId, Timestamp, Version,
+    Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId, Timestamp,
+    Version,
 };
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use super::{
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
     group::Group,
     snapshots::Snapshotter,
-    state::{Shard, database_in},
+    state::{Expires, Shard, database_in},
     storage::Snapshotted,
 };
 use crate::{
+    budget::{NAME_BYTES, OPEN_SHARD_BYTES},
     cluster::{recovery::Recovery, routes::Router},
     health::Health,
     rpc::refusal::{Cause, Refusal, unreadable},
@@ -67,6 +69,7 @@ pub struct Shards {
     recovery: Arc<Recovery>,
     snapshotter: Arc<Snapshotter>,
     slots: RwLock<Map<ShardId, Slot>>,
+    opened: Notify,
 }
 
 impl Shards {
@@ -90,6 +93,7 @@ impl Shards {
             recovery: recovery.clone(),
             snapshotter: snapshotter.clone(),
             slots: RwLock::default(),
+            opened: Notify::new(),
         })
     }
 
@@ -120,8 +124,41 @@ impl Shards {
         self.groups.release(group).await;
     }
 
-    pub fn is_home_of_closed(&self, id: &ShardId) -> bool {
-        self.get(id).is_none() && self.expect_route(id.group(), false).is_ok()
+    /// About what the open shards and the names of all take, beside their pages.
+    pub fn memory_bytes(&self) -> usize {
+        let names: usize = self.groups.held().iter().map(|it| it.state.lock().directory.records.len()).sum();
+        names * NAME_BYTES + self.slots.read().len() * OPEN_SHARD_BYTES
+    }
+
+    /// Returns once more than so many are open.
+    pub async fn outnumber(&self, count: usize) {
+        while self.slots.read().len() <= count {
+            self.opened.notified().await;
+        }
+    }
+
+    /// Returns false if the shard has to stay open.
+    pub fn close(&self, shard: Arc<Shard>) -> bool {
+        let (group, now) = (shard.group.clone(), self.host.now());
+        self.groups.filer.note_chores_of(&shard);
+        let (mut state, mut slots) = (group.state.lock(), self.slots.write());
+        // Nobody can come by another reference meanwhile, and none can take a pin or a lock without one.
+        let is_open = matches!(slots.get(&shard.id), Some(Slot::Open(open)) if Arc::ptr_eq(open, &shard));
+        if !is_open || Arc::strong_count(&shard) > 2 || !shard.may_close(now) {
+            return false;
+        }
+        slots.remove(&shard.id);
+        drop(slots);
+        let shard = Arc::into_inner(shard).expect("ours was the only other reference");
+        state.closed.insert(shard.id.clone(), shard.close());
+        true
+    }
+
+    pub fn is_home_of_unopened(&self, id: &ShardId) -> bool {
+        let was_open = |group: Arc<Group>| group.state.lock().closed.contains_key(id);
+        self.get(id).is_none()
+            && !self.groups.get(id.group()).is_some_and(was_open)
+            && self.expect_route(id.group(), false).is_ok()
     }
 
     /// Redirects a request for a group that is not ours, and should not be, unless it tells us to `resolve` that.
@@ -208,6 +245,9 @@ impl Shards {
             Aim::Serve { creates: false } => Purpose::Serve(id),
             Aim::Drop => Purpose::Drop(id),
         };
+        if let Purpose::Create(_) = purpose {
+            self.groups.await_turn_to_add(id).await;
+        }
         for _ in 0..ATTEMPTS {
             let group =
                 self.groups.enter(id.group(), purpose, bucket).await.map_err(|failure| match failure {
@@ -255,7 +295,7 @@ impl Shards {
                 stand_in
             }
         };
-        self.install(group, id, rebuilt, record.logs.len()).await
+        self.install(group, id, rebuilt, &record).await
     }
 
     /// Fails unless the group's directory in our memory was the true one at the time of the call.
@@ -271,7 +311,7 @@ impl Shards {
         group: &Arc<Group>,
         id: &ShardId,
         Rebuilt { snapshot, changes, version }: Rebuilt<(Archive, Image)>,
-        logs: usize,
+        record: &Record,
     ) -> Result<Arc<Shard>, Refusal> {
         if !*group.is_won.wait().await {
             return Err(Cause::Moving.into());
@@ -298,9 +338,18 @@ impl Shards {
         let replayed =
             if logged_bytes > LONG_REPLAY_BYTES { self.host.offload(replay).await } else { replay() };
         let (image, past, has_dropped) = replayed.map_err(|error| unreadable(id, error))?;
-        let history = History::new(id.clone(), group.epoch, version, Timestamp(past.stamp()), image);
-        let shard = Arc::new(Shard::new(id.clone(), group, history, past, archive, self.host.now()));
-        shard.state.lock().dropped_by = has_dropped.then_some(version);
+        let (covered, logs, now) = (record.closed_at(group.epoch), record.logs.len(), self.host.now());
+        let newest = covered.unwrap_or(Version { epoch: group.epoch, counter: 0 });
+        let history = History::new(id.clone(), newest, version, Timestamp(past.stamp()), image);
+        let mut shard = Shard::new(id.clone(), group, history, past, archive, now);
+        let closed = group.state.lock().closed.get(id).copied();
+        closed.inspect(|&closed| shard.resume(closed));
+        let state = shard.state.get_mut();
+        (state.covered, state.dropped_by) = (covered, has_dropped.then_some(version));
+        if let Some(chores) = record.chores.filter(|_| logs == 0) {
+            state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));
+        }
+        let shard = Arc::new(shard);
         {
             // A handover must find every shard that can be served.
             let state = group.state.lock();
@@ -308,6 +357,11 @@ impl Shards {
                 return Err(Cause::Moving.into());
             }
             self.slots.write().insert(id.clone(), Slot::Open(shard.clone()));
+        }
+
+        self.opened.notify_one();
+        if closed.is_some() && entries == 0 {
+            return Ok(shard);
         }
 
         let (cause, from) = match group.lease.arrival {

@@ -49,6 +49,7 @@ pub struct Pin {
     pub used_at: Instant,
     pub reader: Arc<Reader>,
     claim: Option<Claim>,
+    _keeps_open: Arc<()>,
 }
 
 /// What shows that a pinned version is settled and confirmed.
@@ -101,7 +102,18 @@ impl Pins {
     pub fn make(&self, shard: &Shard, base: Tip<Image>, basis: Basis, claim: Option<Claim>) -> Pin {
         let (overlay, reader) = (Overlay::new(&base.state), self.readers.join(&shard.id, &base.state));
         let (epoch, era, used_at) = (shard.epoch, shard.era(), self.host.now());
-        Pin { epoch, era, base, overlay, locks: None, basis, used_at, reader, claim }
+        Pin {
+            epoch,
+            era,
+            base,
+            overlay,
+            locks: None,
+            basis,
+            used_at,
+            reader,
+            claim,
+            _keeps_open: shard.pins.clone(),
+        }
     }
 
     pub fn insert(&self, token: Token, pin: Pin) {

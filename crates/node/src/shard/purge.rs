@@ -1,7 +1,7 @@
 //! When deleted rows are purged from a database that stays. `pages/src/purge.rs` says what that takes.
 //!
-//! A purge may rewrite most of a database, so it waits, and then serves every deletion so far. It must be over early
-//! enough for [expiry](super::expiry) to delete what it replaced within two hours after the retention.
+//! A purge may rewrite most of a database, so it waits for a day, and then serves every deletion so far. One that VACUUM FULL
+//! has asked for must be over early enough for [expiry](super::expiry) to delete what it replaced within two hours after the retention.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,8 +21,6 @@ use crate::{
     shared::{Context, Shared},
 };
 
-/// How long a purge waits, in times that a snapshot does. That is half an hour.
-const PATIENCE_IN_SNAPSHOTS: u32 = 12;
 /// Each may have some tens of megabytes of objects in memory.
 const SHARDS_AT_ONCE: usize = 2;
 /// Free pages that one change clears. They take the lock for about a millisecond.
@@ -61,9 +59,9 @@ impl Purger {
     }
 
     pub fn start_if_due(self: &Arc<Self>, shard: &Arc<Shard>) {
-        let (mut state, patience) =
-            (shard.state.lock(), self.shared.config.tuning.snapshot_after * PATIENCE_IN_SNAPSHOTS);
-        let is_due = state.purge_owed_since.is_some_and(|since| self.host.now() - since >= patience);
+        let mut state = shard.state.lock();
+        let due = state.purge_at(&self.shared.config.tuning);
+        let is_due = due.is_some_and(|due| due <= self.shared.clock.bucket_time());
         if is_due && !std::mem::replace(&mut state.is_purging, true) {
             let (this, shard) = (self.clone(), shard.clone());
             self.host.duty(async move { this.run(&shard).await });
@@ -72,7 +70,7 @@ impl Purger {
 
     async fn run(&self, shard: &Arc<Shard>) {
         let _turn = self.turns.acquire().await;
-        let (began, purged) = (self.host.now(), self.purge(shard).await);
+        let (began, purged) = (self.shared.clock.bucket_time(), self.purge(shard).await);
         if let Err(Refusal::Failed(error)) = &purged {
             tracing::warn!(shard = %shard.id, %error, "deleted rows cannot be purged");
         }
@@ -80,7 +78,7 @@ impl Purger {
         state.is_purging = false;
         // A passing trouble leaves it due.
         if matches!(purged, Ok(()) | Err(Refusal::Failed(_))) {
-            state.purge_owed_since = state.purge_owed_since.map(|_| began);
+            state.purged_at = began;
         }
     }
 

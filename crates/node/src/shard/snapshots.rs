@@ -343,20 +343,22 @@ impl Snapshotter {
                     snapshot_bytes: archive.head_bytes(),
                     covered: through,
                 };
-                let summary = Summary { exists: !settled.state.is_empty(), changed_at: settled.stamp };
+                let summary =
+                    Summary { exists: !settled.state.is_empty(), changed_at: Timestamp(past.stamp()) };
                 self.filer.note_snapshot(&shard.group, &shard.id, holding, summary);
             }
             // Without the shard's lock, which a slow write may hold for a minute.
             let mut state = shard.state.lock();
             state.past().rebase(&published);
             state.expires.expect_at(Timestamp(past.stamp()));
-            let since = state.purge_owed_since.unwrap_or(self.host.now());
-            state.purge_owed_since = archive.holds_deleted().then_some(since);
+            state.purge_owed = archive.purge_owed();
             state.history.restate(|image| published.rebase(image));
             state.published = Some(published);
             self.backlog.account(&mut state);
             if is_final {
                 state.covered = Some(through);
+                drop(state);
+                self.filer.note_chores_of(shard);
                 return Ok(id);
             }
         }

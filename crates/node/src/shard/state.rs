@@ -9,16 +9,17 @@ use std::{
 };
 
 use host::{Host, Instant};
-use pages::{Archive, Difference, Image, Past, Published, Staging};
+use pages::{Archive, Difference, Image, Past, Published, PurgeOwed, Staging};
 use parking_lot::Mutex;
-use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
+use protocol::{Chores, Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
-    group::Group,
+    group::{Closed, Group},
     lock::{Guard, Lock},
     precedence::Precedence,
     write_rate::Debt,
 };
+use crate::config::Tuning;
 use crate::rpc::{
     place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
@@ -32,6 +33,8 @@ const REBUILDS_AT_ONCE: usize = 4;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
 const WARM: f32 = 16.0;
+/// How long every purge waits, in times that a snapshot does. That is half an hour.
+const PURGE_AFTER_SNAPSHOTS: u32 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tenure {
@@ -61,6 +64,8 @@ pub struct Shard {
     pub guests: tokio::sync::Mutex<()>,
     /// One permit for each past image that may be in the making.
     pub rebuilds: tokio::sync::Semaphore,
+    /// Each pin has a clone.
+    pub pins: Arc<()>,
     /// Changed only while `state` is locked.
     rewinds: AtomicU64,
 }
@@ -70,8 +75,10 @@ pub struct State {
     /// It lags behind `history`. See [`State::past`].
     past: Past,
     pub expires: Expires,
-    /// Since when its snapshots have held deleted rows that no [purge](super::purge) has begun on.
-    pub purge_owed_since: Option<Instant>,
+    /// Set while its newest snapshot holds deleted rows.
+    pub purge_owed: Option<PurgeOwed>,
+    /// When we last began a [purge](super::purge) that is not worth repeating at once.
+    pub purged_at: Timestamp,
     pub is_purging: bool,
     pub tenure: Tenure,
     /// A handover was called off because it settled late. The next is not, or a slow shard could never move.
@@ -119,6 +126,13 @@ impl State {
         self.dropped_by > self.covered
     }
 
+    pub fn purge_at(&self, tuning: &Tuning) -> Option<Timestamp> {
+        let PurgeOwed { since, is_asked_for } = self.purge_owed?;
+        let soonest =
+            self.purged_at.max(Timestamp(since)).plus(tuning.snapshot_after * PURGE_AFTER_SNAPSHOTS);
+        Some(if is_asked_for { soonest } else { Timestamp(since).plus(tuning.purge_after).max(soonest) })
+    }
+
     /// The way to every image before the settled one.
     pub fn past(&mut self) -> &mut Past {
         self.history.take_settled().iter().for_each(|(stamp, logged)| self.past.push(stamp.0, logged));
@@ -140,8 +154,15 @@ pub struct Expires {
 }
 
 impl Expires {
-    pub fn is_expected(&self) -> bool {
-        self.at.is_some() || self.retry_at.is_some()
+    /// `now` is the present on both clocks.
+    pub fn from_chores(Chores { horizon, look_at, looks }: Chores, now: (Instant, Timestamp)) -> Self {
+        let retry_at = look_at.map(|at| now.0 + at.since(now.1));
+        Self { at: horizon, retry_at, finished: looks, vouches: 0 }
+    }
+
+    pub fn to_chores(&self, now: (Instant, Timestamp)) -> Chores {
+        let look_at = self.retry_at.map(|at| now.1.plus(at - now.0));
+        Chores { horizon: self.at, look_at, looks: self.finished }
     }
 
     pub fn expect_at(&mut self, horizon: Timestamp) {
@@ -180,12 +201,13 @@ impl Shard {
             history,
             past,
             expires: Expires { at: archive.first_stamp().map(Timestamp), ..Expires::default() },
-            purge_owed_since: archive.holds_deleted().then_some(now),
+            purge_owed: archive.purge_owed(),
+            purged_at: Timestamp::default(),
             is_purging: false,
             tenure: Tenure::Serving,
             was_put_off: false,
             awaits_copy: false,
-            traffic: Traffic { since: now, ..Traffic::default() },
+            traffic: Traffic { since: now, used_at: now, ..Traffic::default() },
             covered: None,
             logged_bytes: 0,
             changed_since: now,
@@ -213,8 +235,35 @@ impl Shard {
             row_locks: Default::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
+            pins: Arc::default(),
             rewinds: AtomicU64::new(0),
         }
+    }
+
+    /// Whether its record says all that it holds, and no transaction has anything here.
+    pub fn may_close(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        let newest = state.history.newest();
+        (newest.counter == 0 || state.covered == Some(newest))
+            && state.tenure == Tenure::Serving
+            && !state.unlogged_uploads.exist()
+            && Arc::strong_count(&self.pins) == 1
+            && Arc::strong_count(&self.lock) == 1
+            && self.row_locks.get().is_none_or(|locks| Arc::strong_count(locks) == 1)
+            && self.debt.is_paid(now)
+    }
+
+    pub fn close(self) -> Closed {
+        Closed {
+            uploads: self.archive.into_inner().close(),
+            rewinds: self.rewinds.into_inner(),
+            changes_of_existence: self.state.into_inner().changes_of_existence,
+        }
+    }
+
+    pub fn resume(&mut self, Closed { uploads, rewinds, changes_of_existence }: Closed) {
+        self.archive.get_mut().resume(uploads);
+        (self.rewinds, self.state.get_mut().changes_of_existence) = (rewinds.into(), changes_of_existence);
     }
 
     /// The version for a transaction that may write.
@@ -347,6 +396,7 @@ impl Shard {
 #[derive(Default)]
 pub struct Traffic {
     since: Instant,
+    pub used_at: Instant,
     uses: u32,
     locks: u32,
     use_rate: f32,
@@ -356,7 +406,7 @@ pub struct Traffic {
 
 impl Traffic {
     fn count_use(&mut self, now: Instant) {
-        self.uses += 1;
+        (self.uses, self.used_at) = (self.uses + 1, now);
         let elapsed = now - self.since;
         if elapsed < RATE_WINDOW && self.locks < 256 {
             return;

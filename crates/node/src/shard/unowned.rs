@@ -1,34 +1,34 @@
-//! Finding the shards that have history and no owner.
+//! Claiming the groups that nobody asks for.
 //!
-//! Only an owner expires history, and a shard gets one only when it is asked for. So a database that was dropped just
+//! Only an owner expires history, and a group gets one only when it is asked for. So a database that was dropped just
 //! before its node died would stay in the bucket for ever. After each change of membership, every node therefore walks
-//! slowly through the names, and opens those of its own that have more than one snapshot, or owe a purge.
+//! slowly through the groups, and claims those that hash to it.
 //!
-//! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for uploads
-//! that nothing needs, and for what has landed in a log since that was collected.
+//! A dead node's PUT may land after all that. So the walk is repeated, ever more rarely, and it also looks for what has
+//! landed in a log since that was collected.
 
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use host::{Host, Instant};
-use protocol::{Directory, GroupId, IncarnationId, Members, ShardId, keys};
+use protocol::{GroupId, IncarnationId, Members, ShardId, keys};
 
-use super::{expiry::gap_before_look, open::Shards};
+use super::{
+    claims::NotClaimed,
+    expiry::{REST, gap_before_look},
+    open::Shards,
+};
 use crate::{
     cluster::recovery::Recovery,
-    rpc::refusal::Refusal,
     shared::{Context, Shared},
 };
 
-/// Before each walk, so that the takeovers that clients wait for go first.
-const REST: Duration = Duration::from_secs(30);
 /// A walk takes a quarter of the retention, within these. The longest adds 1% to an idle node's requests.
 const SHORTEST_WALK: Duration = Duration::from_secs(30);
 const LONGEST_WALK: Duration = Duration::from_secs(6 * 3600);
-const SHARDS_AT_ONCE: usize = 4;
 
-pub struct UnownedShards {
+pub struct UnownedGroups {
     shared: Arc<Shared>,
     host: Host,
     bucket: Bucket,
@@ -38,7 +38,7 @@ pub struct UnownedShards {
     shards: Arc<Shards>,
 }
 
-impl UnownedShards {
+impl UnownedGroups {
     pub fn new(cx: &Context, recovery: &Arc<Recovery>, shards: &Arc<Shards>) -> Self {
         Self {
             shared: cx.shared.clone(),
@@ -51,8 +51,8 @@ impl UnownedShards {
         }
     }
 
-    /// While no node comes or goes, no shard can lose its owner, and this sends ever less.
-    pub async fn keep_opening(self) {
+    /// While no node comes or goes, no group can lose its owner, and this sends ever less.
+    pub async fn keep_claiming(self) {
         let (mut walked, mut repeats, mut repeat_at) = (None, 0, Instant::default());
         loop {
             self.host.sleep(REST).await;
@@ -66,7 +66,7 @@ impl UnownedShards {
         }
     }
 
-    /// Returns whether it left none that could be opened later.
+    /// Returns whether it left none that could be claimed later.
     async fn walk(&self) -> bool {
         let mut folders: Vec<_> = keys::group_folders().collect();
         let (count, mut is_complete) = (folders.len(), true);
@@ -77,23 +77,11 @@ impl UnownedShards {
             let walk = (self.shared.retention.known().period / 4).clamp(SHORTEST_WALK, LONGEST_WALK);
             let pace = self.host.sleep(walk / count as u32);
             let groups = protocol::groups_in(&self.bucket, folder.clone());
-            let ((groups, (), ()), mut ids) =
-                (tokio::join!(biased; groups, self.sweep_logs(&folder), pace), Vec::new());
-            for group in groups.into_iter().filter(|&group| self.shards.expect_route(group, false).is_ok()) {
-                ids.extend(self.names_in(group).await);
-            }
-            ids.retain(|id| self.shards.is_home_of_closed(id));
-            let visits = stream::iter(ids).map(|id| self.visit(id)).buffer_unordered(SHARDS_AT_ONCE);
-            is_complete &= !visits.collect::<Vec<_>>().await.contains(&false);
+            let (groups, (), ()) = tokio::join!(biased; groups, self.sweep_logs(&folder), pace);
+            let ours = groups.into_iter().filter(|&group| self.shards.expect_route(group, false).is_ok());
+            is_complete &= !join_all(ours.map(|group| self.claim(group))).await.contains(&false);
         }
         is_complete
-    }
-
-    async fn names_in(&self, id: GroupId) -> Vec<ShardId> {
-        match self.shards.groups.get(id) {
-            Some(group) => group.state.lock().directory.records.keys().cloned().collect(),
-            None => Directory::names(&self.bucket, id).await.unwrap_or_default(),
-        }
     }
 
     /// Each folder's logs are for one node.
@@ -106,12 +94,9 @@ impl UnownedShards {
     }
 
     /// Returns false if it is worth another try.
-    async fn visit(&self, id: ShardId) -> bool {
-        let has_history = match &self.bucket.list_page(&keys::snapshots(&id), None, 2).await[..] {
-            [] => false,
-            [only] => self.shared.pages.needs_cleaning(&keys::shard(&id), only).await.unwrap_or(false),
-            _ => true,
-        };
-        !has_history || !matches!(self.shards.open(&id, false, false, true).await, Err(Refusal::Retry(_)))
+    async fn claim(&self, group: GroupId) -> bool {
+        // Those who ask for the group meanwhile wait for these requests.
+        let bucket = self.bucket.for_task(Class::Takeover);
+        !matches!(self.shards.groups.hold(group, &bucket).await, Err(NotClaimed::Contended))
     }
 }

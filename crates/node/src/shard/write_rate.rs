@@ -24,7 +24,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// Bytes, and when they were last added to. Writers may have different rates, and each reckons at its
 /// own how much has been paid since. So one that chooses a low rate slows nobody but itself.
 #[derive(Default)]
-pub struct Debt(Mutex<(f64, Instant)>);
+pub struct Debt(Mutex<(f64, Instant)>, Mutex<Option<NonZeroU64>>);
 
 fn unpaid((bytes, at): (f64, Instant), rate: NonZeroU64, now: Instant) -> f64 {
     (bytes - rate.get() as f64 * (now - at).as_secs_f64()).max(0.0)
@@ -34,6 +34,13 @@ impl Debt {
     pub fn add(&self, bytes: usize, rate: NonZeroU64, now: Instant) {
         let mut debt = self.0.lock();
         *debt = (unpaid(*debt, rate, now) + bytes as f64, now);
+        *self.1.lock() = Some(rate);
+    }
+
+    /// At the rate of its last writer.
+    pub fn is_paid(&self, now: Instant) -> bool {
+        let rate = *self.1.lock();
+        rate.is_none_or(|rate| self.time_to_pay(rate, now).is_zero())
     }
 
     fn time_to_pay(&self, rate: NonZeroU64, now: Instant) -> Duration {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bucket::{Bucket, Class};
 use futures::future::{try_join, try_join_all};
-use protocol::{Clock, Directory, GroupId, Log, ShardId, Ticket, Timestamp};
+use protocol::{Clock, Directory, GroupId, Log, ShardId, Summary, Ticket, Timestamp};
 use tokio::sync::Semaphore;
 use values::SqlState;
 
@@ -16,14 +16,10 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        message::{Existence, Listed, Reply},
+        message::{Existence, Listed, Reply, Survey},
         refusal::{Cause, Refusal},
     },
-    shard::{
-        claims::{NotClaimed, Purpose},
-        group::Group,
-        open::Shards,
-    },
+    shard::{claims::NotClaimed, group::Group, open::Shards},
     shared::Context,
 };
 
@@ -32,7 +28,8 @@ const OPENINGS_AT_ONCE: usize = 128;
 
 /// A name that cannot be read is listed. It is taken, whoever uses it hears which object is damaged, and the list is
 /// how tools find all the others.
-const UNREADABLE: Existence = Existence { exists: true, epoch: protocol::Epoch(0), changes: 0 };
+const UNREADABLE: Existence =
+    Existence { exists: true, epoch: protocol::Epoch(0), changes: 0, changed_at: None };
 
 pub struct Catalog {
     bucket: Bucket,
@@ -68,20 +65,18 @@ impl Catalog {
         }
     }
 
-    pub async fn list(
-        &self,
-        id: GroupId,
-        moment: Option<Timestamp>,
-        resolve: bool,
-    ) -> Result<Reply, Refusal> {
+    pub async fn list(&self, id: GroupId, survey: Survey, resolve: bool) -> Result<Reply, Refusal> {
         self.health.check()?;
         self.shards.expect_route(id, resolve)?;
         let bucket = self.bucket.for_task(Class::Takeover);
-        let entered = async {
-            let group = self.shards.groups.enter(id, Purpose::List, &bucket).await?;
-            let is_won = *group.is_won.wait().await;
-            is_won.then_some(group).ok_or(NotClaimed::Contended)
+        let moment = match survey {
+            Survey::At(moment) => Some(moment),
+            Survey::Present { new_names_wait } => {
+                self.shards.groups.keep_new_names_waiting(new_names_wait);
+                None
+            }
         };
+        let entered = self.shards.groups.hold(id, &bucket);
         let (mut found, others) = match self.health.within_deadline(entered).await? {
             Ok(group) => self.read_records(&group, moment)?,
             Err(NotClaimed::Absent) => Default::default(),
@@ -115,8 +110,11 @@ impl Catalog {
         for (name, record) in &state.directory.records {
             let known = record.known().filter(|_| self.shards.get(name).is_none());
             match known.filter(|it| moment.is_none_or(|moment| it.changed_at <= moment)) {
-                Some(it) => found
-                    .push((name.clone(), Existence { exists: it.exists, epoch: group.epoch, changes: 0 })),
+                Some(Summary { exists, changed_at }) => {
+                    let changes = state.closed.get(name).map_or(0, |closed| closed.changes_of_existence);
+                    let changed_at = moment.map(|_| changed_at);
+                    found.push((name.clone(), Existence { exists, epoch: group.epoch, changes, changed_at }));
+                }
                 None => others.push(name.clone()),
             }
         }

@@ -182,7 +182,8 @@ impl LocalTransactions {
     pub async fn exists(&self, shard: &Shard) -> Result<Reply, Refusal> {
         let (tip, changes) =
             shard.serve(self.host.now(), |state| (state.history.tip(), state.changes_of_existence))?;
-        let existence = Existence { exists: !tip.state.is_empty(), epoch: shard.epoch, changes };
+        let existence =
+            Existence { exists: !tip.state.is_empty(), epoch: shard.epoch, changes, changed_at: None };
         Ok(Reply::Exists(self.prover.settle(tip.read(&self.log), false).await?.covers(existence)))
     }
 }

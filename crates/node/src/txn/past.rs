@@ -193,7 +193,8 @@ impl Past {
                 reply => return Err(Refusal::unexpected(reply)),
             }
         };
-        Ok(Reply::Exists(proof.covers(Existence { exists, ..Existence::default() })))
+        let changed_at = Some(Timestamp(shard.past().stamp())).filter(|&stamp| stamp <= moment);
+        Ok(Reply::Exists(proof.covers(Existence { exists, changed_at, ..Existence::default() })))
     }
 
     /// Makes the image of a moment that is fixed from the shard's history, at the tenant's expense.

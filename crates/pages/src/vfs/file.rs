@@ -181,6 +181,15 @@ impl File {
         self.attachment.as_mut().expect("an image is attached").has_deleted = true;
     }
 
+    pub fn ask_for_purge(&mut self) {
+        self.attachment
+            .as_mut()
+            .expect("an image is attached")
+            .draft(self.cookie)
+            .version
+            .mark_deletion(true);
+    }
+
     pub fn has_failed(&self) -> bool {
         self.attachment.as_ref().is_some_and(|attachment| attachment.failure.is_some())
     }
@@ -329,7 +338,7 @@ impl File {
         let Writes { rewritten: mut written, ends_a_value } = std::mem::take(&mut attachment.writes);
         let Some(mut draft) = attachment.draft.take() else { return };
         if std::mem::take(&mut attachment.has_deleted) {
-            draft.version.mark_deletion();
+            draft.version.mark_deletion(false);
         }
         let mut is_cache_stale = draft.version.clear_new_trunks(&attachment.image.0);
         if ends_a_value && !draft.has_spilled {

@@ -151,6 +151,11 @@ impl Connection {
         self.with_file(File::note_deletion);
     }
 
+    /// Says that what has been deleted so far must do so soon. The open transaction must write something.
+    pub fn ask_for_purge(&self) {
+        self.with_file(File::ask_for_purge);
+    }
+
     /// Lets go of the file: the image with whatever SQLite committed, or why a read failed, in
     /// which case nothing that SQLite said since `attach` may be believed. A transaction that is
     /// still open is rolled back.

@@ -37,5 +37,5 @@ mod succession;
 pub use conversion::{convert, found_groups};
 pub use directory::{Arrival, Directory, Lease, all_groups, groups_in};
 pub use rebuild::{Opened, Rebuild, Rebuilt, Recovered, Snapshots};
-pub use record::Record;
+pub use record::{Chores, Record};
 pub use succession::Succession;

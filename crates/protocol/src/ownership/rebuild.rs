@@ -15,7 +15,8 @@ use super::{former, record::Record};
 use crate::{
     keys,
     names::{Epoch, ShardId, SnapshotId, Timestamp, Version},
-    recovery::{Damage, LogRecovery, RecoveryPeers, SealedLog},
+    recovery::{LogRecovery, RecoveryPeers, SealedLog},
+    stored::Damage,
     wal::Entry,
 };
 

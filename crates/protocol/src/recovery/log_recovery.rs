@@ -22,18 +22,18 @@ use tokio::sync::OnceCell;
 use super::{
     losses,
     seal::{Tail, expect_stored, fence, seal},
-    sealed_log::{Damage, SealedLog},
+    sealed_log::SealedLog,
 };
 use crate::{
     clock::Clock,
     commit::{self, Resolver},
     keys,
     names::{Decision, IncarnationId, Position, ShardId, Term, TxnId},
-    stored::{Stored, Terms},
+    stored::{Damage, Stored, Terms},
     wal::{
         Entry, WINDOW,
         entry::{Batch, seal_body},
-        read_lease,
+        read_lease, rolls,
         segment::{self, Chunk},
         truncation::{self, TruncationPoint, Unread},
     },
@@ -171,8 +171,9 @@ impl LogRecovery {
         // Only a live sequencer must wait for the seals, or it could dismiss a voter that goes on.
         let ended = Vec::from_iter(point.terms.keys().copied().filter(|term| !peers.is_live(term.sequencer)));
         let voted = self.close_votes(writer, &ended, peers).map(Ok);
-        let (tail, read, voted) =
-            tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes, voted)?;
+        let unrolled = rolls::unroll(&self.bucket, writer, point.clone());
+        let (tail, read, voted, point) =
+            tokio::try_join!(biased; seal(&self.bucket, writer, point.position), indexes, voted, unrolled)?;
         let (batches, seal) = (&tail.batches, tail.first_seal);
         assert!(seal >= point.position, "a log cannot end before its truncation point");
         let (mut segments, mut indexes) = (point.segments.clone(), Vec::new());
@@ -234,6 +235,7 @@ impl LogRecovery {
             unread,
             summaries: point.summaries.clone(),
             filed: point.filed.clone(),
+            ..TruncationPoint::default()
         };
         if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
             == Created::Ours
@@ -346,7 +348,7 @@ impl LogRecovery {
                 terms: sealed.terms.clone(),
                 undecided: Vec::new(),
                 needs: Vec::new(),
-                unread: Vec::new(),
+                ..TruncationPoint::default()
             };
             // We can ignore the result, because any other node that took this number wrote the same point.
             bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
@@ -384,7 +386,11 @@ async fn delete_all_but_seals(bucket: &Bucket, writer: IncarnationId, position: 
     let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
     let seal_size = seal_body().len() as u64;
     let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
-    for folder in keys::segment_folders(writer).chain([keys::log(writer), keys::milestones(writer)]) {
+    for folder in keys::segment_folders(writer).chain([
+        keys::log(writer),
+        keys::milestones(writer),
+        keys::rolls(writer),
+    ]) {
         let ours = bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());
         let garbage = ours.filter(is_garbage);
         bucket.delete(garbage.map(|object| object.key).collect()).await;

@@ -37,4 +37,4 @@ mod seal;
 mod sealed_log;
 
 pub use log_recovery::{LogRecovery, RecoveryPeers};
-pub use sealed_log::{Damage, SealedLog};
+pub use sealed_log::SealedLog;

@@ -13,11 +13,10 @@ use bucket::{Bucket, Created, envelope::Corrupt};
 use futures::{StreamExt, future::join_all, stream};
 use host::Map;
 
-use super::sealed_log::Damage;
 use crate::{
     keys,
     names::{IncarnationId, Position},
-    stored::Stored,
+    stored::{Damage, Stored},
     wal::{
         MOST_FLIGHTS, WINDOW,
         entry::{Batch, Contents, Parcel, seal_body},

@@ -9,7 +9,7 @@ use host::Map;
 use crate::{
     commit, keys,
     names::{Epoch, GroupId, IncarnationId, Position, ShardId, SnapshotId, Timestamp, TxnId, Version},
-    stored::Terms,
+    stored::{Damage, Terms},
     wal::{
         Entry,
         entry::{Contents, Parcel},
@@ -17,15 +17,6 @@ use crate::{
         truncation::{Holding, Holdings, Summary, TruncationPoint, Unread},
     },
 };
-
-/// An object that recovery needs is absent or unreadable.
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum Damage {
-    #[error("object {0} is missing")]
-    Missing(String),
-    #[error(transparent)]
-    Corrupt(#[from] Corrupt),
-}
 
 /// A sealed log, as its final truncation point describes it.
 pub struct SealedLog {

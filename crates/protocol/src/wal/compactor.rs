@@ -6,7 +6,7 @@
 //! dozen segments at most. A segment is dropped once snapshots cover all that it holds. Large segments go
 //! straight to the top level, because a segment must stay in memory until its last merge.
 
-use std::{sync::Arc, time::Duration};
+use std::{iter::repeat, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, Created, envelope};
 use futures::future::join_all;
@@ -19,8 +19,9 @@ use super::{
     gate::Durability,
     holdings::Snapshotted,
     log::Log,
+    rolls::Rolls,
     segment::{self, Frames, SegmentName},
-    truncation::{Holding, Summary, TruncationPoint, bits_of, milestone},
+    truncation::{Holding, Summary, TruncationPoint, milestone},
 };
 use crate::{
     keys,
@@ -33,6 +34,8 @@ use crate::{
 const MERGE: usize = 4;
 /// Segments at this level are never merged again.
 const TOP_LEVEL: u8 = 2;
+/// A point with more lines than this is made on another thread.
+const MANY_LINES: usize = 256;
 /// A sweep takes five LISTs, and an erasure may take two hours.
 const SWEEP_EVERY: Duration = Duration::from_secs(3600);
 
@@ -128,7 +131,7 @@ impl Compactor {
     }
 
     async fn run(self: Arc<Self>, every: Duration, bytes: usize) {
-        let (writer, mut avoided) = (self.log.writer(), Avoided::default());
+        let (writer, mut avoided, mut rolls) = (self.log.writer(), Avoided::default(), Rolls::default());
         let (mut point, mut segments) = (TruncationPoint::default(), Vec::<Segment>::new());
         // With where the log began at each of the last two sweeps.
         let (mut sweep_at, mut swept) = (self.host.now() + SWEEP_EVERY, [Position(0); 2]);
@@ -142,6 +145,7 @@ impl Compactor {
                 }
                 () = self.log.grown() => {}
                 () = self.holdings_changed.notified() => {}
+                () = async {}, if rolls.is_due() => {}
             }
             // Without the jitter, nodes that start together would make their large merges at the same time.
             self.host.timeout(every / 2 + self.host.jitter(every / 2), self.log.grown_to(bytes)).await;
@@ -153,16 +157,14 @@ impl Compactor {
                 (avoided.id(self.host.random(), self.host.now()), self.snapshotted.lock().clone());
             let work = move || {
                 let compacted = compact(segments, batches, &aborted, &all, id, bytes);
-                let named = all.to_name(compacted.0.iter().flat_map(|segment| &segment.needed_for));
-                let held = Vec::from_iter(named.0.keys());
-                let needs = |it: &Segment| bits_of(it.needed_for.iter().map(|(shard, _)| shard), &held);
-                let needs = compacted.0.iter().map(needs).collect();
-                (compacted, named, needs, all)
+                let entries = compacted.0.iter().flat_map(|it| repeat(it.name.id).zip(&it.needed_for));
+                (all.to_name(entries), compacted, all)
             };
-            let (upload, holdings, summaries, needs, all);
-            ((segments, upload), (holdings, summaries), needs, all) = self.host.offload(work).await;
+            let (lines, upload, all);
+            (lines, (segments, upload), all) = self.host.offload(work).await;
             let names: Vec<_> = segments.iter().map(|segment| segment.name).collect();
-            if position == point.position && names == point.segments && all.count == *self.named.lock() {
+            let is_same = position == point.position && names == point.segments;
+            if is_same && all.count == *self.named.lock() && !rolls.is_due() {
                 continue;
             }
             if let Some(body) = upload {
@@ -171,22 +173,25 @@ impl Compactor {
                 avoided.note_upload(id, bytes, began, self.host.now());
             }
 
-            let next = TruncationPoint {
+            let mut next = TruncationPoint {
                 number: point.number + 1,
                 position,
                 segments: names,
-                holdings,
                 has_read_lease: self.log.has_read_lease(),
                 clock: self.log.clock().latest(),
-                sealed_index: None,
                 stored: self.log.stored_so_far(),
                 terms: self.log.terms(),
-                undecided: Vec::new(),
-                needs,
-                unread: Vec::new(),
-                summaries,
                 filed: all.filed.clone(),
+                ..TruncationPoint::default()
             };
+            let is_long = lines.len().max(rolls.lines.len()) > MANY_LINES;
+            let roll;
+            let write = move || (rolls.write(&mut next, lines), rolls, next);
+            (roll, rolls, next) = if is_long { self.host.offload(write).await } else { write() };
+            if let Some(roll) = roll {
+                let copies = keys::roll(writer, next.number);
+                join_all(copies.iter().map(|copy| self.bucket.put(copy, roll.clone()))).await;
+            }
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
             if self.bucket.create(&keys::truncation_point(writer, next.number), envelope::wrap(&next)).await
@@ -196,11 +201,13 @@ impl Compactor {
             }
             *self.named.lock() = all.count;
             self.named_more.notify_waiters();
-            self.snapshotted.lock().forget(&all, position, &next.holdings);
+            self.snapshotted.lock().forget(&all, position, &rolls.lines);
             let passed =
                 (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
             garbage.extend((point.number > 0).then(|| keys::truncation_point(writer, point.number)));
+            let merged = point.rolls.iter().filter(|number| !next.rolls.contains(number));
+            garbage.extend(merged.flat_map(|&number| keys::roll(writer, number)));
             let (old, new) = (milestone(point.position), milestone(position));
             if new > old {
                 self.bucket.put(&keys::milestone(writer, new), envelope::wrap(&())).await;

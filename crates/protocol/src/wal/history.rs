@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     commit::Outcome,
-    names::{Decision, Epoch, ShardId, Timestamp, TxnId, Version},
+    names::{Decision, ShardId, Timestamp, TxnId, Version},
 };
 
 /// A version that a transaction can run on. `S` is the shard's content at that version.
@@ -181,8 +181,8 @@ pub struct History<S> {
 }
 
 impl<S: Clone> History<S> {
-    /// Starts `epoch` from a recovered version.
-    pub fn new(shard: ShardId, epoch: Epoch, version: Version, stamp: Timestamp, state: S) -> Self {
+    /// Starts from a recovered version. The next is numbered after `newest`.
+    pub fn new(shard: ShardId, newest: Version, version: Version, stamp: Timestamp, state: S) -> Self {
         let settled =
             Tip { version, stamp, state, depends_on: None, gate: Gate::decided(Durability::Durable) };
         Self {
@@ -190,7 +190,7 @@ impl<S: Clone> History<S> {
             settled,
             unsettled: VecDeque::new(),
             deferred: VecDeque::new(),
-            newest: Version { epoch, counter: 0 },
+            newest,
             settled_entries: Vec::new(),
             last_commit: None,
         }

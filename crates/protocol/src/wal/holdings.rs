@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::truncation::{Holding, Holdings, Summary};
+use super::truncation::{Holding, Line, Lines, Summary};
 use crate::names::{GroupId, Position, ShardId, SnapshotId, Version};
 
 #[derive(Clone, Copy)]
@@ -63,24 +63,25 @@ impl Snapshotted {
         self.shards.get(shard).is_none_or(|held| version > held.holding.covered)
     }
 
-    /// What a point must say, if its segments have these `entries` that no snapshot covers.
-    pub fn to_name<'a>(
-        &self,
-        entries: impl Iterator<Item = &'a (ShardId, Version)>,
-    ) -> (Holdings, Vec<Option<Summary>>) {
+    /// What a point must say, if its segments have these `entries` that no snapshot covers. Each comes with its segment's id.
+    pub fn to_name<'a>(&self, entries: impl Iterator<Item = (u64, &'a (ShardId, Version))>) -> Lines {
+        let line = |held: Option<&Held>| Line {
+            holding: held.map(|held| held.holding).unwrap_or_default(),
+            summary: held.map(|held| held.summary),
+            segments: Vec::new(),
+        };
         let unfiled = self.shards.iter().filter(|(_, held)| !held.is_filed);
-        let mut holdings = Holdings::from_iter(unfiled.map(|(shard, held)| (shard.clone(), held.holding)));
-        for (shard, last) in entries {
-            let known = || self.shards.get(shard).map(|held| held.holding).unwrap_or_default();
-            let holding = holdings.entry(shard.clone()).or_insert_with(known);
-            holding.epoch = holding.epoch.max(last.epoch);
+        let mut lines = Lines::from_iter(unfiled.map(|(shard, held)| (shard.clone(), line(Some(held)))));
+        for (segment, (shard, last)) in entries {
+            let line = lines.entry(shard.clone()).or_insert_with(|| line(self.shards.get(shard)));
+            line.holding.epoch = line.holding.epoch.max(last.epoch);
+            line.segments.push(segment);
         }
-        let summaries = holdings.keys().map(|shard| Some(self.shards.get(shard)?.summary)).collect();
-        (holdings, summaries)
+        lines
     }
 
     /// Forgets those that a point at `position`, made from `then`, has left unnamed, once no batch has their entries.
-    pub fn forget(&mut self, then: &Self, position: Position, named: &Holdings) {
+    pub fn forget(&mut self, then: &Self, position: Position, named: &Lines) {
         self.shards.retain(|shard, held| {
             held.serial > then.count || held.last_position >= position || named.contains_key(shard)
         });

@@ -33,6 +33,7 @@ mod history;
 mod holdings;
 mod log;
 pub(crate) mod read_lease;
+pub(crate) mod rolls;
 pub(crate) mod segment;
 pub(crate) mod truncation;
 

@@ -47,6 +47,19 @@ pub struct Summary {
 
 pub(crate) type Holdings = BTreeMap<ShardId, Holding>;
 
+/// All that a point says of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Line {
+    pub holding: Holding,
+    pub summary: Option<Summary>,
+    /// The ids of those that the shard needs.
+    pub segments: Vec<u64>,
+}
+
+pub(super) type Lines = BTreeMap<ShardId, Line>;
+/// `None` strikes out the line of an earlier roll.
+pub(crate) type Roll = BTreeMap<ShardId, Option<Line>>;
+
 /// Before a writer deletes any position from a multiple of this on, it stores that multiple as a *milestone*. So its log can
 /// be fenced without its truncation point.
 pub(crate) const MILESTONE_EVERY: u64 = 512;
@@ -57,7 +70,7 @@ pub(crate) fn milestone(position: Position) -> Position {
 }
 
 /// Point 0 is the default: the log begins at position 0. It is never stored.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TruncationPoint {
     pub number: u64,
     pub position: Position,
@@ -87,6 +100,9 @@ pub(crate) struct TruncationPoint {
     pub summaries: Vec<Option<Summary>>,
     /// By group, the revision of its directory that names the snapshots which the `holdings` leave out.
     pub filed: Vec<u32>,
+    /// If there are any, these [rolls](super::rolls) and the `amendments` stand for the `holdings`, `needs` and `summaries`.
+    pub rolls: Vec<u64>,
+    pub amendments: Roll,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,14 +111,11 @@ pub(crate) enum Unread {
     Segment(SegmentName),
 }
 
-/// One of a point's `needs`. `held` is the shards of its holdings, in order.
-pub(super) fn bits_of<'a>(shards: impl Iterator<Item = &'a ShardId>, held: &[&ShardId]) -> Option<Vec<u8>> {
-    let mut bits = vec![0; held.len().div_ceil(8)];
-    for shard in shards {
-        let index = held.binary_search(&shard).ok()?;
-        bits[index / 8] |= 1 << (index % 8);
-    }
-    Some(bits)
+/// One of a point's `needs`.
+pub(super) fn bits_of(flags: impl ExactSizeIterator<Item = bool>) -> Vec<u8> {
+    let mut bits = vec![0; flags.len().div_ceil(8)];
+    flags.enumerate().for_each(|(index, flag)| bits[index / 8] |= u8::from(flag) << (index % 8));
+    bits
 }
 
 impl TruncationPoint {

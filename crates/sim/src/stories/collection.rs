@@ -4,7 +4,7 @@ use futures::join;
 use lab::history::{Action, Row, Table};
 
 use super::Step;
-use crate::{Cluster, Point, Verb, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Point, Verb, cluster::list, millis, secs};
 
 /// A successor reads the directory. The old owner then publishes a newer snapshot, and drops from its
 /// log what that holds.
@@ -21,17 +21,9 @@ pub async fn the_log_is_truncated_behind_a_listing(cluster: &Cluster) -> Step {
     cluster.commit(other).await
 }
 
-pub async fn a_sealed_log_is_collected_before_its_truncation_point_is_read(cluster: &Cluster) -> Step {
-    a_sealed_log_is_collected_before(cluster, Verb::List, "truncation").await
-}
-
-pub async fn a_sealed_log_is_collected_before_its_segment_is_read(cluster: &Cluster) -> Step {
-    a_sealed_log_is_collected_before(cluster, Verb::Get, "segment").await
-}
-
 /// The third owner reads a directory that names the first owner's log. The second, deposed but unaware, then publishes a
 /// snapshot and collects that log. It can do so only until its own is sealed, which the third does before it reads a segment.
-async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &str) -> Step {
+pub async fn a_sealed_log_is_collected_before_its_truncation_point_is_read(cluster: &Cluster) -> Step {
     let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
     let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
     cluster.commit(first).await?;
@@ -43,29 +35,60 @@ async fn a_sealed_log_is_collected_before(cluster: &Cluster, verb: Verb, kind: &
     // not find its seal.
     let _ignorance =
         [cluster.make_zombie(second), traps.stall(Point::before(Verb::Create, "/log/").by(second))];
-    let hold = |verb, kind, writer| traps.stall(Point::before(verb, format!("/{kind}/{writer}/")).by(third));
-    let sealing = hold(Verb::List, "truncation", cluster.incarnation(second)?);
-    let reading = hold(verb, kind, dead.clone());
+    let hold = |writer| traps.stall(Point::before(Verb::List, format!("/truncation/{writer}/")).by(third));
+    let held = [hold(cluster.incarnation(second)?), hold(dead.clone())];
     cluster.join(third).await;
     cluster.sleep(millis(500)).await;
     let collect = async {
         cluster.sleep(millis(600)).await;
-        let is_collected = async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty();
-        if kind == "truncation" {
-            drop(publishing);
-            cluster.expect(is_collected).await?;
-            drop(sealing);
-        } else {
-            drop(sealing);
-            cluster.reach(&reading).await?;
-            drop(publishing);
-            cluster.until(secs(2), is_collected).await;
-        }
-        drop(reading);
+        drop(publishing);
+        cluster.expect(async || cluster.bucket.keys(&format!("/segment/{dead}/")).is_empty()).await?;
+        drop(held);
         Ok(())
     };
     join!(cluster.read(third, 0), collect).1?;
     cluster.await_service(third).await
+}
+
+/// The second owner has the index of the first one's log, and is deposed before it reads a segment. The third collects that
+/// log. To the second, the segment is then missing, which must pass neither for the end of the log nor for damage.
+pub async fn a_sealed_log_is_collected_before_its_segment_is_read(cluster: &Cluster) -> Step {
+    let ([first, ..], traps) = (cluster.cast()?, &cluster.traps);
+    let (second, third, dead) = (1 - first, 2, cluster.incarnation(first)?);
+    cluster.commit(first).await?;
+    let mut client = cluster.log_in(second).await.map_err(|_| Halt::Astray)?;
+    let recovered = traps.stall(Point::after(Verb::Create, format!("/truncation/{dead}/")).by(second));
+    cluster.kill(first);
+    cluster.reach(&recovered).await?;
+    let segments = format!("/segment/{dead}/");
+    let reading = traps.stall(Point::before(Verb::Get, segments.clone()).by(second));
+    drop(recovered);
+    cluster.reach(&reading).await?;
+    cluster.sleep(millis(300)).await;
+    if cluster.owner(0).is_some() {
+        return Err(Halt::Astray);
+    }
+
+    let writes = ["/log/", "/truncation/"].map(|it| traps.stall(Point::before(Verb::Create, it).by(second)));
+    let ignorance = cluster.make_zombie(second);
+    cluster.slow_clock(second);
+    let collect = async {
+        cluster.join(third).await;
+        cluster.expect(async || cluster.bucket.keys(&segments).is_empty()).await?;
+        let missed = traps.stall(Point::after(Verb::Get, segments).by(second));
+        drop(reading);
+        cluster.reach(&missed).await?;
+        drop(missed);
+        cluster.sleep(secs(1)).await;
+        drop((writes, ignorance));
+        Ok(())
+    };
+    let (heard, collected) = join!(client.query("TABLE d0.accounts"), collect);
+    collected?;
+    match heard.map_err(|failure| failure.to_string()) {
+        Err(failure) if !failure.contains("XX001") => cluster.await_service(third).await,
+        heard => Err(Halt::Wrong(format!("a deposed owner answered: {:?}", heard.map(|it| it.len())))),
+    }
 }
 
 /// Whatever its final truncation point names must still be there.

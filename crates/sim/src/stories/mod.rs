@@ -9,6 +9,7 @@ pub mod backups;
 mod births;
 mod carrying;
 mod chains;
+mod closings;
 mod collection;
 mod conversations;
 mod copies;
@@ -203,6 +204,10 @@ pub const STORIES: &[Story] = &stories![
     reads::a_deposed_owner_has_a_read_lease in reads::leased_trio,
     reads::an_owner_is_suspended_with_a_read_lease in reads::leased_trio,
     reads::each_style_waits_as_often_as_it_must in reads::steady_trio,
+    closings::storm_of_closings in closings::prepare,
+    closings::storm_of_closed_copies in closings::prepare,
+    closings::storm_of_the_closed_past in closings::prepare,
+    closings::twins_come_and_go_and_are_closed in closings::prepare,
     groups::storm_of_neighbours in groups::crowd_a_group,
     groups::a_deposed_owner_is_asked_for_a_new_name in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,

@@ -24,10 +24,20 @@ pub fn with_pages(
     snapshot_after: Duration,
     story: impl AsyncFnOnce(&Cluster),
 ) {
+    let tuning = node::Tuning { snapshot_after, ..node::Tuning::default() };
+    with_tuning(pages, machines, tuning, story);
+}
+
+pub fn with_tuning(
+    pages: pages::Tuning,
+    machines: usize,
+    tuning: node::Tuning,
+    story: impl AsyncFnOnce(&Cluster),
+) {
     let executor = Executor::new(1);
     let mut setup = Setup::draw(&executor.dice);
     (setup.shape.nodes, setup.bucket_latency, setup.pages) = (machines, Latency::S3, pages);
-    setup.node = node::Tuning { threads_may_block: false, snapshot_after, ..node::Tuning::default() };
+    setup.node = node::Tuning { threads_may_block: false, ..tuning };
     let cluster = Cluster::new(&executor, setup);
     let ended = executor.block_on(async {
         cluster.join(0).await;

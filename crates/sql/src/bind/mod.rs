@@ -634,7 +634,7 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
     Ok(keys().map(|(_, id, _)| id).filter(|id| names.is_empty() || named.contains(id)).collect())
 }
 
-fn check_upkeep(
+pub(crate) fn check_upkeep(
     catalog: &Catalog,
     path: &[Id],
     Upkeep { command, targets, lock: _ }: &Upkeep,

@@ -144,6 +144,8 @@ impl<'a> Definer<'a> {
             Definition::Truncate { names, restart_identity, cascade } => {
                 self.truncate(names, *restart_identity, *cascade)
             }
+            Definition::VacuumFull(upkeep) => crate::bind::check_upkeep(&self.catalog, &self.path, upkeep)
+                .map(|_| self.runner.connection.file.ask_for_purge()),
             Definition::Comment { on, text } => self.comment(on, text.as_deref()),
         }?;
         self.drop_stray_comments();

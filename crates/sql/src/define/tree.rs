@@ -75,6 +75,8 @@ pub enum Definition {
         on: Commented,
         text: Option<String>,
     },
+    /// It asks for the whole database to be purged soon, whichever tables it names.
+    VacuumFull(Upkeep),
 }
 
 impl Definition {
@@ -102,6 +104,7 @@ impl Definition {
             Self::Drop { kind, names: _, if_exists: _, cascade: _ } => Command::Drop(*kind),
             Self::Truncate { .. } => Command::Truncate,
             Self::Comment { .. } => Command::Comment,
+            Self::VacuumFull(_) => Command::Vacuum,
         }
     }
 }

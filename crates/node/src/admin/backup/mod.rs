@@ -1,6 +1,7 @@
 //! Copying one moment of a whole cluster to another bucket.
 //!
-//! A node names the moment, and each database's owner says what it held then, as a [fork](pages::Fork). The pages go
+//! A node names the moment, and each group's owner says when its databases had last changed. For those that have since
+//! the last backup, it then says what they held, as a [fork](pages::Fork). The pages go
 //! from bucket to bucket through this process, and only those that the [`target`] lacks. So a run is incremental, and
 //! one that was cut short loses little. We hold nothing in the source: the retention keeps what we need, and if that
 //! runs out we take a later moment.
@@ -94,9 +95,10 @@ impl Backup {
         last: &Record,
         progress: &impl Fn(u64, u64),
     ) -> Result<(Record, BTreeMap<ShardId, String>), BackupError> {
-        let (moment, retention, names) = self.source.survey().await?;
+        let (moment, retention, mut names) = self.source.survey().await?;
+        names.retain(|(shard, changed_at)| *changed_at != Some(last.last_change_of(shard)));
         let (total, done) = (names.len() as u64, AtomicU64::new(0));
-        let copy = async |shard: ShardId| {
+        let copy = async |(shard, _): (ShardId, _)| {
             let (copied, damage) = match self.insist(&shard, moment, last).await {
                 // Without the roles, the others could not be served as they were.
                 Err(error @ (BackupError::Damage(_) | BackupError::Unreadable(_)))
@@ -166,7 +168,7 @@ impl Backup {
         moment: Timestamp,
         last: &Record,
     ) -> Result<Option<Staged>, BackupError> {
-        let known = last.databases.get(shard).map(|copied| copied.changed_at).unwrap_or_default();
+        let known = last.last_change_of(shard);
         let Some(Forked { moment: changed_at, fork, .. }) = self.source.fork(shard, moment, known).await?
         else {
             return Ok(None);

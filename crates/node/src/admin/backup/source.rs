@@ -8,14 +8,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Map, TICK};
 use pages::PageStore;
 use parking_lot::Mutex;
-use protocol::{Directory, IncarnationId, Members, ShardId, Timestamp};
+use protocol::{GroupId, IncarnationId, Members, ShardId, Timestamp};
 use values::SqlState;
 
 use super::target::{BackupError, page_store};
 use crate::{
     admin::visitor::{Line, Node, Visitor},
     rpc::{
-        message::{Forked, Reply, Request, Task},
+        message::{Forked, Reply, Request, Survey, Task},
         plan::Part,
         refusal::{Cause, Refusal},
     },
@@ -28,6 +28,9 @@ const CALL_PATIENCE: Duration = Duration::from_secs(30);
 /// For one database, through any number of failures.
 const PATIENCE: Duration = Duration::from_secs(120);
 const LISTINGS_AT_ONCE: usize = 256;
+
+/// With the stamp of its last change by the backup's moment, if its group's owner could tell that at once.
+type Name = (ShardId, Option<Timestamp>);
 
 pub struct Source {
     host: Host,
@@ -54,13 +57,22 @@ impl Source {
     }
 
     /// A moment that holds every commit so far, the retention, and every name that had held a database by then.
-    pub(super) async fn survey(&self) -> Result<(Timestamp, Duration, Vec<ShardId>), BackupError> {
+    pub(super) async fn survey(&self) -> Result<(Timestamp, Duration, Vec<Name>), BackupError> {
         let Reply::Moment(moment, retention) = self.insist(|_| Request::Moment).await? else {
             return Err(BackupError::Source("a node did not name a moment".into()));
         };
         let groups = stream::iter(protocol::all_groups(&self.bucket).await);
-        let names = groups.map(|group| Directory::names(&self.bucket, group)).buffered(LISTINGS_AT_ONCE);
+        let names = groups.map(|group| self.names_in(group, moment)).buffer_unordered(LISTINGS_AT_ONCE);
         Ok((moment, retention, names.try_concat().await?))
+    }
+
+    async fn names_in(&self, group: GroupId, moment: Timestamp) -> Result<Vec<Name>, BackupError> {
+        match self.insist(|resolve| Request::Catalog { group, survey: Survey::At(moment), resolve }).await? {
+            Reply::Catalog(found) => {
+                Ok(found.into_inner().into_iter().map(|(name, it)| (name, it.changed_at)).collect())
+            }
+            _ => Err(BackupError::Source(format!("the owner of group {group} did not list it"))),
+        }
     }
 
     /// What a name held at `moment`, unless its last change by then was at `known`. The fork's moment is that change's.

@@ -103,6 +103,10 @@ pub(in crate::admin) struct Copied {
 }
 
 impl Record {
+    pub fn last_change_of(&self, shard: &ShardId) -> Timestamp {
+        self.databases.get(shard).map(|copied| copied.changed_at).unwrap_or_default()
+    }
+
     /// What a directory says of a database in this backup.
     fn in_directory(&self, shard: &ShardId, &Copied { changed_at, epoch, .. }: &Copied) -> protocol::Record {
         protocol::Record {

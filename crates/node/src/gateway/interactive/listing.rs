@@ -4,14 +4,14 @@
 //! lock. So we take a [census](super::super::census), then a joint snapshot of what the transaction has
 //! read, and then another census. A database that did not change between the two was so at the snapshot.
 //! One that did joins the next snapshot, and is *probed* there. All this is done again whenever the
-//! transaction moves to a later moment.
+//! transaction moves to a later moment. If new names keep coming, a census has them wait until the next is over.
 //!
 //! A write takes effect at a moment when locks are held, and no census can be taken under a lock. So before
 //! its first write, a transaction probes each name that it has asked about, in a step that COMMIT compares
 //! like any other. That cannot be done for names that nobody has thought of yet, so one that has asked
 //! for *all* databases may not write.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use front::{Cancel, Routed};
 use protocol::ShardId;
@@ -25,7 +25,7 @@ use crate::{
 
 /// Each takes its shard's lock.
 const MOST_PROBES: usize = 64;
-/// Only databases of new names, made one after another without a pause, can spoil so many.
+/// Only databases that are dropped one after another, without a pause, can spoil so many.
 const ATTEMPTS: usize = 8;
 
 type Names = BTreeSet<ShardId>;
@@ -123,13 +123,15 @@ impl Interactive {
         beside: &ShardId,
         cancel: &Cancel,
     ) -> Result<Names, Refusal> {
-        let mut before = self.client.census(among.as_ref(), cancel).await?;
+        let (host, mut new_names_wait) = (self.client.node.shared.host.clone(), Duration::ZERO);
+        let mut before = self.client.census(among.as_ref(), new_names_wait, cancel).await?;
         let mut probed = Names::new();
         // Until the list has been checked where the pins are, not even ROLLBACK TO may let it read on.
         self.is_outdated = self.listing.is_some();
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
+            let began = host.now();
             let mut found = self.probe_jointly(&probed, beside, cancel).await?;
-            let after = self.client.census(among.as_ref(), cancel).await?;
+            let after = self.client.census(among.as_ref(), new_names_wait, cancel).await?;
             let has_changed =
                 |shard: &&ShardId| before.get(*shard) != after.get(*shard) && !probed.contains(*shard);
             let changed: Names = before.keys().chain(after.keys()).filter(has_changed).cloned().collect();
@@ -142,7 +144,12 @@ impl Interactive {
                 }
                 (self.listing, self.is_outdated) = (Some(Listing { among, found: found.clone() }), false);
                 return Ok(found);
-            } else if probed.len() + changed.len() <= MOST_PROBES {
+            }
+            let can_probe = probed.len() + changed.len() <= MOST_PROBES;
+            if (attempt > 0 || !can_probe) && changed.iter().any(|shard| !before.contains_key(shard)) {
+                new_names_wait = 2 * (host.now() - began);
+            }
+            if can_probe {
                 probed.extend(changed);
             }
             before = after;

@@ -83,7 +83,7 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
         let names = if reader.eat("all") { Vec::new() } else { reader.list(Reader::relation)? };
         return Ok(Some(Tree::SetConstraints(names, reader.either("deferred", "immediate")?)));
     } else if let Some(upkeep) = reader.upkeep()? {
-        return Ok(Some(Tree::Upkeep(upkeep)));
+        return Ok(Some(upkeep));
     } else if reader.sees("(") || DATA_VERBS.iter().any(|verb| reader.sees(verb)) {
         return Ok(None);
     } else {
@@ -381,7 +381,7 @@ impl Reader<'_, '_> {
         Ok(Definition::Comment { on, text })
     }
 
-    fn upkeep(&mut self) -> Result<Option<Upkeep>> {
+    fn upkeep(&mut self) -> Result<Option<Tree>> {
         let command =
             match self.eat_any("vacuum, analyze, analyse, lock table, lock, reindex table, reindex index") {
                 None => return Ok(None),
@@ -393,11 +393,11 @@ impl Reader<'_, '_> {
                     if name.name.starts_with("pg_") {
                         return refuse("REINDEX of the catalogs");
                     }
-                    return Ok(Some(Upkeep {
+                    return Ok(Some(Tree::Upkeep(Upkeep {
                         command: Command::Reindex,
                         targets: vec![(name, columns)],
                         lock: None,
-                    }));
+                    })));
                 }
                 Some("vacuum") => Command::Vacuum,
                 Some("analyze" | "analyse") => Command::Analyze,
@@ -412,7 +412,7 @@ impl Reader<'_, '_> {
                         self.expect("mode")?;
                     }
                     let lock = Some((mode, if self.eat("nowait") { IfLocked::Fail } else { IfLocked::Wait }));
-                    return Ok(Some(Upkeep { command: Command::Lock, targets, lock }));
+                    return Ok(Some(Tree::Upkeep(Upkeep { command: Command::Lock, targets, lock })));
                 }
             };
         let known: &[_] = match command {
@@ -440,6 +440,10 @@ impl Reader<'_, '_> {
         if !analyzes && targets.iter().any(|(_, columns)| !columns.is_empty()) {
             return refuse("a list of columns without ANALYZE");
         }
-        Ok(Some(Upkeep { command, targets, lock: None }))
+        let upkeep = Upkeep { command, targets, lock: None };
+        Ok(Some(match options.contains(&&"full") {
+            true => Tree::Definition(Box::new(Definition::VacuumFull(upkeep))),
+            false => Tree::Upkeep(upkeep),
+        }))
     }
 }
