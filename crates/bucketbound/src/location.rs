@@ -37,13 +37,18 @@ impl Location {
     }
 
     fn store(&self) -> anyhow::Result<Arc<Striped<S3Store>>> {
+        Ok(Arc::new(Striped::new(self.servers()?)))
+    }
+
+    /// There is one at least.
+    pub fn servers(&self) -> anyhow::Result<Vec<S3Store>> {
         let variables = Variables::from_environment()?.elsewhere(self.elsewhere.clone())?;
         let open = |variables: Variables| S3Store::with_variables(&self.bucket, variables.0);
         let servers = match &self.bucket_servers[..] {
             [] => open(variables).map(|store| vec![store]),
             endpoints => endpoints.iter().map(|endpoint| open(variables.clone().at(endpoint))).collect(),
         };
-        Ok(Arc::new(Striped::new(servers.map_err(anyhow::Error::msg)?)))
+        servers.map_err(anyhow::Error::msg)
     }
 
     pub fn open(&self, host: &Host) -> anyhow::Result<Bucket> {

@@ -11,6 +11,7 @@ mod backup;
 #[cfg(feature = "lab")]
 mod bench;
 mod certificate;
+mod check_bucket;
 mod client;
 #[cfg(feature = "lab")]
 mod demo;
@@ -62,6 +63,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node
     Node(Box<node::Args>),
+    /// Try whether a cluster may live in a bucket, and forecast its latency and its bill there
+    CheckBucket(check_bucket::Args),
     /// Show the nodes, and what each owns
     Status(status::Args),
     /// Check everything in a stopped cluster's bucket, without writing to it
@@ -98,6 +101,7 @@ impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Node(args) => node::run(*args).await,
+            Self::CheckBucket(args) => check_bucket::run(args).await,
             Self::Status(args) => status::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Backup(args) => backup::run(args).await,

@@ -19,10 +19,12 @@ mod room;
 mod scram;
 mod session;
 mod settings;
+mod slow_log;
 mod startup;
 mod statistics;
 mod tally;
 mod tls;
+mod totals;
 pub mod waits;
 mod watch;
 mod wire;
@@ -35,7 +37,7 @@ pub use cancel::{Cancel, Interrupt};
 use host::{Debts, Host, TenantThreads};
 pub use lobby::Arrival;
 pub use registry::{Inquiry, Report};
-pub use roles::{ROLES_DATABASE, RoleId};
+pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -97,6 +99,7 @@ pub struct Front {
     registry: Registry,
     roles: Roles,
     audit: Audit,
+    slow_log: slow_log::SlowLog,
     /// The platform's prepared statements, and the most that they may weigh.
     prepared: (Tally, usize),
     /// For statements that read no database.
@@ -118,6 +121,7 @@ impl Front {
             reads: config.reads,
             lobby: Lobby::new(host.clone()),
             audit: Audit::new(host.clone(), config.audit_keeper),
+            slow_log: Default::default(),
             prepared: (Tally::default(), config.prepared_bytes.unwrap_or(DEFAULT_PREPARED_BYTES)),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),
@@ -201,6 +205,10 @@ impl Front {
 
     pub fn answer(&self, inquiry: &Inquiry) -> Report {
         self.registry.answer(inquiry, &self.node)
+    }
+
+    pub fn totals(&self) -> &totals::Totals {
+        &self.registry.totals
     }
 
     pub fn waits(&self) -> &waits::Waits {

@@ -12,9 +12,11 @@ pub const UNLIMITED: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
-    /// In milliseconds, as is the next.
+    /// In milliseconds, as are the next two.
     StatementTimeout,
     IdleInTransaction,
+    /// A request that takes longer is logged.
+    SlowStatement,
     /// In bytes, as are the next two.
     TempFiles,
     StatementMemory,
@@ -24,9 +26,10 @@ pub enum Limit {
     Connections,
 }
 
-const NAMES: [(Limit, &str); 7] = [
+const NAMES: [(Limit, &str); 8] = [
     (Limit::StatementTimeout, "statement_timeout"),
     (Limit::IdleInTransaction, "idle_in_transaction_session_timeout"),
+    (Limit::SlowStatement, "log_min_duration_statement"),
     (Limit::TempFiles, "temp_file_limit"),
     (Limit::StatementMemory, "bucketbound.statement_memory"),
     (Limit::MaxSize, "bucketbound.max_size"),
@@ -66,6 +69,7 @@ impl Limit {
             },
             Self::Connections => text.parse::<i32>().ok().and_then(|count| count.try_into().ok()),
             _ if text.trim() == "-1" => Some(UNLIMITED),
+            Self::SlowStatement => amount(text, &TIME, 1),
             Self::TempFiles => amount(&size(), &SIZE, 1 << 10),
             _ => amount(&size(), &SIZE, 1).map(|bytes| if bytes == 0 { UNLIMITED } else { bytes }),
         };
@@ -77,7 +81,7 @@ impl Limit {
 
     /// In the largest unit that divides it, as SHOW gives it.
     pub fn show(self, amount: u64) -> String {
-        let units = if self.is_timeout() { &TIME } else { &SIZE };
+        let units = if self.is_timeout() || self == Self::SlowStatement { &TIME } else { &SIZE };
         match units.iter().find(|(_, size)| amount.is_multiple_of(*size)) {
             _ if amount == UNLIMITED => if self.is_timeout() { "0" } else { "-1" }.into(),
             Some((unit, size)) if amount > 0 && self != Self::Connections => {
@@ -130,6 +134,9 @@ mod tests {
             (StatementTimeout, "0", Some("0")),
             (StatementTimeout, "-1", None),
             (StatementTimeout, "25d", None),
+            (SlowStatement, "250", Some("250ms")),
+            (SlowStatement, "0", Some("0")),
+            (SlowStatement, "-1", Some("-1")),
             (TempFiles, "2048", Some("2MB")),
             (TempFiles, "0", Some("0")),
             (TempFiles, "-1", Some("-1")),

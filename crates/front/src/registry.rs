@@ -19,7 +19,8 @@ use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
     Cancel,
-    roles::{ADMINISTRATOR, Access, Role, RoleId},
+    roles::{Access, Role, RoleId},
+    totals::{ByDatabase, Totals},
 };
 
 /// A tenth of the seats are kept for the administrator, but no more than this.
@@ -37,6 +38,7 @@ pub struct Registry {
     left: Notify,
     pub waits: crate::waits::Waits,
     pub statistics: crate::statistics::Statistics,
+    pub totals: Totals,
 }
 
 #[derive(Default)]
@@ -159,6 +161,8 @@ pub enum Inquiry {
     Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
     Locks { database: String, holds: Vec<Hold> },
     Usage { role: Option<RoleId>, resets: bool },
+    Totals { among: Option<Vec<String>> },
+    Dropped(Vec<String>),
 }
 
 /// The answer to an [`Inquiry`], with only the part that it asked for.
@@ -171,6 +175,7 @@ pub struct Report {
     pub waits: Vec<crate::waits::LockWait>,
     pub usage: Vec<sql::Usage>,
     pub usage_losses: u64,
+    pub totals: ByDatabase,
     /// Those that were taken on this node. With each that is still held comes what its session waits for.
     pub holds: Vec<(Hold, Option<Vec<Hold>>)>,
 }
@@ -209,6 +214,7 @@ impl Registry {
             left: Notify::new(),
             waits: Default::default(),
             statistics: Default::default(),
+            totals: Totals::default(),
         }
     }
 
@@ -243,7 +249,7 @@ impl Registry {
         let (role, merchant, mut seated) = (&access.role, access.tenant(), self.seated.lock());
         self.check_open()?;
         let mut is_anothers = false;
-        if *role.name != *ADMINISTRATOR {
+        if !access.is_administrator() {
             let for_roles = self.seats_for_roles();
             let share = for_roles.div_ceil(2);
             if !is_unshared && seated.by_role.get(&role.name).is_some_and(|&taken| taken >= share) {
@@ -371,6 +377,17 @@ impl Registry {
                     false => (report.usage, report.usage_losses) = self.statistics.list(role),
                 }
             }
+            Inquiry::Totals { among } => {
+                let is_asked =
+                    |name: &str| among.as_ref().is_none_or(|names| names.iter().any(|it| it == name));
+                let mut sessions = seated.by_database.clone();
+                drop(seated);
+                report.totals = self.totals.list(among.as_deref());
+                for (name, count) in sessions.extract_if(|name, _| is_asked(name)) {
+                    report.totals.entry(name).or_default().sessions = count as u32;
+                }
+            }
+            Inquiry::Dropped(databases) => databases.iter().for_each(|name| self.totals.forget(name)),
             Inquiry::Locks { database, holds } => {
                 for &hold in holds.iter().filter(|hold| hold.node == node_hash(node)) {
                     // A copy of a database has the rows of the original's locks.

@@ -207,8 +207,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(user: &str) -> Self {
-        let is_administrator = user == ADMINISTRATOR;
+    pub fn new(user: &str, is_administrator: bool) -> Self {
         let mut values = Changed { by_name: BTreeMap::new(), weight: Tally::default().weigh(0) };
         values.insert("session_authorization", user.into());
         values.insert("is_superuser", on_or_off(is_administrator).into());
@@ -225,7 +224,7 @@ impl Settings {
             lock_timeout: None,
             reads: Reads::default(),
             as_of: None,
-            for_statements: (!is_administrator)
+            for_statements: (user != ADMINISTRATOR)
                 .then(|| Arc::new(sql::Settings { user: user.into(), ..sql::Settings::default() })),
         }
     }
@@ -276,7 +275,7 @@ impl Settings {
 
     /// Checks a value for ALTER ROLE or ALTER DATABASE, and gives it as [`Settings::set_from_text`] takes it.
     pub fn text_to_store(name: &str, values: &[String]) -> Result<String> {
-        let mut trial = Self::new(ADMINISTRATOR);
+        let mut trial = Self::new(ADMINISTRATOR, true);
         trial.set(name, values)?;
         if name == "search_path" { trial.get(name) } else { Ok(values.join(", ")) }
     }

@@ -223,7 +223,7 @@ async fn seat<'a>(
 
 fn initial_settings(front: &Front, access: &Access, startup: &Startup, now: i64) -> values::Result<Settings> {
     let database = startup.database();
-    let mut settings = Settings::new(startup.user);
+    let mut settings = Settings::new(startup.user, access.is_administrator());
     settings.sees_schemas = database != ALWAYS_THERE;
     if front.reads != Reads::default() {
         settings.set_from_text(READS, front.reads.name())?;

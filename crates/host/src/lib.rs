@@ -41,6 +41,10 @@ pub trait Machine: Send + Sync + 'static {
     fn uptime(&self) -> Duration {
         self.now().0
     }
+    /// The processor time that the calling thread has used. It is only for statistics.
+    fn thread_time(&self) -> Duration {
+        self.now().0
+    }
     /// Microseconds since 1970, for SQL's `now()` and for people. It may jump.
     fn wall_micros(&self) -> i64;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
@@ -107,6 +111,10 @@ impl Host {
 
     pub fn now(&self) -> Instant {
         self.machine.now()
+    }
+
+    pub fn thread_time(&self) -> Duration {
+        self.machine.thread_time()
     }
 
     pub fn uptime(&self) -> Duration {

@@ -1,7 +1,8 @@
 //! A damaged upload, a wrong setting, a listing out of order and a failing issuer of credentials, each on loopback.
 
+mod proxy;
+
 use std::{
-    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
@@ -12,72 +13,13 @@ use std::{
 use bucket::{Bucket, Fault, Store};
 use bytes::Bytes;
 use host::Host;
-use http_body_util::{BodyExt, Full};
-use hyper::{Request, Response, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::TokioIo;
-use lab::bucket::{Args, Server, variables};
-use stores::{Latency, S3Store};
-use tokio::{net::TcpListener, time::timeout};
-
-type Answer = Response<Full<Bytes>>;
-
-/// Returns the server's URL.
-async fn serve<F: Future<Output = Answer> + Send + 'static>(
-    answer: impl Fn(Request<Bytes>) -> F + Clone + Send + Sync + 'static,
-) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let respond = service_fn(move |request: Request<Incoming>| {
-        let (answer, (head, body)) = (answer.clone(), request.into_parts());
-        async move {
-            let body = body.collect().await.unwrap_or_default().to_bytes();
-            Ok::<_, Infallible>(answer(Request::from_parts(head, body)).await)
-        }
-    });
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), respond.clone()));
-        }
-    });
-    url
-}
-
-fn answer(status: u16, body: impl Into<Bytes>) -> Answer {
-    Response::builder().status(status).header("etag", "\"1\"").body(Full::new(body.into())).unwrap()
-}
-
-fn error(status: u16, code: &str) -> Answer {
-    answer(status, format!("<Error><Code>{code}</Code></Error>"))
-}
-
-/// A local bucket behind a proxy, which may change a request or answer it itself.
-struct Proxied {
-    url: String,
-    _server: Server,
-    _dir: tempfile::TempDir,
-}
+use hyper::Request;
+use lab::bucket::variables;
+use proxy::{Proxied, answer, error, serve};
+use stores::S3Store;
+use tokio::time::timeout;
 
 impl Proxied {
-    async fn start(meddle: impl Fn(&mut Request<Bytes>) -> Option<Answer> + Send + Sync + 'static) -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let server = Server::start(Args::new(dir.path(), Latency::millis(0, 0))).await.unwrap();
-        let (bucket, meddle, client) = (server.url(), Arc::new(meddle), reqwest::Client::new());
-        let url = serve(move |mut request| {
-            let own = meddle(&mut request);
-            let (head, body) = request.into_parts();
-            let forwarded = client.request(head.method, format!("{bucket}{}", head.uri));
-            async move {
-                if let Some(own) = own {
-                    return own;
-                }
-                let reply = Response::from(forwarded.headers(head.headers).body(body).send().await.unwrap());
-                let (head, body) = reply.into_parts();
-                Response::from_parts(head, Full::new(body.collect().await.unwrap().to_bytes()))
-            }
-        });
-        Self { url: url.await, _server: server, _dir: dir }
-    }
-
     fn bucket(&self, settings: &[(&str, &str)]) -> Bucket {
         let mut variables = Vec::from(variables(&self.url, "client"));
         variables.extend(settings.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())));

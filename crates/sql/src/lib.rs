@@ -70,6 +70,7 @@ pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
 pub use system::{
-    Activity, LockKind, SessionState, Sessions, Signal,
+    Activity, ListedRole, LockKind, SessionState, Sessions, Signal,
+    totals::DatabaseTotals,
     usage::{Totals, Usage},
 };

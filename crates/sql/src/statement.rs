@@ -94,7 +94,7 @@ pub struct Statement {
     /// For a query of `pg_database`: the databases that the client may know of, with their connection limits.
     pub databases: Option<Arc<[(String, i32)]>>,
     /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
-    pub roles: Option<Arc<[(String, bool, i32)]>>,
+    pub roles: Option<Arc<[crate::ListedRole]>>,
     /// For a query of `pg_stat_activity`, which never leaves the client's node.
     #[serde(skip)]
     pub sessions: Option<Arc<crate::Sessions>>,
@@ -346,7 +346,7 @@ impl Statement {
             + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
             + self.naming.session.as_deref().map_or(0, of_session)
             + self.databases.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, _)| name)))
-            + self.roles.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, ..)| name)))
+            + self.roles.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|role| &role.name)))
     }
 
     /// Asks whether the database exists, and counts 1 if it does.

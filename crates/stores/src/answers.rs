@@ -26,6 +26,10 @@ pub struct Page {
     pub token: Option<String>,
 }
 
+/// An extension of a request: the body to send in place of the one that was signed.
+#[derive(Clone)]
+pub struct Substitute(pub Vec<u8>);
+
 #[derive(Debug)]
 pub struct Connector;
 
@@ -51,7 +55,10 @@ fn range_bytes(request: &HttpRequest) -> Option<u64> {
 
 #[async_trait]
 impl HttpService for Checked {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(Substitute(body)) = request.extensions_mut().remove() {
+            *request.body_mut() = body.into();
+        }
         let is_listing = request.uri().query().is_some_and(|it| it.split('&').any(|it| it == "list-type=2"));
         let is_download = request.method() == "GET" && !is_listing;
         let is_large = range_bytes(&request).is_some_and(|bytes| bytes > LARGE_READ_BYTES);

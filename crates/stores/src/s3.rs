@@ -9,14 +9,14 @@ use bucket::{Bookmark, Fault, KEYS_PER_REQUEST, Listed, Reply, Store};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError,
+    ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, RetryError,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Setting, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
 
 use crate::{
-    answers::{Connector, Page},
+    answers::{Connector, Page, Substitute},
     credentials::Renewed,
 };
 
@@ -62,6 +62,19 @@ impl S3Store {
             .map_err(|error| format!("cannot open {url}: {error}"))?;
         let prefix = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
         Ok(Self { client, prefix: prefix.into() })
+    }
+
+    /// Uploads an object with one bit flipped after its digest was taken. A sound bucket refuses it.
+    pub async fn put_damaged(&self, key: &str) -> Result<(), Fault> {
+        let mut options = PutOptions::default();
+        options.extensions.insert(Substitute(b"1998 cents".into()));
+        self.client.put_opts(&self.path(key)?, "1999 cents".into(), options).await.map(drop).map_err(fault)
+    }
+
+    /// Uploads an object, and says whether the bucket gave it a version.
+    pub async fn gives_a_version(&self, key: &str) -> Result<bool, Fault> {
+        let stored = self.client.put_opts(&self.path(key)?, "one".into(), PutOptions::default()).await;
+        Ok(stored.map_err(fault)?.version.is_some_and(|version| version != "null"))
     }
 
     fn path(&self, key: &str) -> Result<Path, Fault> {

@@ -3,6 +3,7 @@
 mod as_of;
 mod backup;
 mod building;
+mod check_bucket;
 #[path = "../common/mod.rs"]
 mod common;
 mod copies;
@@ -16,6 +17,7 @@ mod membership;
 mod memory;
 mod minio;
 mod observing;
+mod on_call;
 mod reused_names;
 mod strangers;
 mod support;

@@ -81,5 +81,7 @@ async fn payments_outlive_restarts_of_every_node() -> Result<()> {
         timeout(30 * SECOND, recover).await.context("some database was out for over 30 s")??;
     }
     cluster.stop().await;
+    let checked = printed(&cluster, &["check-bucket", "--duration=1s"]).await?;
+    assert!(checked.contains("Versioning is on"), "{checked}");
     printed(&cluster, &["verify"]).await.map(drop)
 }

@@ -15,7 +15,7 @@ pub use cache::{Hold, Roles};
 use grant::Grant;
 use serde::{Deserialize, Serialize};
 use sql::{
-    Effect, Limits, Privileges,
+    Effect, Limits, ListedRole, Privileges,
     scan::{Query, Right, RoleAction, RoleChange},
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
@@ -27,6 +27,8 @@ use crate::{
 };
 
 pub const ADMINISTRATOR: &str = "postgres";
+/// What the nodes say of themselves.
+pub const CLUSTER_DATABASE: &str = "pg_cluster";
 pub const ROLES_DATABASE: &str = "pg_access";
 /// Stands for all databases in grants and settings. No database has this name.
 const ALL: &str = "";
@@ -39,6 +41,10 @@ pub struct Role {
     /// disabled it or reset its password. A session lasts only while this stays the same.
     pub identity: String,
     pub may_log_in: bool,
+    /// It is an administrator beside [`ADMINISTRATOR`].
+    is_superuser: bool,
+    /// It has been granted `pg_monitor`.
+    is_monitor: bool,
     pub verifier: Option<Verifier>,
     grants: BTreeMap<String, Grant>,
     /// By database.
@@ -64,10 +70,13 @@ struct Stored {
     chosen: Amounts,
     /// All other settings.
     defaults: Vec<(String, String)>,
+    is_read_only: bool,
 }
 
 impl Stored {
     fn add(&mut self, name: String, value: String, is_ceiling: bool) {
+        self.is_read_only |= name == "default_transaction_read_only"
+            && values::Type::Bool.parse_text(&value, &Default::default()).is_ok_and(|it| it.bool());
         let amounts = if is_ceiling { &mut self.ceilings } else { &mut self.chosen };
         match Limit::named(&name) {
             Some(limit) => amounts[limit] = limit.parse(&value).ok(),
@@ -98,19 +107,32 @@ impl<'a> Access<'a> {
     }
 
     pub fn is_administrator(&self) -> bool {
-        *self.role.name == *ADMINISTRATOR
+        *self.role.name == *ADMINISTRATOR || self.role.is_superuser && self.role.identity == self.identity
     }
 
-    /// The role whose sessions it may see and stop. `None` for all.
+    /// Whether it may see all sessions and statistics, and `pg_cluster`.
+    pub fn may_monitor(&self) -> bool {
+        self.is_administrator() || self.role.is_monitor && self.role.identity == self.identity
+    }
+
+    /// Whether the administrator has made this database read-only. For an administrator who is connected to it,
+    /// that is only the default, as it is in PostgreSQL.
+    pub fn is_frozen(&self, database: &str) -> bool {
+        self.hold.roles.has_databases()
+            && self.hold.roles.databases().get(database).is_some_and(|stored| stored.is_read_only)
+            && !(self.is_administrator() && *self.own == *database)
+    }
+
+    /// The role whose sessions it may stop. `None` for all.
     pub fn only_role(&self) -> Option<RoleId> {
         let id = || RoleId { name: self.role.name.to_string(), identity: self.identity.clone() };
         (!self.is_administrator()).then(id)
     }
 
-    /// Whether a request must wait for [`Access::refresh`]. The administrator's rights never change,
+    /// Whether a request must wait for [`Access::refresh`]. The rights of [`ADMINISTRATOR`] never change,
     /// so its work goes on while the roles cannot be read.
     pub fn is_stale(&self) -> bool {
-        !self.is_administrator() && self.hold.roles.is_stale()
+        *self.role.name != *ADMINISTRATOR && self.hold.roles.is_stale()
     }
 
     pub async fn refresh(&self, backend: &mut impl Backend) -> Result<()> {
@@ -146,6 +168,7 @@ impl<'a> Access<'a> {
                 .filter_map(|&scope| self.role.grants.get(scope))
                 .map(|it| it.privileges)
                 .collect(),
+            (false, true) if database == CLUSTER_DATABASE && self.may_monitor() => Privileges::SELECT,
             (false, _) => Privileges::empty(),
         }
     }
@@ -198,9 +221,11 @@ impl<'a> Access<'a> {
         self.right(ALL).is_none().then(|| self.role.grants.keys().cloned().collect())
     }
 
-    /// For `pg_roles`, with whether it may log in and its connection limit. `None` if it may learn of all.
-    pub fn only_visible_role(&self) -> Option<(String, bool, i32)> {
-        Some((self.only_role()?.name, self.role.may_log_in, in_catalog(self.connection_limits().of_role)))
+    /// For `pg_roles`. `None` if it may learn of all.
+    pub fn only_visible_role(&self) -> Option<ListedRole> {
+        let Role { may_log_in, is_superuser, is_monitor, .. } = *self.role;
+        let (name, connection_limit) = (self.only_role()?.name, in_catalog(self.connection_limits().of_role));
+        Some(ListedRole { name, may_log_in, connection_limit, is_superuser, is_monitor })
     }
 
     /// For `pg_database`. It is the limit that this node enforces, and no part of a transaction.
@@ -312,6 +337,7 @@ impl<'a> Access<'a> {
             Limit::StatementTimeout => Some(60_000),
             // An open transaction keeps old versions in memory, so it may not be forgotten for ever.
             Limit::IdleInTransaction => Some(600_000),
+            Limit::SlowStatement => Some(1000),
             // All databases on a node share its log. The platform's bulk loads are its own affair.
             Limit::WriteRate => (!self.is_platform()).then_some(32 << 20),
             _ => None,
@@ -336,6 +362,9 @@ impl<'a> Access<'a> {
 
     /// Refuses a choice that would have no effect. No limit rests on this: see [`Access::limit`].
     pub fn check_choice(&self, limit: Limit, value: &str, database: &str) -> Result<()> {
+        if limit == Limit::SlowStatement && !self.is_administrator() {
+            fail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{}\"", limit.name());
+        }
         let most = match limit {
             Limit::Connections => self.role.settings.get(ALL).and_then(|stored| stored.ceilings[limit]),
             _ => self.ceiling(limit, database).or(self.default(limit)),

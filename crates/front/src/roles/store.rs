@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use host::{Host, Map};
 use sql::{
-    Answer, Arguments, Effect, Format, Privileges, Statement,
+    Answer, Arguments, Effect, Format, ListedRole, Privileges, Statement,
     scan::{RoleAction, RoleChange},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -23,7 +23,7 @@ const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
 /// set, and is a row apart from the role's own choice, so that the role can neither replace nor reset it.
 /// A grant's `since` is the generation that made it, which tells it from an earlier one on the same name.
 /// `writes` says that it is of ALL. Otherwise `privileges` lists them, unless it is only of SELECT.
-const TABLES: [&str; 10] = [
+const TABLES: [&str; 11] = [
     "CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number bigint NOT NULL)",
     "INSERT INTO generation VALUES (1, 0) ON CONFLICT DO NOTHING",
     "CREATE TABLE IF NOT EXISTS changes (role text, database text, number bigint NOT NULL, \
@@ -31,6 +31,7 @@ const TABLES: [&str; 10] = [
     "CREATE INDEX IF NOT EXISTS changes_by_number ON changes (number)",
     "CREATE TABLE IF NOT EXISTS roles (name text PRIMARY KEY, identity text NOT NULL, \
      may_log_in boolean NOT NULL DEFAULT false, verifier text, settings bigint CHECK (settings <= 64))",
+    "ALTER TABLE roles ADD COLUMN IF NOT EXISTS is_superuser boolean, ADD COLUMN IF NOT EXISTS is_monitor boolean",
     "CREATE TABLE IF NOT EXISTS grants (role text REFERENCES roles ON DELETE CASCADE, database text, \
      writes boolean NOT NULL, since bigint NOT NULL, PRIMARY KEY (role, database))",
     "ALTER TABLE grants ADD COLUMN IF NOT EXISTS privileges text[]",
@@ -58,8 +59,8 @@ pub(super) async fn read(
     const CHANGES: &str = "SELECT c.number, c.role, c.database, s.name, s.value FROM changes c \
         LEFT JOIN settings s ON c.role = '' AND s.role = c.role AND s.database = c.database WHERE c.number > $1";
     const OF_ROLE: [&str; 3] = [
-        "SELECT identity, may_log_in, verifier FROM roles WHERE name = $1",
-        // Grants that were last changed in stored format 11 or earlier lack the last column.
+        // These two lack their last columns if nothing has changed since stored format 11.
+        "SELECT * FROM roles WHERE name = $1",
         "SELECT * FROM grants WHERE role = $1",
         "SELECT database, name, value, is_ceiling FROM settings WHERE role = $1",
     ];
@@ -86,7 +87,8 @@ pub(super) async fn read(
 
 fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
     let mut role = Role { name: name.clone(), ..Role::default() };
-    if let Some([identity, may_log_in, verifier]) = rows(row).next() {
+    if let Some([_, identity, may_log_in, verifier, _, is_superuser, is_monitor]) = rows(row).next() {
+        (role.is_superuser, role.is_monitor) = (is_superuser == "t", is_monitor == "t");
         (role.identity, role.may_log_in) = (identity, may_log_in == "t");
         role.verifier = Verifier::parse(&verifier);
     }
@@ -101,20 +103,20 @@ fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
     role
 }
 
-/// For `pg_roles`, with whether each may log in and its connection limit.
-pub async fn list_roles(
-    transaction: &mut impl Transaction,
-    cancel: &Cancel,
-) -> Result<Vec<(String, bool, i32)>> {
-    const ROLES: &str = "SELECT r.name, may_log_in, (SELECT min(value::integer) FROM settings s \
-        WHERE s.role = r.name AND s.database = '' AND s.name = $1) FROM roles r ORDER BY 1";
+/// For `pg_roles`.
+pub async fn list_roles(transaction: &mut impl Transaction, cancel: &Cancel) -> Result<Vec<ListedRole>> {
+    const ROLES: &str = "SELECT (SELECT min(value::integer) FROM settings s \
+        WHERE s.role = r.name AND s.database = '' AND s.name = $1), r.* FROM roles r ORDER BY r.name";
     let all = statement(Effect::Read, ROLES, &[Limit::Connections.name()]);
     let outcome = transaction.run(vec![all], false, cancel).await;
-    let roles = outcome
-        .answers
-        .iter()
-        .flat_map(rows)
-        .map(|[name, may_log_in, limit]| (name, may_log_in == "t", limit.parse().unwrap_or(-1)));
+    let listed = |[limit, name, _, may_log_in, _, _, is_superuser, is_monitor]: [String; 8]| ListedRole {
+        name,
+        may_log_in: may_log_in == "t",
+        connection_limit: limit.parse().unwrap_or(-1),
+        is_superuser: is_superuser == "t",
+        is_monitor: is_monitor == "t",
+    };
+    let roles = outcome.answers.iter().flat_map(rows).map(listed);
     outcome.error.map_or_else(|| Ok(roles.collect()), Err)
 }
 
@@ -191,6 +193,13 @@ pub fn still_no_roles() -> Routed {
     Routed { database: ROLES_DATABASE.into(), statement: Statement::still_absent(), terms: Terms::default() }
 }
 
+/// Fails its transaction if a superuser has just been demoted or disabled, which could otherwise undo that.
+pub fn still_superuser(by: &Access) -> Option<Routed> {
+    let overflows =
+        "SELECT (32768 - count(*))::smallint FROM roles WHERE name = $1 AND identity = $2 AND is_superuser";
+    by.role.is_superuser.then(|| write(overflows, &[&by.role.name, &by.identity]))
+}
+
 pub fn next_generation() -> Routed {
     write("UPDATE generation SET number = number + 1", &[])
 }
@@ -239,7 +248,7 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
         RoleAction::SetPassword(password) => {
             let password = password.as_deref().filter(|password| !password.is_empty());
             let verifier = password.map(|password| Verifier::to_store(host, password)).transpose()?;
-            let identity = if by.is_administrator() { identity() } else { by.identity.clone() };
+            let identity = if **role == *by.role.name { by.identity.clone() } else { identity() };
             let set = "UPDATE roles SET verifier = nullif($2, ''), identity = $3 WHERE name = $1";
             vec![write(set, &[role, &verifier.unwrap_or_default(), &identity])]
         }
@@ -251,6 +260,12 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
                 "UPDATE roles SET may_log_in = false, identity = $2 WHERE name = $1",
                 &[role, &identity()],
             )]
+        }
+        RoleAction::SetSuperuser(is) => {
+            vec![write("UPDATE roles SET is_superuser = $2 WHERE name = $1", &[role, flag(*is)])]
+        }
+        RoleAction::SetMonitor(is) => {
+            vec![write("UPDATE roles SET is_monitor = $2 WHERE name = $1", &[role, flag(*is)])]
         }
         RoleAction::Drop => vec![
             write("DELETE FROM roles WHERE name = $1", &[role]),
@@ -332,6 +347,9 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
         SqlState::DIVISION_BY_ZERO => {
             SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{role}\" does not exist"))
         }
+        SqlState::OUT_OF_RANGE => {
+            SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to change roles")
+        }
         SqlState::INVALID_LOGARITHM => only_whole_databases(),
         SqlState::INVALID_POWER => {
             SqlError::unsupported("a privilege without SELECT", "Grant SELECT with it.")
@@ -352,6 +370,10 @@ pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
         RoleAction::SetPassword(_) => ("set password", None, None),
         RoleAction::SetLogin(true) => ("allow login", None, None),
         RoleAction::SetLogin(false) => ("forbid login", None, None),
+        RoleAction::SetSuperuser(true) => ("grant", None, Some("superuser".into())),
+        RoleAction::SetSuperuser(false) => ("revoke", None, Some("superuser".into())),
+        RoleAction::SetMonitor(true) => ("grant", None, Some("pg_monitor".into())),
+        RoleAction::SetMonitor(false) => ("revoke", None, Some("pg_monitor".into())),
         RoleAction::Drop => ("drop role", None, None),
         RoleAction::Grant { database, privileges } => ("grant", named(database), Some(spell(*privileges))),
         RoleAction::Revoke { database, privileges } => {

@@ -1,10 +1,10 @@
 //! What `pg_stat_activity` shows of this session, and this session's own queries of it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use sql::{
-    SessionState, Sessions, Signal, Statement,
+    Activity, SessionState, Sessions, Signal, Statement,
     scan::{Control, Query, Scanned},
 };
 use values::{Result, SqlError, SqlState};
@@ -13,6 +13,7 @@ use super::{Session, pending::Reply, transaction::Status};
 use crate::statistics::Sent;
 use crate::{
     Backend,
+    limits::Limit,
     registry::{Inquiry, shown},
     wire::Severity,
 };
@@ -47,19 +48,29 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn show_idle(&self) {
         let mut activity = self.seat.line.activity.lock();
-        (activity.state, activity.state_changed, activity.transaction_started) =
-            (SessionState::Idle, self.now(), None);
+        self.end_request(&mut activity, SessionState::Idle);
+        activity.transaction_started = None;
+    }
+
+    fn end_request(&self, activity: &mut Activity, state: SessionState) {
+        let (now, database) = (self.now(), self.used.last.as_ref().unwrap_or(&self.own));
+        let took = Duration::from_micros((now - activity.state_changed).try_into().unwrap_or(0));
+        let is_slow = || self.timeout(Limit::SlowStatement, database).is_some_and(|limit| took >= limit);
+        if activity.state == SessionState::Active && is_slow() {
+            self.front.slow_log.write(self.front.host.now(), activity, database, took);
+        }
+        (activity.state, activity.state_changed) = (state, now);
     }
 
     pub(super) fn show_waiting(&self) {
         let mut activity = self.seat.line.activity.lock();
-        activity.state = match self.block.status {
+        let state = match self.block.status {
             _ if self.copying.is_some() || self.dump.is_some() => return,
             Status::Failed(_) => SessionState::InFailedTransaction,
             _ if self.block.is_begun() => SessionState::InTransaction,
             _ => SessionState::Idle,
         };
-        activity.state_changed = self.now();
+        self.end_request(&mut activity, state);
         activity.transaction_started.take_if(|_| !self.block.is_begun());
         let application = self.settings.current.application_name();
         if activity.application != application {
@@ -97,9 +108,12 @@ impl<B: Backend> Session<'_, B> {
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
         let (front, role) = (self.front, self.access.only_role());
+        let seen = role.clone().filter(|_| !self.access.may_monitor());
         // A list may be of megabytes, so each role has one at a time. It keeps nobody else waiting.
         let (own_role, mut turn) = (self.access.role.clone(), None);
-        if role.is_some() && (query.names.lists_sessions || query.names.lists_usage) {
+        if role.is_some()
+            && (query.names.lists_sessions || query.names.lists_usage || query.names.lists_totals)
+        {
             let (limit, cancel) = (self.time_limit(), self.cancel.clone());
             let waiting = std::pin::pin!(async {
                 tokio::select! {
@@ -113,7 +127,7 @@ impl<B: Backend> Session<'_, B> {
         let mut visible = Vec::new();
         if query.names.lists_sessions {
             let mut waits = Vec::new();
-            for report in front.inquire(&mut self.backend, Inquiry::List { role: role.clone() }).await {
+            for report in front.inquire(&mut self.backend, Inquiry::List { role: seen.clone() }).await {
                 match report {
                     Some(report) => {
                         visible.extend(report.sessions);
@@ -131,8 +145,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let (mut usage, mut usage_losses) = (Vec::new(), 0);
         if query.names.lists_usage {
-            for report in
-                front.inquire(&mut self.backend, Inquiry::Usage { role: role.clone(), resets: false }).await
+            for report in front.inquire(&mut self.backend, Inquiry::Usage { role: seen, resets: false }).await
             {
                 match report {
                     Some(report) => {
@@ -150,11 +163,14 @@ impl<B: Backend> Session<'_, B> {
                 );
             }
         }
+        let databases =
+            if query.names.lists_totals { self.visible_totals().await } else { Default::default() };
         // A slow query of a short list must not keep the role from finding it and cancelling it.
-        turn.take_if(|_| visible.len() + usage.len() < LONG_LIST);
+        turn.take_if(|_| visible.len() + usage.len() + databases.len() < LONG_LIST);
         let sessions = Arc::new(Sessions {
             process: self.seat.process,
-            are_all: role.is_none(),
+            only_role: role.as_ref().map(|role| role.name.as_str().into()),
+            databases,
             visible,
             signals: Default::default(),
             usage,
@@ -192,7 +208,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    fn warn_of_silence(&mut self) {
+    pub(super) fn warn_of_silence(&mut self) {
         let warning = SqlError::new(SqlState::WARNING, "a node did not answer, so its sessions are left out");
         self.replies.error(Severity::Warning, &warning);
     }

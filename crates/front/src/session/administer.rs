@@ -87,7 +87,9 @@ impl<B: Backend> Session<'_, B> {
         let preparation = self.access.is_administrator().then(store::preparation).into_iter().flatten();
         preparation
             .chain([store::next_generation()])
-            .try_for_each(|statement| self.defer(statement, Reply::Silent))
+            .try_for_each(|statement| self.defer(statement, Reply::Silent))?;
+        let guard = store::still_superuser(&self.access);
+        guard.map_or(Ok(()), |guard| self.defer(guard, Reply::Role((*self.access.role.name).into())))
     }
 
     /// The change as it is to be stored, if this session may make it.
@@ -181,6 +183,7 @@ impl<B: Backend> Session<'_, B> {
         for change in std::mem::take(&mut self.block.changes) {
             self.has_changed_settings |= matches!(change.action, "set" | "reset");
             self.front.audit.change(&self.seat.line, &change, outcome);
+            self.used.dropped.extend(change.database.filter(|_| change.action == "drop database"));
         }
         if self.block.changes_roles {
             self.front.roles.hurry();

@@ -38,6 +38,10 @@ impl<B: Backend> Session<'_, B> {
     /// Readies a client's statement for the backend, confined to the database that its role was granted.
     pub(super) async fn routed(&mut self, database: Arc<str>, mut statement: Statement) -> Result<Routed> {
         self.heed_users_database(&database, &mut statement).await?;
+        // A transaction that has been launched was allowed then, and may have committed.
+        statement.read_only |=
+            self.access.is_frozen(&database) && !statement.naming.manages_database && self.launched.is_none();
+        self.used.of(&database);
         let mut routed = Routed { terms: self.terms(&database), database, statement };
         self.show_temporary(&routed.database, &mut routed.statement);
         if !self.access.confine(&routed.database, &mut routed.statement)? {

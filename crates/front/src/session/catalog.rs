@@ -169,7 +169,7 @@ impl<B: Backend> Session<'_, B> {
     ) -> Result<()> {
         if query.names.lists_roles {
             let roles = self.visible_roles(database).await?;
-            check_oids_differ(roles.iter().map(|(name, ..)| name), statement)?;
+            check_oids_differ(roles.iter().map(|role| &role.name), statement)?;
             statement.roles = Some(roles.into());
         }
         if query.names.lists_databases {
@@ -251,8 +251,8 @@ impl<B: Backend> Session<'_, B> {
         self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
     }
 
-    /// With whether each may log in, and its connection limit. A role learns of no other.
-    async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<(String, bool, i32)>> {
+    /// A role learns of no other.
+    async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<sql::ListedRole>> {
         if let Some(own) = self.access.only_visible_role() {
             return Ok(vec![own]);
         } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {

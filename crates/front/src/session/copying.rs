@@ -72,9 +72,9 @@ impl<B: Backend> Session<'_, B> {
         self.run_pending().await?;
         let statement = self.statement(query, Arguments::default(), TEXT);
         let routed = self.routed(database.clone(), statement).await?;
-        let confined_to = routed.statement.confined_to;
+        let (confined_to, is_read_only) = (routed.statement.confined_to, routed.statement.read_only);
         let described = self.describe_routed(routed).await?;
-        if self.is_read_only() {
+        if is_read_only {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
         self.access.privileges(&database).require(Privileges::INSERT, format_args!("COPY"))?;

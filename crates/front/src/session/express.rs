@@ -142,10 +142,12 @@ impl<B: Backend> Session<'_, B> {
         {
             self.replies.put(&script.replies.bytes[std::mem::replace(&mut copied, at)..at]);
             has_drawn |= answer.has_drawn();
+            self.used.of(&database).count_rows(&answer);
             self.show_origins(&database, &mut answer);
             self.answer(Reply::Rows { describe, formats, fetch: fetch.map(|it| *it) }, answer);
         }
         self.replies.put(&script.replies.bytes[copied..]);
+        self.count_transaction(true);
         if script.ends_unnamed {
             self.statements.remove("");
         }

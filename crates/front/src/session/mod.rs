@@ -39,6 +39,7 @@ mod rerun;
 mod rewind;
 mod savepoint;
 mod staging;
+mod totals;
 mod transaction;
 
 use std::{sync::Arc, time::Duration};
@@ -119,6 +120,7 @@ struct Session<'a, B: Backend> {
     own: Arc<str>,
     settings: Scoped,
     replies: Replies,
+    used: totals::Used,
     /// What RESET returns to.
     initial: Arc<Settings>,
     /// The settings as they were last reported to the client.
@@ -179,6 +181,8 @@ impl<'a, B: Backend> Connection<'a, B> {
         (session.block, session.launched) = Default::default();
         Box::pin(session.front.host.timeout(PARTING, link.close(why))).await;
         Box::pin(session.leave_no_locks()).await;
+        session.count_transaction(false);
+        session.forget_dropped().await;
     }
 }
 
@@ -211,6 +215,7 @@ impl<'a, B: Backend> Session<'a, B> {
             pending: Pending::default(),
             launched: None,
             replies: client.replies,
+            used: Default::default(),
             waited: false,
             unchecked: None,
             has_changed_settings: false,
@@ -246,6 +251,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 return Err(why);
             }
             self.show_waiting();
+            self.forget_dropped().await;
             self.count_the_rest().await?;
             if self.is_at_rest() && self.serve_plain_requests(link).await? == express::Left::Replies {
                 continue;

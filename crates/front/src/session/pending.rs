@@ -314,6 +314,7 @@ impl<B: Backend> Session<'_, B> {
             if answer.has_defined {
                 self.note_stored_definition(&gap.database);
             }
+            self.used.of(&gap.database).count_rows(&answer);
             self.show_origins(&gap.database, &mut answer);
             self.answer(gap.reply, answer);
         }

@@ -459,6 +459,7 @@ impl<B: Backend> Session<'_, B> {
             self.report_changes("committed");
             self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());
         }
+        self.count_transaction(committed);
         self.block = Block::default();
         self.portals.end_transaction(committed);
         self.release_transaction_locks(0);

@@ -24,7 +24,7 @@ use crate::{
     shared::{Context, Shared},
 };
 
-pub const DATABASE: &str = "pg_cluster";
+pub const DATABASE: &str = front::CLUSTER_DATABASE;
 
 const SCHEMA: [&str; 5] = [
     "CREATE DATABASE pg_cluster",

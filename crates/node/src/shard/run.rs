@@ -233,11 +233,22 @@ impl Runner {
             return Err(Refusal::Unready);
         }
         let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
+        let began = self.host.now();
         let performed =
             self.briefly(part.tenant(), RunOptions { locking, ..inline(shard, goal) }, |options| {
                 perform(&self.shared.engine, image, overlay.as_ref(), part, options)
             });
+        self.count(shard, part, goal, performed.as_ref().ok(), self.host.now() - began);
         self.conclude(shard, part, goal, performed, effort).await
+    }
+
+    /// Adds an attempt to `pg_stat_database`. A brief one never waits, so the clock gives its processor time.
+    fn count(&self, shard: &Shard, part: &Part, goal: Goal, ran: Option<&Ran>, processor_time: Duration) {
+        let is_present = part.terms.as_of.is_none() && (goal == Goal::Commit || !part.may_write());
+        let image = ran.and_then(|ran| ran.image.as_ref()).filter(|_| is_present);
+        let size = image.map(|image| (shard.epoch.0, image.bytes_in_use())).unwrap_or_default();
+        let totals = sql::DatabaseTotals { processor_time, size, ..Default::default() };
+        self.shared.front.totals().add(&shard.id.0, &totals);
     }
 
     /// The overlay that spares it its earlier steps, and what it must know of locks.
@@ -417,7 +428,9 @@ impl Runner {
             done = self.at_length(thread, shard, part.tenant(), image, goal, work) => done?,
             () = overrun(&self.host, &watched) => Err(Stop::OverLimit(Box::new(sql::timed_out()))),
         };
-        self.conclude(shard, part, goal, done.unwrap_or_else(|stop| Err(Halt::Stopped(stop))), effort).await
+        let performed = done.unwrap_or_else(|stop| Err(Halt::Stopped(stop)));
+        self.count(shard, part, goal, performed.as_ref().ok(), Duration::ZERO);
+        self.conclude(shard, part, goal, performed, effort).await
     }
 
     /// Does work on this thread, within a budget. A tenant that has often needed most
@@ -457,7 +470,14 @@ impl Runner {
                 payer: Some(&payer),
                 ..RunOptions::new(&database)
             };
-            Some(work(&shared.engine, options)).filter(|done| !matches!(done, Err(Stop::Canceled)))
+            let began = shared.host.thread_time();
+            let done = work(&shared.engine, options);
+            let processor_time = shared.host.thread_time().saturating_sub(began);
+            shared
+                .front
+                .totals()
+                .add(&database, &sql::DatabaseTotals { processor_time, ..Default::default() });
+            Some(done).filter(|done| !matches!(done, Err(Stop::Canceled)))
         };
         let done = async {
             match thread {

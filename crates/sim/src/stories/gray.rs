@@ -430,6 +430,16 @@ async fn create_teller(cluster: &Cluster) -> Step {
 
 /// To this node the roles' owner looks just as silent as a paused one would, but rights can be revoked.
 pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step {
+    revoke_after_a_cut(cluster, |node| cluster.set_isolated(node, true)).await
+}
+
+/// With no larger side, nobody is replaced at once. So the node could still commit what the role sends.
+pub async fn a_revoke_reaches_nodes_that_are_all_cut_apart(cluster: &Cluster) -> Step {
+    revoke_after_a_cut(cluster, |_| cluster.machines().for_each(|node| cluster.set_isolated(node, true)))
+        .await
+}
+
+async fn revoke_after_a_cut(cluster: &Cluster, cut: impl FnOnce(usize)) -> Step {
     create_teller(cluster).await?;
     let of_roles = cluster.owner_of("pg_access").ok_or(Halt::Astray)?;
     let elsewhere = |database| Some((database, cluster.owner(database).filter(|&node| node != of_roles)?));
@@ -439,7 +449,7 @@ pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step 
     let refused = |failure| Halt::Wrong(format!("the role cannot log in: {failure}"));
     let mut connection = Connection::open(stream, &login).await.map_err(refused)?;
 
-    cluster.set_isolated(node, true);
+    cut(node);
     commit(cluster, of_roles, "REVOKE ALL ON ALL DATABASES FROM teller").await?;
     cluster.sleep(secs(4)).await;
     match connection.query("INSERT INTO blobs VALUES ('')").await {

@@ -134,6 +134,7 @@ pub const STORIES: &[Story] = &stories![
     gray::nine_nodes_split_five_to_four in gray::nine,
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
+    gray::a_revoke_reaches_nodes_that_are_all_cut_apart in gray::prepare,
     losses::the_bucket_loses_one_object in losses::prepare,
     markers::every_node_restarts_among_delete_markers in markers::prepare,
     markers::the_time_is_told_among_delete_markers in watched_trio,

@@ -47,6 +47,8 @@ pub struct Names {
     pub lists_sessions: bool,
     /// It reads `pg_stat_statements`.
     pub lists_usage: bool,
+    /// It reads `pg_stat_database`, and so also counts as asking for its own process.
+    pub lists_totals: bool,
     /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
     /// It reads some table other than `pg_stat_activity`.
@@ -360,12 +362,15 @@ impl Walk {
 
     fn table(&mut self, table: &str, schema: Option<&str>, shadowed: bool) {
         self.names.lists_databases |= table == "pg_database";
-        self.names.lists_roles |= table == "pg_roles" || table == "pg_user";
+        self.names.lists_roles |= matches!(table, "pg_roles" | "pg_user" | "pg_auth_members");
         self.names.reads_settings |= table == "pg_settings";
         self.names.lists_sessions |= table == "pg_stat_activity";
         let is_usage = matches!(table, "pg_stat_statements" | "pg_stat_statements_info");
         self.names.lists_usage |= is_usage;
-        self.names.other_tables |= table != "pg_stat_activity" && !is_usage && !shadowed;
+        let is_totals = table == "pg_stat_database";
+        self.names.lists_totals |= is_totals;
+        self.names.asks_own_process |= is_totals;
+        self.names.other_tables |= table != "pg_stat_activity" && !is_usage && !is_totals && !shadowed;
         match schema {
             Some(schema) => self.names.system_tables |= matches!(schema, "pg_catalog" | "information_schema"),
             None if shadowed => {}

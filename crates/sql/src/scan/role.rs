@@ -29,6 +29,9 @@ pub enum RoleAction {
     Require,
     SetPassword(Option<String>),
     SetLogin(bool),
+    SetSuperuser(bool),
+    /// Grants or revokes `pg_monitor`.
+    SetMonitor(bool),
     Drop,
     Grant {
         database: Option<String>,
@@ -231,10 +234,9 @@ fn role(cursor: &mut Cursor) -> Result<String> {
 }
 
 fn options(cursor: &mut Cursor, mut login: Option<bool>) -> Result<impl Iterator<Item = RoleAction> + use<>> {
-    const DEFAULTS: [&str; 6] =
-        ["nosuperuser", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "inherit"];
+    const DEFAULTS: [&str; 5] = ["nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "inherit"];
     cursor.eat("with");
-    let (mut password, mut limit) = (None, None);
+    let (mut password, mut limit, mut is_superuser) = (None, None, None);
     while !cursor.rest.is_empty() {
         if cursor.eat_any(&["password", "encrypted password"]) {
             password = Some(if cursor.eat("null") { None } else { Some(cursor.string()?) });
@@ -242,15 +244,20 @@ fn options(cursor: &mut Cursor, mut login: Option<bool>) -> Result<impl Iterator
             login = Some(true);
         } else if cursor.eat("nologin") {
             login = Some(false);
+        } else if cursor.eat("superuser") {
+            is_superuser = Some(true);
+        } else if cursor.eat("nosuperuser") {
+            is_superuser = Some(false);
         } else if cursor.eat("connection limit") {
             limit = Some(connection_limit(cursor, None)?);
         } else if !cursor.eat_any(&DEFAULTS) {
             let option = format!("the role option {}", cursor.name()?.to_uppercase());
-            let hint = "A role takes LOGIN, NOLOGIN, PASSWORD and CONNECTION LIMIT.";
+            let hint = "A role takes LOGIN, SUPERUSER, PASSWORD and CONNECTION LIMIT.";
             return Err(SqlError::unsupported(option, hint));
         }
     }
-    Ok([password.map(RoleAction::SetPassword), login.map(RoleAction::SetLogin), limit].into_iter().flatten())
+    let (password, login) = (password.map(RoleAction::SetPassword), login.map(RoleAction::SetLogin));
+    Ok([password, login, is_superuser.map(RoleAction::SetSuperuser), limit].into_iter().flatten())
 }
 
 fn connection_limit(cursor: &mut Cursor, database: Option<String>) -> Result<RoleAction> {
@@ -294,10 +301,18 @@ fn privilege(cursor: &mut Cursor, among: Privileges) -> Result<Privileges> {
 }
 
 fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Result<()> {
+    let mut ahead = *cursor;
+    if ahead.name().is_ok_and(|name| name == "pg_monitor") && ahead.eat(if grant { "to" } else { "from" }) {
+        *cursor = ahead;
+        for role in cursor.list(role)? {
+            changes.extend(of(&role, [RoleAction::Require, RoleAction::SetMonitor(grant)]));
+        }
+        return Ok(());
+    }
     let refused = || {
         SqlError::unsupported(
             "this kind of privilege",
-            "GRANT and REVOKE take ALL, or any of SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CREATE, \
+            "GRANT and REVOKE take pg_monitor; or ALL, or any of SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CREATE, \
              ON DATABASE name or ON ALL DATABASES.",
         )
     };

@@ -32,7 +32,7 @@ pub struct Context {
     pub path: Path,
     pub settings: Option<Arc<Settings>>,
     pub databases: Option<Arc<[(String, i32)]>>,
-    pub roles: Option<Arc<[(String, bool, i32)]>>,
+    pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,
     pub catalog: Arc<Catalog>,
     pub counters: Counters,

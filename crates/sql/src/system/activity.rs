@@ -58,10 +58,11 @@ pub enum Signal {
 pub struct Sessions {
     /// The client's own.
     pub process: u32,
-    /// Whether these are all there are, and not only one role's.
-    pub are_all: bool,
+    /// The role whose sessions it may signal. `None` for all.
+    pub only_role: Option<Arc<str>>,
     /// In the order of their processes.
     pub visible: Vec<Activity>,
+    pub databases: std::collections::BTreeMap<Arc<str>, super::totals::DatabaseTotals>,
     pub usage: Vec<super::usage::Usage>,
     /// How often calls have had no row of their own.
     pub usage_losses: u64,
@@ -107,7 +108,7 @@ fn describe(session: &Activity) -> Row {
 pub fn sessions(context: &Context) -> Result<&Sessions> {
     context.sessions.as_deref().ok_or_else(|| {
         SqlError::unsupported(
-            "using pg_stat_activity, pg_stat_statements or their functions together with another table",
+            "using pg_stat_activity, pg_stat_database, pg_stat_statements or their functions together with another table",
             "Use them in a query of their own.",
         )
     })
@@ -123,10 +124,12 @@ pub fn blockers(context: &Context, process: &Value) -> Result<Value> {
 /// A role is told the same of another role's session as of one that does not exist.
 pub fn signal(context: &Context, process: &Value, signal: Signal) -> Result<Value> {
     let (sessions, process) = (sessions(context)?, process.int() as u32);
-    let exists = sessions.visible.binary_search_by_key(&process, |session| session.process).is_ok();
+    let found = sessions.visible.binary_search_by_key(&process, |session| session.process);
+    let exists =
+        found.is_ok_and(|at| sessions.only_role.iter().all(|role| *role == sessions.visible[at].role));
     if exists {
         sessions.signals.lock().insert((process, signal));
-    } else if !sessions.are_all {
+    } else if sessions.only_role.is_some() {
         fail!(INSUFFICIENT_PRIVILEGE, "permission denied: a role may signal only its own sessions");
     }
     Ok(exists.into())

@@ -15,6 +15,7 @@ pub mod row_types;
 mod session;
 pub mod spell;
 mod table;
+pub mod totals;
 mod triggers;
 mod updatable;
 pub mod usage;
@@ -30,6 +31,7 @@ pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, builtin, takes_oid};
 pub use postgres::type_named;
+pub use session::ListedRole;
 pub use table::{SystemColumn, SystemTable, columns, holds_oid, shelve, table};
 pub use updatable::spans_rows;
 

@@ -20,6 +20,20 @@ use crate::{Privileges, Reached, catalog::Id, oids::of_name as oid_of, sqlite::c
 /// The role that owns `public`.
 pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
 
+/// It is listed once it has a member.
+const MONITOR: (Id, &str) = (3373, "pg_monitor");
+
+/// A row of `pg_roles`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ListedRole {
+    pub name: String,
+    pub may_log_in: bool,
+    /// -1 for none.
+    pub connection_limit: i32,
+    pub is_superuser: bool,
+    pub is_monitor: bool,
+}
+
 /// In the order of their numbers.
 const ENCODINGS: &str = "SQL_ASCII EUC_JP EUC_CN EUC_KR EUC_TW EUC_JIS_2004 UTF8 MULE_INTERNAL LATIN1 LATIN2 LATIN3 \
     LATIN4 LATIN5 LATIN6 LATIN7 LATIN8 LATIN9 LATIN10 WIN1256 WIN1258 WIN866 WIN874 KOI8R WIN1251 WIN1252 ISO_8859_5 \
@@ -47,10 +61,7 @@ pub const TABLES: &[Table] = &[
         name: "pg_roles",
         columns: "rolinherit=t rolreplication=f rolbypassrls=f rolpassword=********",
         rows: |context| {
-            let of = |(oid, name, may_log_in, limit)| {
-                let is_super = oid == ADMINISTRATOR;
-                row![oid: oid, rolname: name, rolcanlogin: may_log_in, rolconnlimit: limit, rolsuper: is_super, rolcreaterole: is_super, rolcreatedb: is_super]
-            };
+            let of = |(oid, name, may_log_in, limit, is_super)| row![oid: oid, rolname: name, rolcanlogin: may_log_in, rolconnlimit: limit, rolsuper: is_super, rolcreaterole: is_super, rolcreatedb: is_super];
             roles(context).map(of).collect()
         },
     },
@@ -58,8 +69,16 @@ pub const TABLES: &[Table] = &[
         name: "pg_user",
         columns: "userepl=f usebypassrls=f passwd=********",
         rows: |context| {
-            let of = |(oid, name, _, _)| row![usesysid: oid, usename: name, usesuper: oid == ADMINISTRATOR, usecreatedb: oid == ADMINISTRATOR];
-            roles(context).filter(|(_, _, may_log_in, _)| *may_log_in).map(of).collect()
+            let of = |(oid, name, _, _, is_super)| row![usesysid: oid, usename: name, usesuper: is_super, usecreatedb: is_super];
+            roles(context).filter(|(_, _, may_log_in, ..)| *may_log_in).map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_auth_members",
+        columns: "grantor=10 admin_option=f",
+        rows: |context| {
+            let members = listed_roles(context).filter(|(_, role)| role.is_monitor);
+            members.map(|(oid, _)| row![roleid: MONITOR.0, member: oid]).collect()
         },
     },
     Table {
@@ -75,6 +94,7 @@ pub const TABLES: &[Table] = &[
         },
     },
     activity::TABLE,
+    super::totals::TABLE,
     super::usage::TABLE,
     super::usage::INFO,
 ];
@@ -214,7 +234,7 @@ fn setting((name, value): &(String, String)) -> Row {
         ("h", "ms", 3_600_000),
         ("d", "ms", 86_400_000),
     ];
-    let is_amount = name.ends_with("_timeout") || name.ends_with("_mem") || name.ends_with("_limit");
+    let is_amount = ["_timeout", "_mem", "_limit", "_duration_statement"].iter().any(|it| name.ends_with(it));
     let amount = UNITS.iter().filter(|_| is_amount).find_map(|(suffix, unit, size)| {
         Some((value.strip_suffix(suffix)?.parse::<i64>().ok()?.checked_mul(*size)?.to_string(), Some(*unit)))
     });
@@ -234,14 +254,19 @@ fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> Vec<Id> {
     oids
 }
 
-/// Each role's oid and name, whether it may log in, and its connection limit.
-fn roles(context: &Context) -> impl Iterator<Item = (Id, &str, bool, i32)> {
-    let others = context.roles.as_deref().unwrap_or_default();
-    let oids = oids_of(others.iter().map(|(name, ..)| name));
-    let others =
-        others.iter().zip(oids).map(|((name, may_log_in, limit), oid)| (oid, &**name, *may_log_in, *limit));
-    let owner = context.naming.sees_schemas.then_some((DATABASE_OWNER.0, DATABASE_OWNER.1, false, -1));
-    [(ADMINISTRATOR, "postgres", true, -1)].into_iter().chain(others).chain(owner)
+fn listed_roles(context: &Context) -> impl Iterator<Item = (Id, &ListedRole)> {
+    let listed = context.roles.as_deref().unwrap_or_default();
+    oids_of(listed.iter().map(|role| &role.name)).into_iter().zip(listed)
+}
+
+/// Each role's oid and name, whether it may log in, its connection limit, and whether it is a superuser.
+fn roles(context: &Context) -> impl Iterator<Item = (Id, &str, bool, i32, bool)> {
+    let others = listed_roles(context)
+        .map(|(oid, it)| (oid, &*it.name, it.may_log_in, it.connection_limit, it.is_superuser));
+    let owner = context.naming.sees_schemas.then_some(DATABASE_OWNER);
+    let monitor = listed_roles(context).any(|(_, role)| role.is_monitor).then_some(MONITOR);
+    let groups = owner.into_iter().chain(monitor).map(|(oid, name)| (oid, name, false, -1, false));
+    [(ADMINISTRATOR, "postgres", true, -1, true)].into_iter().chain(others).chain(groups)
 }
 
 pub fn role_name(context: &Context, id: Id) -> Option<&str> {

@@ -13,7 +13,7 @@ use crate::{
 
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
-const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_auth_members pg_cast pg_conversion pg_db_role_setting \
+const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
     pg_default_acl pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
     pg_group pg_inherits pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
     pg_parameter_acl pg_partitioned_table pg_policies pg_policy pg_prepared_xacts pg_publication \
@@ -178,9 +178,9 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     }
     let is_lacking = match name {
         "pg_database" => context.databases.is_none(),
-        "pg_roles" | "pg_user" => context.roles.is_none(),
+        "pg_roles" | "pg_user" | "pg_auth_members" => context.roles.is_none(),
         "pg_settings" => session::settings(context).is_err(),
-        "pg_stat_activity" | "pg_stat_statements" | "pg_stat_statements_info" => {
+        "pg_stat_activity" | "pg_stat_database" | "pg_stat_statements" | "pg_stat_statements_info" => {
             activity::sessions(context).map(|_| false)?
         }
         _ => false,
