@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement, scan::Right};
 use values::{SqlError, SqlState};
 
-use crate::{Cancel, Inquiry, Report};
+use crate::{Cancel, Inquiry, Listener, Report};
 
 /// A statement and the one database that it touches.
 #[derive(Clone, Debug)]
@@ -194,6 +194,14 @@ pub trait Backend: Send + 'static {
     /// For the whole cluster. `None` stands for the default.
     fn set_retention(&mut self, _: Option<Duration>) -> impl Future<Output = Result<(), SqlError>> + Send {
         async { Err(no_past()) }
+    }
+
+    /// For the notifications of one database, or with `None` of all. Unlike the others, this future may be dropped.
+    fn listen(
+        &mut self,
+        _database: Option<Arc<str>>,
+    ) -> impl Future<Output = Result<Box<dyn Listener>, SqlError>> + Send {
+        async { Err(SqlError::unsupported("LISTEN", "This backend has no notifications.")) }
     }
 
     /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer

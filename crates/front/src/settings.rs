@@ -201,6 +201,8 @@ pub struct Settings {
     pub tracks_statements: bool,
     /// In milliseconds.
     pub lock_timeout: Option<std::num::NonZeroU32>,
+    /// Those that it listens on, if any.
+    pub channels: Option<crate::listener::Channels>,
     pub for_statements: Option<Arc<sql::Settings>>,
     /// Of those, since any change may copy them, and a savepoint or a pending statement may keep each copy.
     weight: Weight,
@@ -217,6 +219,7 @@ impl Settings {
             application_name: None,
             search_path: None,
             sees_schemas: false,
+            channels: None,
             database: None,
             limits: Amounts::default(),
             read_only: false,
@@ -501,7 +504,8 @@ impl Scoped {
         let change = |settings: &mut Settings| {
             let changed = change(settings);
             let bytes = settings.for_statements.as_deref().map_or(0, sql::Settings::size_in_bytes);
-            settings.weight = settings.tally().weigh(bytes);
+            let channels = settings.channels.iter().flat_map(|all| all.iter()).map(|it| 64 + it.len());
+            settings.weight = settings.tally().weigh(bytes + channels.sum::<usize>());
             changed
         };
         let alike = Arc::ptr_eq(&self.current, &self.after_commit);

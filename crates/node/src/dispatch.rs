@@ -84,6 +84,10 @@ impl Handler for Incarnation {
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }
+            Request::Listen(poll) => Box::pin(async move {
+                let news = async { Ok(Reply::News(self.notifier.answer(*poll).await)) };
+                plain(self.health.unless_canceled(&cancel.unwrap_or_default(), news).await)
+            }),
             Request::RecoverLog(dead) => {
                 Box::pin(async move { plain(self.recovery.recover_for_peer(dead).await) })
             }

@@ -36,9 +36,9 @@ use crate::{
     },
     shard::{
         backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
-        handover::Handovers, locker::Locker, open::Shards, pins::Pins, placement::Placement, purge::Purger,
-        run::Runner, snapshots::Snapshotter, turns::Turns, unowned::UnownedGroups, uploads::Uploads,
-        write::Writer,
+        handover::Handovers, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
+        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, turns::Turns,
+        unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -78,6 +78,7 @@ pub struct Incarnation {
     pub cleanup: Arc<Cleanup>,
     pub turns: Arc<Turns>,
     pub pins: Arc<Pins>,
+    pub notifier: Arc<Notifier>,
     pub snapshotter: Arc<Snapshotter>,
     purger: Arc<Purger>,
     pub backpressure: Arc<Backpressure>,
@@ -165,10 +166,12 @@ impl Incarnation {
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
         let locker = Locker::new(cx, &runner, &uploads);
-        let writer = Writer::new(cx, &snapshotter, &uploads);
+        let notifier = Notifier::new(cx);
+        let writer = Writer::new(cx, &snapshotter, &uploads, &notifier);
         let purger = Purger::new(cx, &prover, &snapshotter, &writer);
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups);
-        let handovers = Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards);
+        let handovers =
+            Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
         let placement = Placement::new(cx, &health, &peers, handovers, &shards);
         let participant =
             Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
@@ -215,6 +218,7 @@ impl Incarnation {
             cleanup,
             turns,
             pins,
+            notifier,
             snapshotter,
             purger,
             backpressure,
@@ -299,6 +303,7 @@ impl Incarnation {
                 before = roster.clone();
             }
             self.cleanup.follow(&roster);
+            self.shared.note_departures(&roster.gone);
             self.members.changed().await;
         }
     }
@@ -322,6 +327,7 @@ impl Incarnation {
             if round % 10 == 0 {
                 self.shared.metrics.log_events(&self.resolver);
                 self.pins.lapse_pins();
+                self.notifier.lapse(now);
             }
         }
     }
@@ -337,7 +343,7 @@ impl Incarnation {
             let plans = (engine.kept_bytes() + front.plan_bytes() + self.shards.memory_bytes())
                 .saturating_sub(crate::budget::RESERVED_FOR_PLANS);
             // It grows back slowly, since a cache that is emptied every few moments is no use.
-            let pooled = engine.pool().bytes_held() + front.transit.bytes_held();
+            let pooled = engine.pool().bytes_held() + front.transit.bytes_held() + self.notifier.kept_bytes();
             lent = (lent - lent / 16).max(pooled + front.prepared_bytes() + plans);
             pages.lend_memory(lent).await;
             self.host.sleep(2 * TICK).await;

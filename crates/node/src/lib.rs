@@ -101,6 +101,7 @@ impl Node {
             pages,
             engine,
             front,
+            departures: Default::default(),
             claims: Default::default(),
             metrics,
             started_at,
@@ -154,6 +155,7 @@ impl Node {
     pub async fn shut_down(&self) {
         let (host, incarnation) = (&self.shared.host, self.incarnations.current());
         host.timeout(Duration::from_secs(25), incarnation.placement.hand_everything_over()).await;
+        incarnation.notifier.close();
         host.timeout(Duration::from_secs(3), self.shared.front.drain()).await;
         host.stop();
         host.timeout(Duration::from_secs(2), incarnation.take_leave()).await;

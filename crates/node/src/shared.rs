@@ -23,6 +23,8 @@ pub struct Shared {
     pub front: Arc<Front>,
     pub under_way: UnderWay,
     pub claims: Claims,
+    /// Every incarnation that we have found to be gone, in order. The roster forgets them.
+    pub departures: parking_lot::Mutex<Vec<IncarnationId>>,
     pub metrics: Metrics,
     pub started_at: Instant,
     pub budget: Budget,
@@ -39,4 +41,12 @@ pub struct Context {
     pub log: Arc<Log>,
     pub members: Arc<Members>,
     pub decisions: Arc<Decisions>,
+}
+
+impl Shared {
+    pub fn note_departures(&self, gone: &[IncarnationId]) {
+        let mut departures = self.departures.lock();
+        let new = Vec::from_iter(gone.iter().filter(|&node| !departures.iter().rev().any(|old| old == node)));
+        departures.extend(new);
+    }
 }

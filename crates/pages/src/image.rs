@@ -6,6 +6,7 @@
 //! [Spare root pages](crate::spare) are the exception: they are written when they cease to be spare.
 
 use std::{
+    any::Any,
     ops::Range,
     sync::{
         Arc,
@@ -54,6 +55,7 @@ pub(crate) struct Version {
     pub header: Header,
     pub dirty: Dirty,
     pub base: Option<Arc<Snapshot>>,
+    pub note: Option<Arc<dyn Any + Send + Sync>>,
 }
 
 impl Image {
@@ -91,6 +93,15 @@ impl Image {
         let mut version = self.0.successor();
         version.header[IDENTITY].copy_from_slice(&identity.to_be_bytes());
         version.into()
+    }
+
+    /// What a transaction has attached to its private image. It is no part of the content, so no delta or snapshot holds it.
+    pub fn note(&self) -> Option<&(dyn Any + Send + Sync)> {
+        self.0.note.as_deref()
+    }
+
+    pub fn with_note(&self, note: Option<Arc<dyn Any + Send + Sync>>) -> Image {
+        Version { note, ..(*self.0).clone() }.into()
     }
 
     /// Memory held by changes that its snapshot lacks. O(1).
@@ -217,7 +228,7 @@ impl Image {
     /// The same content, without the dirty pages that `snapshot` holds.
     pub(crate) fn standing_on(&self, snapshot: &Arc<Snapshot>, pruned: &mut Pruned) -> Image {
         let dirty = self.0.dirty.after(snapshot.generation, pruned);
-        Version { dirty, base: Some(snapshot.clone()), ..*self.0 }.into()
+        Version { dirty, base: Some(snapshot.clone()), note: self.0.note.clone(), ..*self.0 }.into()
     }
 }
 
@@ -235,7 +246,14 @@ impl std::fmt::Debug for Image {
 
 impl Version {
     pub fn empty(generation: Generation) -> Self {
-        Self { generation, page_count: 0, header: [0; HEADER_SIZE], dirty: Dirty::default(), base: None }
+        Self {
+            generation,
+            page_count: 0,
+            header: [0; HEADER_SIZE],
+            dirty: Dirty::default(),
+            base: None,
+            note: None,
+        }
     }
 
     /// How many pages a snapshot of it holds.

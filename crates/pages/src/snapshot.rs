@@ -128,7 +128,15 @@ impl Snapshot {
     /// The image that it holds.
     pub fn image(self: &Arc<Self>) -> Image {
         let (generation, page_count, header) = (self.generation, self.page_count, self.header);
-        Version { generation, page_count, header, dirty: Dirty::default(), base: Some(self.clone()) }.into()
+        Version {
+            generation,
+            page_count,
+            header,
+            dirty: Dirty::default(),
+            base: Some(self.clone()),
+            note: None,
+        }
+        .into()
     }
 
     pub fn link(&self) -> Link {

@@ -54,7 +54,7 @@ impl DatabaseId {
         Self(answer.count)
     }
 
-    fn of(image: &Image) -> Self {
+    pub fn of(image: &Image) -> Self {
         Self(if image.is_empty() { 0 } else { image.identity() })
     }
 }

@@ -30,6 +30,7 @@ mod folding;
 mod limits;
 pub mod locks;
 mod naming;
+mod notify;
 pub mod oids;
 mod parse;
 mod permit;
@@ -62,6 +63,7 @@ pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database,
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
+pub use notify::{Notification, Notifications};
 pub use privileges::Privileges;
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};

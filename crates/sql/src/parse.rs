@@ -15,6 +15,7 @@ use values::Result;
 pub use crate::tree::Tree;
 use crate::{
     define,
+    notify::notifies,
     statement::{EXPLAIN, EXPLAIN_ANALYZE},
 };
 
@@ -53,7 +54,9 @@ pub fn check_grammar(tree: &Tree) -> Result<()> {
     match tree {
         Tree::Parsed(statement) => check_part(statement),
         Tree::Explain(explained, _) => check_grammar(explained),
-        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) | Tree::Do(_) => Ok(()),
+        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) | Tree::Do(_) | Tree::Notify(..) => {
+            Ok(())
+        }
     }
 }
 
@@ -61,7 +64,10 @@ pub fn check_grammar(tree: &Tree) -> Result<()> {
 pub fn is_one_query(text: &str) -> Result<bool> {
     use ast::SetExpr::{Delete, Insert, Merge, Update};
     let (mut lexer, tokens) = (Lexer::new(text), &mut Vec::new());
-    let writes = |part: Met| matches!(part, Met::Query(it) if matches!(*it.body, Insert(_) | Update(_) | Delete(_) | Merge(_)));
+    let writes = |part: Met| {
+        notifies(part)
+            || matches!(part, Met::Query(it) if matches!(*it.body, Insert(_) | Update(_) | Delete(_) | Merge(_)))
+    };
     Ok(lexer.next_statement(tokens)?
         && !lexer.next_statement(tokens)?
         && matches!(statement(text)?, Tree::Parsed(it) if matches!(*it, ast::Statement::Query(_)) && !it.has(writes)))

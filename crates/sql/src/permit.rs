@@ -17,6 +17,12 @@ pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Res
     check_locks(plan, held)?;
     if !plan.writes {
         return Ok(());
+    } else if plan.only_notifies {
+        return if held == Privileges::SELECT {
+            held.require(Privileges::INSERT, format_args!("NOTIFY"))
+        } else {
+            Ok(())
+        };
     } else if plan.sets_sequence {
         held.require(Privileges::UPDATE, format_args!("setval"))?;
     }

@@ -36,6 +36,8 @@ pub struct Plan {
     /// Of `columns` or `copied`, whichever it has.
     pub fingerprint: u64,
     pub writes: bool,
+    /// It counts as a write only because it notifies.
+    pub only_notifies: bool,
     /// It reads a table FOR UPDATE or FOR SHARE.
     pub locks_rows: bool,
     /// It does so with SKIP LOCKED or NOWAIT.
@@ -57,9 +59,19 @@ pub struct Plan {
     /// The tables that it reads, and those of them that it may still be reading when it calls stored code.
     pub reads: Vec<Id>,
     pub reads_among_calls: Arc<[Id]>,
-    /// Not counting checks and triggers.
-    pub calls_stored_code: bool,
+    /// In how many places it calls stored code, not counting checks and triggers.
+    pub call_sites: usize,
+    pub calls: Calls,
     pub work: Work,
+}
+
+/// How far it makes just the calls that PostgreSQL would.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Calls {
+    Exact,
+    IfReadToTheEnd,
+    FirstRowOnly,
+    Uncertain,
 }
 
 /// What it reads of the catalogs through a view or a function, where the session cannot see which database it asks about.
@@ -113,6 +125,8 @@ pub enum Work {
     SetConstraints(Vec<Id>, bool),
     Explain(Box<Explained>),
     Do(String),
+    /// A channel and a payload.
+    Notify(String, String),
     Nothing,
 }
 
@@ -381,8 +395,6 @@ pub struct Triggered {
     /// These store all of a row, or all that no index holds.
     pub whole: Assignment,
     pub unindexed: Assignment,
-    /// The stored version of the row at hand.
-    pub current: Sql,
 }
 
 impl Writer {

@@ -144,7 +144,9 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.commit()?;
         }
-        Ok(self.has_changed_locks || !self.schema.catalog.is_blank())
+        Ok(self.has_changed_locks
+            || !self.schema.catalog.is_blank()
+            || self.connection.context().notifications.is_some())
     }
 
     /// Comes before any change to SQLite's schema.
@@ -256,6 +258,11 @@ impl<'a> Transaction<'a> {
                 Answer::counted(plan.command, 0)
             }
             Work::Explain(explained) => run::explain(runner, &self.schema, plan, explained, statement)?,
+            Work::Notify(channel, payload) => self
+                .connection
+                .context()
+                .notify(channel, payload)
+                .map(|()| Answer::counted(plan.command, 0))?,
             Work::Nothing => Answer::counted(plan.command, 0),
         })
     }
@@ -373,6 +380,12 @@ pub fn check_is_allowed(plan: &Plan, statement: &Statement, catalog: &Catalog) -
     if plan.locks_rows && !plan.writes && statement.read_only {
         let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
         return Err(SqlError::new(SqlState::READ_ONLY_TRANSACTION, message).in_phase(Phase::Bind));
+    }
+    if plan.only_notifies && statement.read_only {
+        return Err(SqlError::unsupported(
+            "NOTIFY in a read-only transaction",
+            "Notify from one that may write.",
+        ));
     }
     if plan.writes && statement.ignores_foreign_keys() {
         statement.privileges.require(crate::Privileges::CREATE, format_args!("writing as a replica"))?;

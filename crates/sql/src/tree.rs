@@ -16,6 +16,8 @@ pub enum Tree {
     Upkeep(Upkeep),
     /// Its body, in PL/pgSQL.
     Do(String),
+    /// A channel and a payload.
+    Notify(String, String),
     /// With whether the statement is also run.
     Explain(Arc<Tree>, bool),
 }

@@ -18,7 +18,7 @@ use rustc_hash::FxHasher;
 use values::{Result, SqlError};
 
 use crate::{
-    Argument, RunOptions, Source, Statement, Stop, bind,
+    Argument, Notifications, RunOptions, Source, Statement, Stop, bind,
     cache::Cache,
     catalog::Catalog,
     namespace::Path,
@@ -115,8 +115,12 @@ impl Worker {
             Err(error) => return Ok(Err(error)),
         };
         let bytes_before = account::attributed(Use::Sqlite);
-        pooled.connection.file.attach(image, options.on_miss);
+        // What a run spills is committed before the run ends, and must not notify.
+        let notifications = Notifications::of(image).cloned();
+        let bare = notifications.as_ref().map(|_| image.with_note(None));
+        pooled.connection.file.attach(bare.as_ref().unwrap_or(image), options.on_miss);
         let mut context = pooled.connection.context();
+        context.notifications = notifications;
         options.database.clone_into(&mut context.database);
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
         context.locks.locking = options.locking.clone();
@@ -133,6 +137,7 @@ impl Worker {
 
         let mut context = pooled.connection.context();
         let (stop, cause) = (context.stop.take(), context.error.take());
+        let notifications = context.notifications.take();
         (context.shelf, context.locks) = (Shelf::default(), Default::default());
         if defined {
             context.catalog = Arc::default();
@@ -151,6 +156,7 @@ impl Worker {
             (Err(ReadFailure::Failed(error)), _) => Err(Stop::Unreadable(error)),
             (Ok(_), Some(stop)) => Err(stop),
             (Ok(image), None) => {
+                let image = notifications.map(|own| image.with_note(Some(Arc::new(own)))).unwrap_or(image);
                 Ok(done.map(|result| (result, image)).map_err(|error| cause.unwrap_or(error)))
             }
         }

@@ -29,6 +29,7 @@ pub enum Command {
     Drop(Object),
     Do,
     Call,
+    Notify,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,7 @@ impl Command {
             Self::Comment => f.write_str("COMMENT"),
             Self::Do => f.write_str("DO"),
             Self::Call => f.write_str("CALL"),
+            Self::Notify => f.write_str("NOTIFY"),
             Self::Show => f.write_str("SHOW"),
             Self::Refresh => f.write_str("REFRESH MATERIALIZED VIEW"),
             Self::Explain => f.write_str("EXPLAIN"),

@@ -47,6 +47,7 @@ pub enum Keyword {
     /// The two functions that change the sequence named by their first argument.
     Nextval,
     Setval,
+    Notify,
     /// A function that looks up the relation named by its first argument.
     ReadsNamed,
     Currval,
@@ -113,6 +114,7 @@ impl Keyword {
             b"preceding" | b"following" => Self::FrameBound,
             b"nextval" => Self::Nextval,
             b"setval" => Self::Setval,
+            b"pg_notify" => Self::Notify,
             b"currval" | b"lastval" => Self::Currval,
             b"to_regclass" | b"pg_get_serial_sequence" => Self::ReadsNamed,
             b"regclass" => Self::Regclass,

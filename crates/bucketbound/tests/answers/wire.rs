@@ -188,6 +188,9 @@ impl Wire {
                     let lines = body.data().split_inclusive(|&byte| byte == b'\n');
                     rows.extend(lines.map(|line| line.escape_ascii().to_string()));
                 }
+                Message::NotificationResponse(body) => {
+                    reply.lines.push(format!("notified {} {}", body.channel()?, body.message()?))
+                }
                 Message::CopyInResponse(_) => {
                     let mut output = BytesMut::new();
                     frontend::CopyData::new(request.data.as_bytes())?.write(&mut output);

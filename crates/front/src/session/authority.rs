@@ -62,7 +62,7 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    async fn resolve_grant(&mut self, routed: &mut Routed) -> Result<()> {
+    pub(super) async fn resolve_grant(&mut self, routed: &mut Routed) -> Result<()> {
         let limit = self.timeout(Limit::StatementTimeout, &routed.database);
         let resolve = pin!(self.access.resolve(&mut self.backend, routed, &self.cancel));
         self.watch.limit(limit, &self.cancel, resolve).await

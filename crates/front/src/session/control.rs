@@ -134,6 +134,8 @@ impl<B: Backend> Session<'_, B> {
             Control::AlterSystem { name, values } => {
                 self.alter_system(name.as_deref(), values).boxed().await.map(|()| "ALTER SYSTEM")?
             }
+            Control::Listen(channel) => self.listen(channel).boxed().await.map(|()| "LISTEN")?,
+            Control::Unlisten(channel) => self.unlisten(channel.as_deref()).map(|()| "UNLISTEN")?,
             Control::Nothing(tag) => tag,
             Control::Role { tag, changes, says_schema } => {
                 if *says_schema {
@@ -194,7 +196,9 @@ impl<B: Backend> Session<'_, B> {
 
     fn reset_all(&mut self) -> Result<()> {
         self.settings.change(false, |settings| {
+            let channels = settings.channels.take();
             settings.clone_from(&self.initial);
+            settings.channels = channels;
             Ok(())
         })
     }
@@ -218,6 +222,7 @@ impl<B: Backend> Session<'_, B> {
         self.release_temporary().boxed().await?;
         self.release_session_locks().boxed().await?;
         self.reset_all()?;
+        self.unlisten(None)?;
         self.drew = Default::default();
         self.commit_alone().await
     }

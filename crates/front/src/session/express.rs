@@ -51,6 +51,7 @@ impl<B: Backend> Session<'_, B> {
             && self.in_doubt.is_none()
             && self.copying.is_none()
             && self.dump.is_none()
+            && self.listening.is_none()
             && self.unchecked.is_none()
             && self.portals.is_empty()
             && self.locks.is_empty()

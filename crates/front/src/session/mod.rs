@@ -23,6 +23,7 @@ mod dumping;
 mod express;
 mod extended;
 mod fairness;
+mod listening;
 mod local;
 mod memory;
 mod modes;
@@ -56,6 +57,7 @@ use self::{
     copying::CopyIn,
     dumping::Dump,
     express::Launched,
+    listening::Listening,
     memory::Memory,
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
@@ -132,6 +134,7 @@ struct Session<'a, B: Backend> {
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
     dump: Option<Box<Dump>>,
+    listening: Option<Box<Listening>>,
     origins: oids::Origins,
 
     position: Position,
@@ -206,6 +209,7 @@ impl<'a, B: Backend> Session<'a, B> {
             block: Block::default(),
             copying: None,
             dump: None,
+            listening: None,
             origins: Default::default(),
             position: Position { origin: Origin::Sync, ..Position::default() },
             skipping: false,
@@ -292,6 +296,8 @@ impl<'a, B: Backend> Session<'a, B> {
                 return Err(SqlError::new(SqlState::SHUTTING_DOWN, message).into());
             }
             let tenant = merchant.as_deref().filter(|_| !has_queued);
+            let is_ready = self.is_ready_for_notifications();
+            let listening = self.listening.as_deref_mut().filter(|_| is_ready);
             let must_wait = move || tenant.is_some_and(|tenant| debts.is_in_debt(tenant, host.now()));
             tokio::select! {
                 biased;
@@ -305,6 +311,11 @@ impl<'a, B: Backend> Session<'a, B> {
                 },
                 error = self.seat.line.ended.wait() => return Err(error.clone().into()),
                 () = self.seat.line.drain.notified() => {}
+                heard = Listening::wait(listening, &self.access) => {
+                    heard.map_err(listening::may_have_missed)?;
+                    self.pass_on_notifications().boxed().await;
+                    return Ok(());
+                }
                 () = self.watch.until(draining.or(idle_deadline)) => if draining.is_none() {
                     let message = "terminating connection due to idle-in-transaction timeout";
                     return Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION, message).into());

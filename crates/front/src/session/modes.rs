@@ -25,6 +25,7 @@ pub fn runs_on_snapshot(statement: &Scanned) -> bool {
                 false
             }
             Set { .. } | SetTransaction(_) | SetDefaultModes(_) | Reset(_) | Show(_) => false,
+            Listen(_) | Unlisten(_) => false,
             Nothing(tag) => tag.starts_with("DISCARD"),
             _ => true,
         },

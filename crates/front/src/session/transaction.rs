@@ -431,6 +431,9 @@ impl<B: Backend> Session<'_, B> {
             }
             return Err(refusal);
         }
+        if self.listening.is_some() && !self.block.is_begun() {
+            self.pass_on_notifications().boxed().await;
+        }
         self.ready();
         Ok(())
     }
@@ -457,6 +460,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn forget_transaction(&mut self, committed: bool) {
         if committed {
             self.report_changes("committed");
+            self.listening.iter_mut().for_each(|it| it.may_have_notified |= self.block.has_written);
             self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());
         }
         self.count_transaction(committed);

@@ -221,6 +221,14 @@ impl Replies {
         self.empty(b'c');
     }
 
+    pub fn notification(&mut self, process: u32, channel: &str, payload: &str) {
+        self.message(b'A', |body| {
+            body.extend(process.to_be_bytes());
+            put_text(body, channel);
+            put_text(body, payload);
+        });
+    }
+
     pub fn parameter_status(&mut self, name: &str, value: &str) {
         self.message(b'S', |body| {
             put_text(body, name);

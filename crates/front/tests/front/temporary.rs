@@ -45,6 +45,7 @@ async fn no_statement_reaches_another_sessions_temporary_relations() {
         "CREATE TABLE child (id int REFERENCES @.fees)",
         "CREATE VIEW window_on AS TABLE @.fees",
         "CREATE FUNCTION f() RETURNS int LANGUAGE sql SET search_path = ~ AS 'TABLE fees'; SELECT f()",
+        "CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql SET search_path = ~ AS 'BEGIN DELETE FROM fees; END'; SELECT f()",
         "SELECT nextval(#)",
         "SELECT setval(#, 9)",
     ];

@@ -107,6 +107,8 @@ pub struct Connection<S = TcpStream> {
     server_version: String,
     in_transaction: bool,
     broken: bool,
+    /// The channel and the payload of each that has come so far.
+    pub notifications: Vec<(String, String)>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -193,6 +195,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let (_, refusal) = described.await.map_err(|error| Failure::NeverSent(error.to_string()))?;
         self.broken = false;
         refusal.map_or(Ok(()), |refusal| Err(Failure::Refused(refusal)))
+    }
+
+    /// Waits until one more has come. Unlike the other calls, it may be dropped.
+    pub async fn await_notification(&mut self) -> io::Result<()> {
+        while !matches!(self.receive().await?, Message::NotificationResponse(_)) {}
+        Ok(())
     }
 
     async fn step_through(&mut self, statements: &[Statement]) -> Result<Vec<Answer>, Failure> {
@@ -291,6 +299,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     async fn receive(&mut self) -> io::Result<Message> {
         loop {
             if let Some(message) = Message::parse(&mut self.input)? {
+                if let Message::NotificationResponse(body) = &message {
+                    self.notifications.push((body.channel()?.into(), body.message()?.into()));
+                }
                 return Ok(message);
             }
             // Room for a typical reply, so that it takes one system call.

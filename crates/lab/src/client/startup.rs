@@ -45,6 +45,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             prepared: Default::default(),
             cancel_key: (0, 0),
             server_version: String::new(),
+            notifications: Vec::new(),
             in_transaction: false,
             broken: false,
         };

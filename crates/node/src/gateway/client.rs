@@ -547,6 +547,11 @@ impl Backend for Client {
         Ok(())
     }
 
+    async fn listen(&mut self, database: Option<Arc<str>>) -> Result<Box<dyn front::Listener>, SqlError> {
+        let follower = super::listener::Follower::begin(self.node.clone(), database.map(ShardId)).await;
+        Ok(Box::new(follower.map_err(Refusal::into_error)?))
+    }
+
     fn is_in_touch(&self) -> bool {
         let incarnation = self.node.current();
         let live = &incarnation.members.roster().live;

@@ -6,6 +6,7 @@ pub mod census;
 pub mod client;
 mod flight;
 pub mod interactive;
+mod listener;
 pub mod pacing;
 pub mod past;
 mod promotion;

@@ -13,6 +13,7 @@ use sql::{Answer, Description, Reservation, Shortage, Statement, scan::Right};
 use values::SqlError;
 
 use super::{
+    news::{News, Poll},
     place::{Place, Wait},
     plan::{Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
@@ -176,7 +177,13 @@ impl Task {
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
-            _ => true,
+            Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => true,
+            Self::Describe { .. } | Self::Exists | Self::ReadPast(..) | Self::Existed(_) | Self::Revision => {
+                true
+            }
+            Self::Rehearse(_) | Self::Lock(..) | Self::Lend(_) | Self::Vouch(..) | Self::BackUp { .. } => {
+                true
+            }
         }
     }
 
@@ -188,7 +195,16 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
-            _ => false,
+            Self::Step { .. } | Self::Precede(..) => false,
+            Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
+                false
+            }
+            Self::Describe { .. } | Self::Exists | Self::ReadPast(..) | Self::Existed(_) | Self::Revision => {
+                false
+            }
+            Self::Rehearse(_) | Self::Lock(..) | Self::Lend(_) | Self::Vouch(..) | Self::BackUp { .. } => {
+                false
+            }
         }
     }
 }
@@ -230,6 +246,7 @@ pub enum Request {
         shards: usize,
     },
     Sessions(front::Inquiry),
+    Listen(Box<Poll>),
     /// Bring your clock up to date. The reply carries it, as every frame does.
     Time,
     /// Name a moment that holds every commit so far, and fix which names had a history then.
@@ -343,6 +360,8 @@ pub enum Reply {
     Forked(Proven<Box<Forked>>),
     /// `None` if the backup has that version. The moment is that of its last change.
     BackedUp(Proven<Option<Box<Forked>>>),
+    /// Each notification had settled before it was published.
+    News(News),
 
     // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.

@@ -10,6 +10,7 @@ pub mod incoming;
 pub mod large;
 pub mod link;
 pub mod message;
+pub mod news;
 pub mod peers;
 pub mod place;
 pub mod plan;

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::{
     group::Group,
+    notifier::Notifier,
     open::Shards,
     snapshots::{Snapshotter, time_for},
     state::{Shard, Tenure},
@@ -56,9 +57,11 @@ pub struct Handovers {
     router: Arc<Router>,
     snapshotter: Arc<Snapshotter>,
     shards: Arc<Shards>,
+    notifier: Arc<Notifier>,
 }
 
 impl Handovers {
+    #[allow(clippy::too_many_arguments)]
     pub fn new(
         cx: &Context,
         health: &Arc<Health>,
@@ -67,6 +70,7 @@ impl Handovers {
         router: &Arc<Router>,
         snapshotter: &Arc<Snapshotter>,
         shards: &Arc<Shards>,
+        notifier: &Arc<Notifier>,
     ) -> Self {
         Self {
             host: cx.host.clone(),
@@ -80,6 +84,7 @@ impl Handovers {
             router: router.clone(),
             snapshotter: snapshotter.clone(),
             shards: shards.clone(),
+            notifier: notifier.clone(),
         }
     }
 
@@ -118,6 +123,7 @@ impl Handovers {
         }
         tracing::debug!(group = %group.id, shards = shards.len(), %to, ?reason, "handed a group over");
         self.router.set_holder(group.id, Some(to));
+        self.notifier.pass_on(group.id, group.epoch, to, next.epoch);
         self.shards.release(group, &shards).await;
 
         // What they owe, such as an expiry or a purge, is done only while they are open.
@@ -185,6 +191,7 @@ impl Handovers {
             }
         }
         self.snapshot_in_time(shard).await?;
+        self.health.within_deadline(self.notifier.await_published(&shard.id)).await?;
         // Another thread may be slow to mark an entry durable.
         let state = shard.state.lock();
         let is_complete = state.covered == Some(state.history.newest());

@@ -13,6 +13,7 @@ pub mod handover;
 pub mod lock;
 pub mod lock_waits;
 pub mod locker;
+pub mod notifier;
 pub mod open;
 pub mod overlay;
 pub mod passing;

@@ -65,11 +65,11 @@ impl Change {
 }
 
 impl Ran {
-    /// `None` if nothing changed.
+    /// `None` if it has neither changed anything nor notified.
     pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
         let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
-        (!delta.is_empty()).then(|| Change::new(image.clone(), delta))
+        (!delta.is_empty() || image.note().is_some()).then(|| Change::new(image.clone(), delta))
     }
 
     /// As if the statement at this index had failed.

@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use host::{Host, POLL_EVERY};
 use pages::{Difference, Image, PAGE_FOOTPRINT, PAGE_SIZE};
 use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
-use sql::{FREE_BYTES, NEGLIGIBLE_BYTES, Reservation};
+use sql::{DatabaseId, FREE_BYTES, NEGLIGIBLE_BYTES, Notifications, Reservation};
 
 use super::{
+    notifier::Notifier,
     run::Change,
     snapshots::Snapshotter,
     state::{Shard, database_in},
@@ -31,16 +32,23 @@ pub struct Writer {
     log: Arc<Log>,
     snapshotter: Arc<Snapshotter>,
     uploads: Arc<Uploads>,
+    notifier: Arc<Notifier>,
 }
 
 impl Writer {
-    pub fn new(cx: &Context, snapshotter: &Arc<Snapshotter>, uploads: &Arc<Uploads>) -> Arc<Self> {
+    pub fn new(
+        cx: &Context,
+        snapshotter: &Arc<Snapshotter>,
+        uploads: &Arc<Uploads>,
+        notifier: &Arc<Notifier>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
             log: cx.log.clone(),
             snapshotter: snapshotter.clone(),
             uploads: uploads.clone(),
+            notifier: notifier.clone(),
         })
     }
 
@@ -62,6 +70,8 @@ impl Writer {
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;
         }
+        let notified = Notifications::of(&image).map(|all| (DatabaseId::of(&image), all.to_vec()));
+        let image = if notified.is_some() { image.with_note(None) } else { image };
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         let written = (delta.len() > FREE_BYTES).then(|| image.bytes_written_since(&base.state));
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
@@ -77,10 +87,14 @@ impl Writer {
             None if is_large => (None, Some((image.clone(), delta))),
             None => (Some(delta.into_delta()), None),
         };
-        let ticket = state
-            .history
-            .append(&self.log, base, image, logged, prepare, stamp)
-            .map_err(|_| Cause::Rewound)?;
+        let own_outcome = notified.as_ref().and_then(|_| prepare.clone());
+        let append = || {
+            state.history.append(&self.log, base, image, logged, prepare, stamp).map_err(|_| Cause::Rewound)
+        };
+        let ticket = match notified {
+            Some(notified) => self.notifier.append(shard, part, notified, own_outcome, append)?,
+            None => append()?,
+        };
         if changes_existence {
             state.damage = None;
             state.changes_of_existence += 1;

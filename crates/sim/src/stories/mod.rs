@@ -32,6 +32,7 @@ mod locks;
 mod losses;
 mod markers;
 mod moments;
+mod notifications;
 mod observers;
 mod panics;
 mod payments;
@@ -325,6 +326,11 @@ pub const STORIES: &[Story] = &stories![
     draws::a_setval_comes_before_an_error_under_a_savepoint in trio,
     draws::no_value_is_given_twice in |_| {},
     functions::the_reply_to_a_function_that_pays_is_lost in trio,
+    notifications::listeners_miss_nothing_in_a_storm in |_| {},
+    notifications::listeners_hear_nothing_of_an_abort in aborts::prepare,
+    notifications::listeners_learn_that_an_owner_has_died in watched_trio,
+    notifications::listeners_follow_handovers in notifications::prepare,
+    notifications::a_busy_listener_keeps_the_order_of_a_handover in notifications::prepare,
     counters::a_setval_meets_a_silent_bucket in trio,
     counters::a_setval_is_sent_as_its_lock_is_lost in watched_trio,
     counters::a_transaction_runs_again_after_its_setval in watched_trio,

@@ -230,6 +230,9 @@ impl Binder<'_> {
     }
 
     pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {
+        if let InTarget::Subquery(_) = target {
+            self.note_quantified(operand, None);
+        }
         // A literal may be of another type for each member, which a parameter may not.
         let may_be_literal = matches!(syntax::unparenthesized(operand), Expr::Value(_) | Expr::Tuple(_));
         let operand = self
@@ -292,6 +295,9 @@ impl Binder<'_> {
     /// `operand name ANY (set)`, or ALL.
     pub(super) fn quantified(&mut self, operand: &Expr, name: &str, set: &Expr, any: bool) -> Result<Typed> {
         let is_membership = name == if any { "=" } else { "<>" };
+        if let Expr::Subquery(query) = set {
+            self.note_quantified(operand, Some(&**query).filter(|_| !(is_membership && any)));
+        }
         let is_name = matches!(operand, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
         let (used, mut operand) = (self.used.len(), self.row(operand)?);
         let is_category = is_name && self.used.get(used).is_some_and(|&part| self.is_category(part));

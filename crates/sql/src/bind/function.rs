@@ -382,6 +382,7 @@ impl Binder<'_> {
         let volatility = own.max(most_volatile(&arguments));
         self.note(own);
         self.writes |= builtin.draws;
+        self.notifies |= name == "pg_notify";
         if builtin.draws {
             self.draws_from.push(match arguments[0].direct {
                 Some(Direct::Constant(Value::Int(id))) => Some(id as Id),

@@ -131,10 +131,12 @@ impl<'a> Binder<'a> {
 
     /// Whether a call of this name may be of an interpreted function that `fits`.
     fn may_mean(&self, name: &ast::ObjectName, fits: impl Fn(&Function) -> bool) -> bool {
-        let found = syntax::object_name(name)
-            .map(|name| self.catalog.callables(&name, self.path))
-            .unwrap_or_default();
-        found.iter().flat_map(|it| it.as_function()).any(|it| it.is_interpreted() && fits(it))
+        self.functions_named(name).any(|it| it.is_interpreted() && fits(it))
+    }
+
+    pub(super) fn functions_named(&self, name: &ast::ObjectName) -> impl Iterator<Item = &'a Function> {
+        let found = syntax::object_name(name).map(|name| self.catalog.callables(&name, self.path));
+        found.unwrap_or_default().into_iter().flat_map(|it| it.as_function())
     }
 
     /// `None` unless the function turns out to be interpreted.
@@ -384,6 +386,7 @@ fn keeps_operands(part: Met) -> bool {
             Expr::Case { .. }
             | Expr::AnyOp { .. }
             | Expr::AllOp { .. }
+            | Expr::In { target: ast::InTarget::Subquery(_), .. }
             | Expr::CompoundFieldAccess { .. }
             | Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. },
         ) => true,

@@ -13,6 +13,7 @@ mod collation;
 mod compare;
 mod compound;
 mod constants;
+mod effects;
 mod expression;
 mod from;
 mod function;
@@ -71,7 +72,9 @@ use crate::{
     catalog::{Catalog, Id, Name, Part, Relation, STORED_PATH, ViewSource},
     define::tree::Upkeep,
     parse::Tree,
-    plan::{Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work},
+    plan::{
+        Calls, Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work,
+    },
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, clauses, precheck, refuse},
@@ -271,6 +274,7 @@ pub struct Binder<'a> {
     variables: Option<&'a Taking<'a>>,
     /// The volatility of each call of an interpreted function.
     interpreted: Vec<Volatility>,
+    calls: Calls,
     /// How many of `reads` are over before the first of those calls.
     finished_reads: usize,
     /// Set while the next function in FROM is all that the statement selects from, and then its call, which comes first.
@@ -299,6 +303,7 @@ pub struct Binder<'a> {
     /// See [`Plan::locked`].
     locked: Vec<(Id, Vec<Type>)>,
     writes: bool,
+    notifies: bool,
     locks_rows: bool,
     probes_locks: bool,
     table_locks: Vec<crate::locks::Wanted>,
@@ -369,6 +374,7 @@ impl<'a> Binder<'a> {
             is_in_function: false,
             variables: None,
             interpreted: Vec::new(),
+            calls: Calls::Exact,
             finished_reads: 0,
             may_call_first: false,
             first_call: None,
@@ -384,6 +390,7 @@ impl<'a> Binder<'a> {
             checks: Vec::new(),
             locked: Vec::new(),
             writes: false,
+            notifies: false,
             locks_rows: false,
             probes_locks: false,
             table_locks: Vec::new(),
@@ -519,6 +526,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         from_zero: Vec::new(),
         copied: None,
         writes: runs && plan.writes,
+        only_notifies: runs && plan.only_notifies,
         locks_rows: runs && plan.locks_rows,
         probes_locks: runs && plan.probes_locks,
         table_locks: if runs { plan.table_locks.clone() } else { Vec::new() },
@@ -530,7 +538,8 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         reads_catalogs: plan.reads_catalogs,
         reads: plan.reads.clone(),
         reads_among_calls: plan.reads_among_calls.clone(),
-        calls_stored_code: plan.calls_stored_code,
+        call_sites: plan.call_sites,
+        calls: plan.calls,
         work: Work::Explain(Box::new(Explained { plan, runs, entries })),
     })
 }
@@ -561,6 +570,10 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
             None,
         ),
         Tree::Do(body) => (Command::Do, Work::Do(body.clone()), None),
+        Tree::Notify(channel, payload) => {
+            binder.notifies = true;
+            (Command::Notify, Work::Notify(channel.clone(), payload.clone()), None)
+        }
         Tree::Definition(definition) => (definition.command(), Work::Define(tree.clone()), None),
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
@@ -606,9 +619,11 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         reads_catalogs: binder.catalog_reads > 0,
         reads_among_calls: binder.reads[binder.finished_reads..].into(),
         reads: binder.reads,
-        calls_stored_code: !binder.interpreted.is_empty(),
+        call_sites: binder.interpreted.len(),
+        calls: binder.calls,
         types: fields.iter().flatten().map(|field| field.value.ty).collect(),
-        writes: writes || matches!(work, Work::Define(_)),
+        writes: writes || binder.notifies || matches!(work, Work::Define(_)),
+        only_notifies: binder.notifies && !writes,
         work,
     };
     Ok((plan, binder.labelled.unwrap_or_default()))

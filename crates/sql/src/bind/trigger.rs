@@ -8,20 +8,15 @@ use syntax::{
 };
 use values::{Result, fail};
 
-use super::{
-    Binder, Place, STORED, Taking,
-    writer::{assignment, rows, values},
-};
+use super::{Binder, Taking, writer::assignment};
 use crate::{
     plan::Triggered,
-    sqlite::layout,
     variables::{Datum, Shape, Variables},
 };
 
 impl Binder<'_> {
     pub(super) fn triggered(&mut self, table: &Table) -> Result<Triggered> {
-        let (locator, live) = (layout::locator(table), || table.live_columns().map(|(at, _)| at));
-        let is_it = self.equal(values(table, STORED, &locator), values(table, Place::Input(0), &locator))?;
+        let live = || table.live_columns().map(|(at, _)| at);
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
             edits_rows: table.triggers.iter().any(|trigger| trigger.moment == Moment::BEFORE_ROW),
@@ -30,7 +25,6 @@ impl Binder<'_> {
                 table,
                 live().filter(|&at| !table.indexes.iter().any(|it| it.mentions(at))).collect(),
             ),
-            current: rows(table, &is_it),
         })
     }
 }

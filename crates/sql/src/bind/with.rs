@@ -105,6 +105,7 @@ impl Binder<'_> {
         query: &Clauses,
         mut bind: impl FnMut(&mut Self, &Written) -> Result<T>,
     ) -> Result<Vec<T>> {
+        self.note_eager_members(query)?;
         let members = query.members.iter().map(Written::of).collect::<Result<Vec<_>>>()?;
         let (first, outer) = (self.common_tables.len(), self.undefined.len());
         if query.recursive {
@@ -273,7 +274,7 @@ fn as_union(body: &SetExpr) -> Option<(&SetExpr, &ast::SetQuantifier, &SetExpr)>
 }
 
 /// How often a FROM anywhere in it has this name.
-fn mentions(tree: &impl Walk, name: &str) -> usize {
+pub(super) fn mentions(tree: &impl Walk, name: &str) -> usize {
     let mut count = 0;
     let _ = tree.walk(&mut |part| {
         let Met::Relation(relation) = part else { return ControlFlow::Continue(()) };

@@ -282,6 +282,7 @@ impl Changer<'_> {
         }
         if !matches!(action, Action::Nothing | Action::Restrict) {
             if child.triggered.is_some() {
+                self.watch(&child);
                 let event =
                     if action == Action::Cascade && new.is_none() { Event::Delete } else { Event::Update };
                 self.as_action(|it| it.begin_events(&child, &[(event, assignment.stored.clone())]))?;

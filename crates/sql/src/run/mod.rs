@@ -222,6 +222,10 @@ impl Collected {
     pub fn all() -> Self {
         Self::first(usize::MAX)
     }
+
+    pub fn stops_early(&self) -> bool {
+        (1..usize::MAX).contains(&self.most)
+    }
 }
 
 impl<'a> Output<'a> {

@@ -212,6 +212,7 @@ impl<'a> Changer<'a> {
         new: Option<Row>,
         assigned: &[usize],
     ) -> Result<()> {
+        old.iter().chain(&new).for_each(|row| self.touch(table, row));
         if table.triggered.is_none() {
             return self.note_foreign_keys(table, &old, &new);
         }

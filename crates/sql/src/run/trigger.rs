@@ -9,16 +9,19 @@ use catalog::{
 use values::{Result, SqlError, SqlState, Value};
 
 use super::{
-    Inputs, Row,
+    Row,
     foreign::Unsettled,
-    table::{Change, Changer},
+    table::{Change, Changer, identity},
 };
 use crate::{
     plan::{Assignment, Scalar, Then, Write, WriteKind, Writer},
     sqlite::Connection,
-    stored::Firing,
+    stored::{Firing, Overlap},
     variables::Shape,
 };
+
+const TOUCHED: &str =
+    "tuple to be changed was already modified by an operation triggered by the current command";
 
 /// `assigned` are the columns that an UPDATE sets.
 fn due<'t>(
@@ -144,12 +147,36 @@ impl<'a> Changer<'a> {
 
     /// From here on the statement reads nothing that must be as it was, so its triggers may change any table.
     pub(super) fn finish_reading(&self) {
-        if self.schema.has_stored_code
-            && let Some(running) = &mut self.runner.connection.context().running
-        {
-            let own = running.overlap.innermost();
+        self.with_overlap(|overlap| {
+            let own = overlap.innermost();
             (own.reading, own.behind, own.targets) = Default::default();
-        }
+        });
+    }
+
+    /// PostgreSQL lets no statement change a row that its own triggers or functions have written, even to what it was.
+    pub(super) fn watch(&self, table: &Writer) {
+        self.with_overlap(|overlap| overlap.watch(table.id));
+    }
+
+    pub(super) fn touch(&self, table: &Writer, row: &Row) {
+        let identity = || match row.get(table.width) {
+            Some(Value::Null) => identity(
+                table,
+                &[&row[..table.width], &[self.runner.connection.sqlite().last_insert_rowid().into()]]
+                    .concat(),
+            ),
+            _ => identity(table, row),
+        };
+        self.with_overlap(|overlap| overlap.touch(table.id, identity));
+    }
+
+    pub(super) fn is_touched(&self, table: &Writer, row: &Row) -> bool {
+        self.with_overlap(|overlap| overlap.is_touched(table.id, || identity(table, row))) == Some(true)
+    }
+
+    fn with_overlap<T>(&self, work: impl FnOnce(&mut Overlap) -> T) -> Option<T> {
+        let mut context = self.schema.has_stored_code.then(|| self.runner.connection.context())?;
+        Some(work(&mut context.running.as_mut()?.overlap))
     }
 
     /// Comes when a write's rows have all been worked out, and their triggers are about to fire, each before its own row changes.
@@ -209,11 +236,7 @@ impl<'a> Changer<'a> {
         table: &Writer,
         mut change: Change<'p>,
     ) -> Result<Option<Change<'p>>> {
-        let (connection, Some(triggered)) =
-            (self.runner.connection, table.triggered.as_ref().filter(|it| it.edits_rows))
-        else {
-            return Ok(Some(change));
-        };
+        let (connection, true) = (self.runner.connection, table.is_edited()) else { return Ok(Some(change)) };
         let (event, assigned, old, mut new) = match &mut change {
             Change::Insert(new) => (Event::Insert, &[][..], None, Some(new)),
             Change::Update { old, new, assignment } => {
@@ -221,6 +244,12 @@ impl<'a> Changer<'a> {
             }
             Change::Delete(old) => (Event::Delete, &[][..], Some(&*old), None),
         };
+        let check_untouched = || match old.is_some_and(|old| self.is_touched(table, old)) {
+            true => Err(SqlError::new(SqlState::TRIGGERED_CHANGE, TOUCHED)
+                .with_hint("Change other rows from an AFTER trigger.")),
+            false => Ok(()),
+        };
+        check_untouched()?;
         for (_, trigger) in self.due(table.id, Moment::BEFORE_ROW, event, assigned) {
             // They are worked out afterwards, so no trigger sees them or can set them.
             new.iter_mut()
@@ -240,16 +269,7 @@ impl<'a> Changer<'a> {
             }
         }
         new.map_or(Ok(()), |new| self.generate_now(table, new))?;
-        let is_disturbed =
-            connection.context().running().overlap.innermost().changed_by_calls.contains(&table.id);
-        if let Some(old) = old.filter(|_| is_disturbed) {
-            let now = self.runner.first(&triggered.current, Inputs::of(old), &table.types)?;
-            if postcard::to_stdvec(&now) != postcard::to_stdvec(&Some(old)) {
-                let message = "tuple to be changed was already modified by an operation triggered by the current command";
-                return Err(SqlError::new(SqlState::TRIGGERED_CHANGE, message)
-                    .with_hint("Change other rows from an AFTER trigger."));
-            }
-        }
+        check_untouched()?;
         Ok(Some(change))
     }
 

@@ -114,6 +114,9 @@ impl Changer<'_> {
                 count = self.update_in_place(write, plan, assignment, output)?;
             }
             Step::Write(write) => {
+                if write.table.is_edited() || write.on_conflict().is_some_and(|it| it.update.is_some()) {
+                    self.watch(&write.table);
+                }
                 if write.table.triggered.is_some() {
                     self.begin_events(&write.table, &write.events())?;
                 }
@@ -494,7 +497,7 @@ impl Changer<'_> {
             obstacles.insert(identity(table, &old));
         }
         let Some(update) = &clause.update else { return Ok(None) };
-        if !affected.is_empty() && affected.contains(&identity(table, &old)) {
+        if !affected.is_empty() && affected.contains(&identity(table, &old)) || self.is_touched(table, &old) {
             let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
             return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
                 .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));

@@ -39,6 +39,8 @@ pub enum Control {
     Reset(Option<String>),
     Deallocate(Option<String>),
     Close(Option<String>),
+    Unlisten(Option<String>),
+    Listen(String),
     /// FETCH, or else MOVE.
     Fetch {
         name: String,
@@ -159,10 +161,9 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
     } else if cursor.eat_any(&["discard temp", "discard temporary"]) {
         Control::DiscardTemporary
     } else if cursor.eat("unlisten") {
-        if !cursor.eat("*") {
-            cursor.name()?;
-        }
-        Control::Nothing("UNLISTEN")
+        Control::Unlisten(if cursor.eat("*") { None } else { Some(cursor.name()?) })
+    } else if cursor.eat("listen") {
+        Control::Listen(cursor.name()?)
     } else if cursor.eat("prepare") {
         prepare::prepare(cursor)?
     } else if cursor.eat("execute") {

@@ -413,7 +413,7 @@ impl Walk {
 
     fn function(&mut self, name: Kind) {
         let Kind::Word(name) = name else { return };
-        self.writes |= matches!(name, Keyword::Nextval | Keyword::Setval);
+        self.writes |= matches!(name, Keyword::Nextval | Keyword::Setval | Keyword::Notify);
         self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.lists_search_path |= name == Keyword::CurrentSchema;
@@ -424,6 +424,7 @@ impl Walk {
             name,
             Keyword::Nextval
                 | Keyword::Setval
+                | Keyword::Notify
                 | Keyword::Currval
                 | Keyword::ReadsNamed
                 | Keyword::Regclass

@@ -37,6 +37,7 @@ pub struct Context {
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
     pub(crate) locks: crate::locks::Notes,
+    pub notifications: Option<crate::Notifications>,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
     /// Set while a statement runs that could call stored code.
@@ -48,6 +49,10 @@ pub struct Context {
 impl Context {
     pub fn running(&mut self) -> &mut Running {
         self.running.as_mut().expect("only a statement that is ready for stored code calls any")
+    }
+
+    pub fn notify(&mut self, channel: &str, payload: &str) -> Result<()> {
+        self.notifications.get_or_insert_default().add(channel, payload)
     }
 
     /// The text of stored code is kept as it was written, and a qualifier in it is read as one of this database's

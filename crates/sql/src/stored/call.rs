@@ -42,7 +42,7 @@ pub fn within(
 ) -> (Result<Answer>, Option<Arc<Schema>>) {
     let mut running = Running::new(statement.as_caller(), schema);
     running.has_locking_cursor = statement.lists_rows;
-    running.overlap.begin(nested::open(plan, &running.schema));
+    running.overlap.begin(nested::open(plan, &running.schema, true));
     connection.context().running = Some(Box::new(running));
     let mut done = CONNECTION.set(connection, work);
     let mut context = connection.context();
@@ -80,6 +80,7 @@ pub fn rows(connection: &Connection, function: Id, arguments: Row) -> Result<Vec
 }
 
 fn call(connection: &Connection, id: Id, arguments: Row) -> Result<Vec<Datum>> {
+    connection.context().running().overlap.innermost().calls += 1;
     enter(connection, id, |function, frame| {
         if function.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));

@@ -56,6 +56,7 @@ pub struct Compiled {
     pub returns_set: bool,
     pub is_sql: bool,
     pub is_volatile: bool,
+    pub may_be_inlined: bool,
     /// One for each of the program's fragments.
     pub prepared: Vec<Mutex<Option<Arc<Prepared>>>>,
     /// The search path that found its types.
@@ -151,6 +152,7 @@ impl Compiled {
             result: Datum::null_result(catalog, function),
             returns_set: function.returns.is_set(),
             is_volatile: function.volatility == 'v',
+            may_be_inlined: function.path.is_none() && !function.is_security_definer,
             path: path.into(),
             weight: Weight::default(),
             program,

@@ -43,7 +43,9 @@ impl<'a> Frame<'a> {
         let mut context = connection.context();
         let running = context.running();
         let (schema, depth) = (running.schema.clone(), running.guarded);
+        let touched = running.overlap.touched.len();
         running.guarded += 1;
+        let notifications = context.notifications.clone();
         drop(context);
         let done = self.statements(&block.body);
 
@@ -64,6 +66,8 @@ impl<'a> Frame<'a> {
         let handler = block.handlers.iter().find(|it| it.conditions.iter().any(|it| it.matches(error.state)));
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
+        connection.context().notifications = notifications;
+        connection.context().running().overlap.touched.truncate(touched);
         mark.map_or(Ok(()), |mark| undo(connection, mark, schema))?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());
         self.data[block.caught[1]] = Datum::of(Type::Text, &*error.message);

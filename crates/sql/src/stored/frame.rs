@@ -160,7 +160,7 @@ impl<'a> Frame<'a> {
             }
             // It touches no table, and so needs none of what surrounds a statement.
             (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
-                if !plan.writes && !plan.calls_stored_code && matches!(outputs[0], Scalar::Direct(_)) =>
+                if !plan.writes && plan.call_sites == 0 && matches!(outputs[0], Scalar::Direct(_)) =>
             {
                 let arguments =
                     prepared.uses.arguments.iter().map(|it| it.read(&self.data)).collect::<Result<Row>>()?;

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Command,
     objects::Declared,
-    plan::{Step, Work},
+    plan::{Late, Step, Work},
     run::{Collected, Row},
     variables::{Datum, Shape, unassigned},
 };
@@ -286,13 +286,23 @@ impl<'a> Frame<'a> {
             .try_for_each(|place| self.put(place, given.next().unwrap_or(Datum::of(Type::Text, Value::Null))))
     }
 
+    /// PostgreSQL puts such a function in SQL in the place of its call. Any other that returns void gives NULL.
+    fn only_passes_void_on(&self) -> bool {
+        let [only] = &self.compiled.prepared[..] else { return false };
+        self.compiled.may_be_inlined
+            && only.lock().as_ref().is_some_and(|it| {
+                it.plan.types == [Type::Void]
+                    && matches!(it.plan.work, Work::Steps(_, Step::Late(Late { rows: None, .. })))
+            })
+    }
+
     /// Adds a value to the result, or else what the OUT parameters hold.
     #[inline(never)]
     pub(super) fn give(&mut self, value: Option<Sql>) -> Result<()> {
         let (connection, result) = (self.connection, &self.compiled.result);
         let datum = match (value, &self.compiled.outputs[..], result) {
             (Some(value), _, _) => self.evaluate(value)?.spread()?,
-            (None, [], _) if self.compiled.is_sql => result.clone(),
+            (None, [], _) if self.compiled.is_sql && !self.only_passes_void_on() => result.clone(),
             (None, [], _) => Datum::of(Type::Void, ""),
             (None, outputs, Datum::Row(Some(shape), _)) if shape.ty.is_none() => {
                 let field = |&variable: &Var| Ok(to_scalar(connection, self.data[variable].copy()?)?.1);

@@ -28,5 +28,6 @@ mod trigger;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
 pub use compile::Programs;
+pub use overlap::Overlap;
 pub use running::Running;
 pub use trigger::Firing;

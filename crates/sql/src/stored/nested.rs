@@ -7,7 +7,7 @@ use values::{Result, SqlError, Value};
 use super::overlap::Open;
 use crate::{
     Answer, Command, IfWrites, Object, Statement, Stop, define,
-    plan::{HiddenCatalogs, Plan, Step, Work},
+    plan::{Calls, HiddenCatalogs, Plan, Step, Work},
     run::{self, Carried, Collected, Runner},
     schema::Schema,
     sqlite::{Connection, context::Context},
@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// What a statement that is under way has to be kept from.
-pub fn open(plan: &Plan, schema: &Schema) -> Open {
+pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
     let is_write = |step: &Step| matches!(step, Step::Write(_));
     match &plan.work {
         Work::Define(_) if plan.command == Command::Truncate => Open { is_writing: true, ..Open::default() },
@@ -32,10 +32,16 @@ pub fn open(plan: &Plan, schema: &Schema) -> Open {
                 ..Open::default()
             }
         }
-        Work::Explain(explained) => open(&explained.plan, schema),
+        Work::Explain(explained) => open(&explained.plan, schema, true),
         Work::Steps(members, step) => {
             let is_writing = is_write(step) || members.iter().any(|member| is_write(&member.step));
-            Open { reading: plan.reads_among_calls.clone(), is_writing, ..Open::default() }
+            let sure_calls = match plan.calls {
+                Calls::Exact => None,
+                Calls::IfReadToTheEnd if is_read_to_the_end || is_write(step) => None,
+                Calls::IfReadToTheEnd | Calls::FirstRowOnly => Some(plan.call_sites),
+                Calls::Uncertain => Some(0),
+            };
+            Open { reading: plan.reads_among_calls.clone(), is_writing, sure_calls, ..Open::default() }
         }
         _ => Open::default(),
     }
@@ -51,7 +57,10 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
     let running = context.running();
     let (schema, caller) = (running.schema.clone(), running.caller.clone());
     running.overlap.check_reads(&plan.reads, &schema.catalog)?;
-    let own = open(plan, &schema);
+    if plan.writes {
+        running.overlap.check_calls()?;
+    }
+    let own = open(plan, &schema, !rows.stops_early());
     if matches!(plan.work, Work::Define(_)) && (!running.overlap.is_clear() || connection.sqlite().is_busy())
     {
         let hint = "Call the function alone, as in SELECT f(), or from DO.";
@@ -87,6 +96,7 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
             .map(|()| 0),
         Work::Do(body) => super::run_block(connection, body).map(|()| 0),
         Work::Explain(_) | Work::Scan(_) => refuse("EXPLAIN in stored code"),
+        Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),
         Work::Nothing => Ok(0),
     };
     let done = connection.check_order().and(done);

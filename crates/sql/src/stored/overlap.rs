@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use catalog::{Catalog, Id};
+use indexmap::IndexSet;
 use values::{Result, SqlError};
 
 /// The statements that are under way. The innermost is last.
@@ -15,6 +16,9 @@ pub struct Overlap {
     open: Vec<Open>,
     /// In a function that is not VOLATILE, the statement whose snapshot it must see.
     pub snapshot: Option<usize>,
+    /// Each watch's number with the identity of a row that it has seen changed. A handler takes back the latest.
+    pub touched: IndexSet<(usize, Vec<u8>)>,
+    watches: usize,
 }
 
 #[derive(Default)]
@@ -30,6 +34,11 @@ pub struct Open {
     pub changed_by_calls: Vec<Id>,
     /// Whether it has yet to use what was planned for the tables that it writes.
     pub is_writing: bool,
+    /// How many calls it has made, and how many PostgreSQL is sure to make too, unless all.
+    pub calls: usize,
+    pub sure_calls: Option<usize>,
+    /// The tables in which it must know the very rows that stored code changes, each with the number of that watch.
+    pub watches: Vec<(Id, usize)>,
 }
 
 fn add(tables: &mut Vec<Id>, table: Id) {
@@ -97,6 +106,37 @@ impl Overlap {
             }
         }
         Ok(())
+    }
+
+    /// Comes before a statement that writes begins.
+    pub fn check_calls(&self) -> Result<()> {
+        if self.open.iter().any(|open| open.sure_calls.is_some_and(|sure| open.calls > sure)) {
+            return Err(SqlError::unsupported(
+                "a function that writes, beside ALL or ANY or in a WITH query that is read only in part,",
+                "Put the LIMIT inside the WITH query, or call the function in a statement of its own.",
+            ));
+        }
+        Ok(())
+    }
+
+    /// From now on, the innermost statement hears of the rows of this table that others change.
+    pub fn watch(&mut self, table: Id) {
+        self.watches += 1;
+        let (number, watches) = (self.watches, &mut self.innermost().watches);
+        watches.retain(|watch| watch.0 != table);
+        watches.push((table, number));
+    }
+
+    /// The innermost statement has changed or made a row.
+    pub fn touch(&mut self, table: Id, identity: impl Fn() -> Vec<u8>) {
+        let watches = self.open.iter().rev().skip(1).flat_map(|open| &open.watches);
+        self.touched.extend(watches.filter(|watch| watch.0 == table).map(|watch| (watch.1, identity())));
+    }
+
+    pub fn is_touched(&self, table: Id, identity: impl Fn() -> Vec<u8>) -> bool {
+        let mut watches = self.open.last().into_iter().flat_map(|open| &open.watches);
+        !self.touched.is_empty()
+            && watches.any(|watch| watch.0 == table && self.touched.contains(&(watch.1, identity())))
     }
 
     /// The innermost statement has worked out a change, and will make it later.

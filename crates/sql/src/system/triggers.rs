@@ -92,6 +92,13 @@ pub const BUILTINS: &[Builtin] = &[
         Ok(found.and_then(|(table, trigger)| describer.trigger(table, trigger)).datum())
     })
     .optional(1),
+    define("pg_notify", &[Text, Text], values::Type::Void, |context, arguments| {
+        let [channel, payload] =
+            [0, 1].map(|at| if arguments[at].is_null() { "" } else { arguments[at].text() });
+        context.notify(channel, payload).map(|()| "".into())
+    })
+    .takes_nulls()
+    .has_effects(),
     define("pg_trigger_depth", &[], Int4, |context, _| {
         Ok(context.running.as_ref().map_or(0, |it| it.trigger_depth).into())
     }),

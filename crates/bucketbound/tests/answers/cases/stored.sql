@@ -30,7 +30,7 @@ SELECT count(pay('many' || n, 1, 2)) FROM generate_series(1, 3) n
 SELECT pay('sub', (SELECT min(id) FROM accounts), 2)
 SELECT pay('none', 1, 2) WHERE false
 SELECT pay('none', 1, 2) LIMIT 0
-SELECT pay('any', 1, 2) = ANY (SELECT generate_series(1, 99))
+? SELECT pay('any', 1, 2) = ANY (SELECT generate_series(1, 99))
 SELECT pay('x', 1)
 SELECT pay('x', 1, 2, p_from => 3)
 ? SELECT id FROM accounts WHERE pay('where' || id, 1, 2, 0) < 0 AND false
@@ -331,3 +331,30 @@ CALL done(1, 2)
 SELECT pg_get_functiondef(p.oid), pg_get_function_identity_arguments(p.oid), pg_get_function_result(p.oid), prokind, proargmodes, proargnames,
   pronargs, prorettype::regtype, lanname FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE pronamespace = 'public'::regnamespace ORDER BY proname
 SELECT routine_name, routine_type, data_type, routine_body, external_language FROM information_schema.routines WHERE routine_schema = 'public' ORDER BY 1
+
+## A function that writes is called as often as in PostgreSQL, or refused (connected to it)
+CREATE TABLE calls (n int)
+CREATE TABLE three AS SELECT generate_series(1, 3) n
+CREATE FUNCTION writes(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO calls VALUES (n); RETURN n; END $$
+CREATE FUNCTION reads(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN n; END $$
+? WITH w AS (SELECT writes(n) FROM three) SELECT * FROM w LIMIT 1
+? WITH w AS (SELECT writes(n) FROM three), v AS (SELECT * FROM w) SELECT (SELECT * FROM v LIMIT 2 OFFSET 5), 1 WHERE false
+? WITH w AS (SELECT writes(n) FROM three), v AS (SELECT * FROM w) SELECT (SELECT * FROM v LIMIT 1)
+? WITH w AS (SELECT writes(n) FROM three) SELECT EXISTS (SELECT FROM w)
+? WITH w AS (SELECT x FROM three, writes(n) x) SELECT * FROM w LIMIT 1
+? WITH w AS (SELECT writes(n) FROM generate_series(1, 3) n) INSERT INTO three SELECT * FROM w LIMIT 1
+? DO $$ DECLARE x int; BEGIN WITH w AS (SELECT writes(n) FROM three) SELECT * INTO x FROM w; END $$
+? SELECT writes(0) < ALL (SELECT n FROM three)
+? SELECT writes(0) <> ALL (SELECT n FROM three)
+? SELECT writes(9) < ANY (SELECT n FROM three)
+? SELECT 5 < ALL (SELECT writes(n) FROM three)
+? SELECT 1 IN (SELECT writes(n) FROM three)
+? SELECT writes(1) IN (SELECT n FROM three WHERE n > 5)
+? SELECT EXISTS (SELECT writes(n) FROM three)
+? SELECT * FROM (SELECT writes(n) FROM three) w LIMIT 2
+SELECT n, count(*) FROM calls GROUP BY n ORDER BY n
+WITH w AS (SELECT writes(7)) SELECT * FROM w LIMIT 1
+WITH w AS (SELECT writes(n) FROM three LIMIT 2) SELECT * FROM w
+WITH w AS (SELECT writes(n) FROM three) SELECT * FROM w ORDER BY 1 DESC LIMIT 1
+WITH w AS (SELECT reads(n) FROM three) SELECT *, reads(0) < ALL (SELECT n FROM three) FROM w LIMIT 1
+SELECT n, count(*) FROM calls GROUP BY n ORDER BY n

@@ -100,3 +100,35 @@ CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO p
 CREATE TRIGGER adopt BEFORE INSERT ON children FOR EACH ROW EXECUTE FUNCTION adopt()
 INSERT INTO children SELECT n / 2 FROM t
 SELECT * FROM parents ORDER BY 1
+
+## A BEFORE trigger writes the rows of its own statement (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, v int)
+CREATE TABLE heap (id int UNIQUE, v int)
+CREATE TABLE deed (event text, sql text, goes_on bool DEFAULT true)
+CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE d deed; BEGIN
+  SELECT * INTO d FROM deed WHERE event = TG_OP AND pg_trigger_depth() = 1;
+  IF FOUND THEN BEGIN EXECUTE d.sql USING coalesce(OLD.id, NEW.id); EXCEPTION WHEN division_by_zero THEN END; END IF;
+  IF NOT d.goes_on THEN RETURN NULL; END IF; RETURN coalesce(NEW, OLD); END $$
+CREATE TRIGGER meddle BEFORE INSERT OR UPDATE OR DELETE ON t FOR EACH ROW EXECUTE FUNCTION meddle()
+CREATE TRIGGER meddle BEFORE INSERT ON heap FOR EACH ROW EXECUTE FUNCTION meddle()
+INSERT INTO t VALUES (1, 0), (2, 0)
+INSERT INTO deed VALUES ('INSERT', 'INSERT INTO t VALUES ($1, 0)')
+INSERT INTO t VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET v = 5
+UPDATE deed SET sql = 'INSERT INTO heap VALUES ($1, 0)'
+INSERT INTO heap VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET v = 5
+INSERT INTO heap VALUES (3, 1) ON CONFLICT DO NOTHING
+UPDATE deed SET sql = 'UPDATE t SET v = v WHERE id = $1'
+INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 5
+UPDATE deed SET event = 'UPDATE'
+UPDATE t SET v = 1 WHERE id = 1
+INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 5
+MERGE INTO t USING (VALUES (1)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = 5
+UPDATE deed SET sql = 'DELETE FROM t WHERE id = $1 + 1; INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING'
+UPDATE t SET v = 1
+UPDATE deed SET sql = 'UPDATE t SET v = 7 WHERE id = $1 + 1', goes_on = false
+UPDATE t SET v = 1
+UPDATE deed SET event = 'DELETE', sql = 'UPDATE t SET v = 8 WHERE id = $1'
+DELETE FROM t
+UPDATE deed SET sql = 'UPDATE t SET v = 9 WHERE id = $1; SELECT 1 / (v - 9) FROM t', goes_on = true
+DELETE FROM t WHERE id = 2
+SELECT * FROM t ORDER BY id

@@ -34,7 +34,7 @@ use crate::{
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "cluster, import foreign schema, listen, load, \
-    notify, reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
+    reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
     database, default conversion, default privileges, event trigger, foreign data wrapper, \
@@ -79,6 +79,9 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
         reader.comment()?
     } else if reader.eat("do") {
         return reader.anonymous_block().map(|body| Some(Tree::Do(body)));
+    } else if reader.eat("notify") {
+        let channel = reader.name()?;
+        return Ok(Some(Tree::Notify(channel, reader.after(",", Reader::value)?.unwrap_or_default())));
     } else if reader.eat("set constraints") {
         let names = if reader.eat("all") { Vec::new() } else { reader.list(Reader::relation)? };
         return Ok(Some(Tree::SetConstraints(names, reader.either("deferred", "immediate")?)));

@@ -1,0 +1,188 @@
+//! LISTEN and UNLISTEN, and passing notifications on to the client.
+//!
+//! The channels are kept among the settings, so they commit and roll back as those do. The [`Listener`] is in its place before
+//! LISTEN is answered, so whatever commits after that is heard. If anything may have been missed, the connection ends.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use sql::{ALWAYS_THERE, Statement};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{Origin, Session};
+use crate::{Backend, Heard, Interest, Listener, Routed, UNCOUNTED_BYTES, roles::Access};
+
+/// Each request for notifications names them all.
+const MAX_CHANNELS: usize = 1000;
+/// How long LISTEN waits for the owners. A silent node is replaced sooner.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// How long the answer to a commit waits for that commit's own notifications. Otherwise they follow it.
+const PATIENCE_FOR_OWN: Duration = Duration::from_millis(250);
+
+pub struct Listening {
+    listener: Box<dyn Listener>,
+    /// In a transaction, it has every channel that the session may be left with.
+    interest: Interest,
+    /// What the client has yet to be told.
+    heard: Vec<Heard>,
+    /// The session has committed a write since it last caught up.
+    pub may_have_notified: bool,
+}
+
+impl Listening {
+    /// It stops short if there is much to hear.
+    async fn catch_up(&mut self) -> Result<()> {
+        self.listener.ask_for(self.interest.clone());
+        while !self.listener.has_caught_up()
+            && self.heard.iter().map(Heard::size_in_bytes).sum::<usize>() < UNCOUNTED_BYTES
+        {
+            self.heard.extend(self.listener.next().await?);
+        }
+        Ok(())
+    }
+
+    /// Waits until there is something for [`Session::pass_on_notifications`] to do. Loses nothing if it is dropped.
+    pub async fn wait(listening: Option<&mut Self>, access: &Access<'_>) -> Result<()> {
+        let Some(Self { listener, heard, .. }) = listening else { return std::future::pending().await };
+        while heard.is_empty() {
+            *heard = listener.next().await?;
+            if !access.is_fresh() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn listen(&mut self, channel: &str) -> Result<()> {
+        let mut interest = self.listening.as_ref().map_or_else(|| self.interest(), |it| it.interest.clone());
+        if Arc::make_mut(&mut interest.channels).insert(channel.into()) {
+            if interest.channels.len() > MAX_CHANNELS {
+                fail!(LIMIT_EXCEEDED, "a session may listen on at most {MAX_CHANNELS} channels");
+            }
+            // It catches up first, or it would hear what was said on this channel before.
+            let listening = self.find_place().await?;
+            listening.listener.ask_for(interest.clone());
+            listening.interest = interest;
+        }
+        self.settings.change(false, |settings| {
+            Arc::make_mut(settings.channels.get_or_insert_default()).insert(channel.into());
+            Ok(())
+        })
+    }
+
+    /// Takes the session's listener to the present, or starts one there.
+    async fn find_place(&mut self) -> Result<&mut Listening> {
+        let (host, database) = (&self.front.host, self.sees_schemas().then(|| self.own.clone()));
+        if let Some(mut listening) = self.listening.take() {
+            // If it has lost its place, it will say so again once the session is idle.
+            host.timeout(PATIENCE, listening.catch_up()).await;
+            return Ok(self.listening.insert(listening));
+        }
+        let (interest, limit) = (self.interest(), self.time_limit());
+        let begin = async {
+            let listener = self.backend.listen(database).await?;
+            let mut listening = Listening { listener, interest, heard: Vec::new(), may_have_notified: false };
+            listening.catch_up().await.map_err(|_| unanswered()).map(|()| Box::new(listening))
+        };
+        let begin = pin!(async {
+            tokio::select! {
+                biased;
+                begun = host.timeout(PATIENCE, begin) => begun.unwrap_or_else(|| Err(unanswered())),
+                why = self.cancel.wait() => Err(why.clone()),
+            }
+        });
+        Ok(self.listening.insert(self.watch.limit(limit, &self.cancel, begin).await?))
+    }
+
+    /// `None` stands for all.
+    pub(super) fn unlisten(&mut self, channel: Option<&str>) -> Result<()> {
+        self.settings.change(false, |settings| {
+            settings.channels.take_if(|channels| {
+                Arc::make_mut(channels).retain(|own| channel.is_some_and(|channel| channel != &**own));
+                channels.is_empty()
+            });
+            Ok(())
+        })
+    }
+
+    fn interest(&self) -> Interest {
+        let names_databases = !self.sees_schemas();
+        let databases = names_databases.then(|| self.access.only_databases()).flatten();
+        Interest {
+            channels: self.settings.current.channels.clone().unwrap_or_default(),
+            names_databases,
+            databases: databases.map(|names| Arc::new(names.into_iter().collect())),
+        }
+    }
+
+    /// As in PostgreSQL, a client hears nothing in a transaction, or before the Sync that ends a pipeline.
+    pub(super) fn is_ready_for_notifications(&self) -> bool {
+        !self.block.is_begun() && self.copying.is_none() && self.position.origin != Origin::Extended
+    }
+
+    /// For a session that is between transactions. If it cannot go on listening, its connection ends.
+    pub(super) async fn pass_on_notifications(&mut self) {
+        let Some(mut listening) = self.listening.take().filter(|_| self.settings.current.channels.is_some())
+        else {
+            return;
+        };
+        match self.pass_on(&mut listening).await {
+            Ok(()) => self.listening = Some(listening),
+            Err(cause) => self.closed = Some(may_have_missed(cause).into()),
+        }
+    }
+
+    async fn pass_on(&mut self, listening: &mut Listening) -> Result<()> {
+        if std::mem::take(&mut listening.may_have_notified) {
+            self.front.host.timeout(PATIENCE_FOR_OWN, listening.catch_up()).await.transpose()?;
+        } else if let Some(heard) = listening.listener.next().now_or_never() {
+            listening.heard.extend(heard?);
+        }
+        self.keep_rights_fresh().await;
+        let interest = self.interest();
+        for heard in std::mem::take(&mut listening.heard) {
+            let Heard { database, channel, .. } = &heard;
+            if interest.wants(database, channel) && self.may_hear(&heard).await? {
+                let is_own = self.sees_schemas() || **database == *ALWAYS_THERE;
+                let channel = if is_own { channel.to_string() } else { format!("{database}.{channel}") };
+                self.replies.notification(heard.process, &channel, &heard.payload);
+            }
+        }
+        if listening.interest != interest {
+            listening.listener.ask_for(interest.clone());
+            listening.interest = interest;
+        }
+        Ok(())
+    }
+
+    /// It takes the right to read the very database that the notification came from.
+    async fn may_hear(&mut self, Heard { database, identity, .. }: &Heard) -> Result<bool> {
+        let (statement, terms) = (Statement::identify(), self.terms(database));
+        let mut routed = Routed { database: database.clone(), statement, terms };
+        let confined = async {
+            self.check_access(|access| access.check_reading(database))?;
+            if !self.access.confine(database, &mut routed.statement)? {
+                self.renew_cancel();
+                Box::pin(self.resolve_grant(&mut routed)).await?;
+            }
+            Ok::<_, SqlError>(())
+        };
+        match confined.await {
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(false),
+            confined => confined.map(|()| routed.statement.confined_to.is_none_or(|own| own == *identity)),
+        }
+    }
+}
+
+fn unanswered() -> SqlError {
+    SqlError::new(SqlState::RETRY, "the transaction was not committed: a database's owner did not answer")
+        .with_hint("Run it again.")
+}
+
+pub fn may_have_missed(cause: SqlError) -> SqlError {
+    SqlError::new(SqlState::SHUTTING_DOWN, "terminating connection because it may have missed notifications")
+        .with_detail(cause.message)
+        .with_hint("Connect again, LISTEN, and then look for work that is waiting.")
+}

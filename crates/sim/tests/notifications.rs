@@ -1,0 +1,113 @@
+//! Who may hear a notification, and what it takes to keep them.
+
+#[allow(dead_code)]
+mod one_node;
+
+use host::Stream;
+use lab::client::{Connection, Login};
+use one_node::{SECOND, ask, on_one_node};
+use sim::Cluster;
+
+type Client = Connection<Box<dyn Stream>>;
+
+async fn listener(cluster: &Cluster, user: &str, database: &str, channel: &str) -> Client {
+    let login = Login { user: user.into(), password: Some("secret".into()), database: database.into() };
+    let mut client = Connection::open(cluster.connect(0).unwrap(), &login).await.unwrap();
+    client.query(&format!("LISTEN {channel}")).await.unwrap();
+    client
+}
+
+/// What it is told until it has heard nothing for a second.
+async fn heard(cluster: &Cluster, client: &mut Client) -> String {
+    while let Some(received) = cluster.world.timeout(SECOND, client.await_notification()).await {
+        if received.is_err() {
+            return "closed".into();
+        }
+    }
+    Vec::from_iter(client.notifications.drain(..).map(|(channel, payload)| format!("{channel}={payload}")))
+        .join(" ")
+}
+
+async fn notify_everywhere(cluster: &Cluster, payload: &str) {
+    for database in ["shop", "mill", "postgres"] {
+        assert_eq!(
+            ask(cluster, &format!("SET search_path = {database}; NOTIFY outbox, '{payload}'")).await,
+            ""
+        );
+    }
+}
+
+#[test]
+fn a_role_hears_only_the_databases_that_it_may_read() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let role =
+            "CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT SELECT ON DATABASE shop, postgres TO clerk";
+        assert_eq!(ask(cluster, role).await, "");
+        let mut platform = listener(cluster, "postgres", "postgres", "outbox").await;
+        let mut of_mill = listener(cluster, "postgres", "postgres", "\"mill.outbox\"").await;
+        let mut pooled = listener(cluster, "clerk", "postgres", "outbox").await;
+        let mut in_shop = listener(cluster, "clerk", "shop", "outbox").await;
+        notify_everywhere(cluster, "1").await;
+        assert_eq!(heard(cluster, &mut platform).await, "shop.outbox=1 mill.outbox=1 outbox=1");
+        assert_eq!(heard(cluster, &mut of_mill).await, "mill.outbox=1");
+        assert_eq!(heard(cluster, &mut pooled).await, "shop.outbox=1 outbox=1");
+        assert_eq!(heard(cluster, &mut in_shop).await, "outbox=1");
+        for sql in ["NOTIFY outbox", "SELECT pg_notify('outbox', '')", "DO 'BEGIN NOTIFY outbox; END'"] {
+            assert_eq!(in_shop.query(sql).await.unwrap_err().code(), Some("42501"), "{sql}");
+        }
+
+        let change = "REVOKE ALL ON DATABASE shop FROM clerk; GRANT SELECT ON DATABASE mill TO clerk";
+        assert_eq!(ask(cluster, change).await, "");
+        cluster.sleep(5 * SECOND).await;
+        notify_everywhere(cluster, "2").await;
+        assert_eq!(heard(cluster, &mut pooled).await, "mill.outbox=2 outbox=2");
+        assert!(!heard(cluster, &mut in_shop).await.contains('2') && in_shop.notifications.is_empty());
+    });
+}
+
+/// The listener is in a transaction from before the first merchant's notification until after its own grant.
+#[test]
+fn a_grant_does_not_reach_the_notifications_of_an_earlier_database_of_that_name() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let role =
+            "CREATE ROLE clerk LOGIN PASSWORD 'secret'; GRANT SELECT ON DATABASE shop, postgres TO clerk";
+        assert_eq!(ask(cluster, role).await, "");
+        let mut clerk = listener(cluster, "clerk", "postgres", "outbox").await;
+        clerk.query("BEGIN").await.unwrap();
+        for (grant, payload) in [("", "a stranger"), ("GRANT SELECT ON DATABASE shop TO clerk;", "its own")] {
+            let notify = format!("{grant} SET search_path = shop; NOTIFY outbox, '{payload}'");
+            for sql in ["DROP DATABASE shop", "CREATE DATABASE shop", &notify] {
+                assert_eq!(ask(cluster, sql).await, "");
+            }
+        }
+        cluster.sleep(3 * SECOND).await;
+        clerk.query("COMMIT").await.unwrap();
+        assert_eq!(heard(cluster, &mut clerk).await, "shop.outbox=its own");
+    });
+}
+
+#[test]
+fn a_flood_ends_only_the_listeners_that_have_fallen_behind_it() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let mut of_shop = listener(cluster, "postgres", "shop", "outbox; COMMIT; BEGIN").await;
+        let mut of_mill = listener(cluster, "postgres", "mill", "outbox; COMMIT; BEGIN").await;
+        let mut of_other_channel = listener(cluster, "postgres", "postgres", "other").await;
+        notify_everywhere(cluster, "1").await;
+        let flood = |count| {
+            format!(
+                "SET search_path = shop; SELECT count(pg_notify('outbox', repeat('x', 7000) || n)) FROM generate_series(1, {count}) n"
+            )
+        };
+        assert!(ask(cluster, &flood(1200)).await.contains("54000"));
+        for _ in 0..6 {
+            assert_eq!(ask(cluster, &flood(1000)).await, "1000");
+        }
+        assert_eq!(ask(cluster, "NOTIFY other").await, "");
+        for client in [&mut of_shop, &mut of_mill] {
+            client.query("COMMIT").await.unwrap();
+        }
+        assert_eq!(heard(cluster, &mut of_shop).await, "closed");
+        assert_eq!(heard(cluster, &mut of_mill).await, "outbox=1");
+        assert_eq!(heard(cluster, &mut of_other_channel).await, "other=");
+    });
+}

@@ -1,0 +1,74 @@
+//! Where we may call a function more or less often than PostgreSQL.
+//!
+//! That shows only if the function writes, which is not known until it does: most that are declared VOLATILE do not. So the plan
+//! says how far its calls can be trusted, and a write beyond that is [refused](crate::stored).
+
+use sqlparser::ast::{self, Expr};
+use syntax::walk::{Met, Walk};
+use values::Result;
+
+use super::{Binder, clauses::Clauses, volatile::unrepeatable, write::writing};
+use crate::{notify::notifies, plan::Calls};
+
+impl Binder<'_> {
+    /// SQLite makes all rows of a volatile member of a WITH. PostgreSQL makes only those that are read.
+    pub(super) fn note_eager_members(&mut self, query: &Clauses) -> Result<()> {
+        let (mut eager, mut is_cut_short) = (Vec::new(), false);
+        for member in query.members {
+            is_cut_short |= stops_early(&member.query, &eager);
+            if writing(&member.query.body).is_none()
+                && (self.may_have_effects(&member.query) || reads(&member.query, &eager))
+            {
+                eager.push(member);
+            }
+        }
+        if eager.is_empty() {
+            return Ok(());
+        }
+        is_cut_short |= query.limit.is_some() && query.order.is_empty() || stops_early(query.body, &eager);
+        if is_cut_short && eager.iter().any(|member| member.query.has(notifies)) {
+            return Err(unrepeatable("in a WITH query that is read only in part"));
+        }
+        self.calls = self.calls.max(if is_cut_short { Calls::FirstRowOnly } else { Calls::IfReadToTheEnd });
+        Ok(())
+    }
+
+    /// For `operand < ALL (query)` and its like, PostgreSQL works the operand out for each row, and stops at one that decides.
+    /// It reads all the rows of an IN, which has no `query` here.
+    pub(super) fn note_quantified(&mut self, operand: &Expr, query: Option<&ast::Query>) {
+        if self.may_have_effects(operand) {
+            self.calls = Calls::Uncertain;
+        } else if query.is_some_and(|query| self.may_have_effects(query)) {
+            self.calls = self.calls.max(Calls::FirstRowOnly);
+        }
+    }
+
+    fn may_have_effects(&self, tree: &impl Walk) -> bool {
+        tree.has(|part| match part {
+            Met::Expr(Expr::Function(ast::Function { name, .. }))
+            | Met::Factor(
+                ast::TableFactor::Table { name, args: Some(_), .. } | ast::TableFactor::Function { name, .. },
+            ) => notifies(part) || self.functions_named(name).any(|it| it.volatility == 'v'),
+            _ => false,
+        })
+    }
+}
+
+fn reads(tree: &impl Walk, members: &[&ast::Cte]) -> bool {
+    members.iter().any(|member| super::with::mentions(tree, &syntax::name(&member.alias.name)) > 0)
+}
+
+/// Whether some part of it may read only the first rows of one of these members.
+fn stops_early(tree: &impl Walk, members: &[&ast::Cte]) -> bool {
+    !members.is_empty()
+        && tree.has(|part| match part {
+            Met::Query(query) => {
+                Clauses::of(query).is_ok_and(|it| it.limit.is_some() && it.order.is_empty())
+                    && reads(query, members)
+            }
+            Met::Expr(test @ (Expr::Exists { .. } | Expr::AllOp { .. } | Expr::AnyOp { .. })) => {
+                reads(test, members)
+            }
+            _ => false,
+        })
+}
