@@ -26,7 +26,7 @@ Each was seen on a real process before its fix.
 - psql cuts a file in UTF-16 with no byte order mark down to valid text. With HEADER it loads no rows and succeeds, as in PostgreSQL.
 - `migrate` does not see a marker that follows a statement on its line.
 - A damaged read of a range, as of pages or a segment, is not repeated at once. Its checksum still fails it.
-- `SET work_mem = 'lots'` is accepted, and so is a `regproc` that names nothing if no row needs it.
+- `SET work_mem = 'lots'` is accepted, and so is a `regproc` that names nothing if no row needs it. Both have been fixed since.
 
 ## What held
 

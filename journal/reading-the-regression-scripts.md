@@ -37,12 +37,12 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 17 | Bugs of 15.18, which served as the reference. Our answer is the one in 15.20's `expected` files, or a plan where 15.18 fails to make one | gist 195; join 1111 1117 1565 1571 2194 2229 2238; jsonb 1848 1851 1876 1877 1938 1941; subselect 411 414 616 |
 | 13 | The order of rows without `ORDER BY`, or among ties, and so which row a window function or a `FETCH` comes to. PostgreSQL leaves it open | cluster 261; groupingsets 65; rowsecurity 1725 1733; window 24 34 78 262 480 850 855 1230 1408 |
 | 12 | Numbers that each server picks for itself: oids (and an order by them), sizes, the temporary schema's name, a sequence's `log_cnt` | advisory_lock 5; create_index 4689; indexing 498 514; mvcc 22; sequence 140; stats 20 458 471 479 486; tablespace 75 |
-| 39 | The catalogs describe machinery that we lack: TOAST tables, statistics, the triggers behind foreign keys, `attmissingval`. Two of these copy the rows about TOAST into a table | alter_table 795 799 1775 1783 2449 2461 2475 2488; cluster 80; create_index 4625 4643 4717 4721 4730; fast_default 253 264 272 309; json 126; jsonb 1112; polymorphism 647 652; rowsecurity 1747 1754; rowtypes_alter 1313; rules 899; stats 310 315; stats_ext 131 303 344 370 405 429 714 850; strings 577 587; tablespace 77 |
+| 40 | The catalogs describe machinery that we lack: TOAST tables, statistics, the triggers behind foreign keys, `attmissingval`. Two of these copy the rows about TOAST into a table | alter_table 795 799 1775 1783 2449 2461 2475 2488; cluster 80; create_index 4625 4643 4717 4721 4730; fast_default 253 264 272 301 309; json 126; jsonb 1112; polymorphism 647 652; rowsecurity 1747 1754; rowtypes_alter 1313; rules 899; stats 310 315; stats_ext 131 303 344 370 405 429 714 850; strings 577 587; tablespace 77 |
 | 43 | The catalogs list few of the built-in functions, operators, casts, views, indexes and settings, and give a column of a type that we lack as text | btree_index 40123 40134; collate.icu.utf8 1; create_aggregate 202 229 240; create_am 100; indexing 72; misc_functions 111; misc_sanity 47 60; opr_sanity (all 21); privileges 1362 1612; rules 778 782; sequence 15; sysviews 56; type_sanity (all 5) |
 | 27 | Rights are on whole databases, and nothing has an owner. So `OWNER TO` and `AUTHORIZATION` take a role that does not exist, as a dump from elsewhere needs, and the schema is made (its nine later uses count too). A grant that changes nothing does not look for its object, a role owns nothing that would stop its `DROP`, and a view is read with the reader's rights | create_index 4758; create_procedure 260; create_role 79; dependency 40 45; event_trigger (all 12); privileges 766 768 769 1354 1674; publication 819; rowsecurity 2180; security_label 22; stats_ext 1755 1760 |
 | 5 | A failed `CREATE INDEX CONCURRENTLY` leaves no invalid index here, and `REINDEX` has nothing to do | create_index 4010 4328 4596 4598 4605 |
 | 2 | We give the right answer where PostgreSQL meets a limit of its own: a long pattern, and `money` in a recursive `UNION` | regex 110; with 35 |
-| 3 | A planner's setting that we ignore takes `NaN`, `to_regnamespace('a.b')` is NULL, and a search path of one space is shown as empty | guc 151; namespace 7; regproc 122 |
+| 2 | A planner's setting that we ignore takes `NaN`, and a search path of one space is shown as empty | guc 151; namespace 7 |
 | 9 | We fail, and change nothing, where PostgreSQL goes on: a table moved into `pg_catalog`, temporary objects written in a read-only transaction, a cursor's error at `DECLARE`. One `LATERAL` join that 15.18 cannot plan goes over our memory limit, or on a busy machine outlasts the test's minute | alter_table 2431 2433 2435; join 2244; sequence 286 290; transactions 91 92 267 |
 | 32 | Both fail, with another SQLSTATE. Most are psql's `:variables`, which the test sends as they are, in a transaction that has failed: we say 25P02 before we parse. The others have two mistakes, or name a function in `pg_temp` | advisory_lock 21; copy 98; copy2 88; matview 131; mvcc 41; stats 140 141 143 145 146 157 178 180 233 235 246 248 260 264; temp 170 179; tuplesort 291 296; txid 79 80 101; vacuum 224; window 1784 1785; xid 133 134 155 |
 | 4 | Reached once stored code ran, each of a kind above: two oids, a function in a schema of a role that does not exist, and the name of a TOAST table | stats 133 135; event_trigger 188; stats_ext 247 |
@@ -50,4 +50,3 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 8 | Reached once rows were values. 15.18 reads an older row as if it had the column's new type, which the script marks as wrong. We give the row as it was made | rowtypes_alter 30 74 96 97 148 311 330 1138 |
 | 1 | `GET DIAGNOSTICS` into a row fails when it runs, and not when the function is made | plpgsql 4707 |
 | 1 | The whole row of a function that returns a table's rows is described as `record`. Its value is right | returning 153 |
-| 2 | A `FULL JOIN` on an expression compares every pair of rows, and 20,000 by 20,000 outlasts the test's minute, which ends the script. The second line is the same query. It is an old weakness: 4,000 rows took 6 s at format 11, and take 3 to 4 s now | join_hash 453 461 |

@@ -42,7 +42,7 @@ const OFF: &[&str] = &["off", "false", "no", "0", "f"];
 const KNOWN: &[(&str, &str, Kind)] = &[
     ("application_name", "", Kind::Free),
     ("client_encoding", "UTF8", Kind::Only(&["utf8", "utf-8", "'utf-8'", "unicode", "sql_ascii"])),
-    ("DateStyle", "ISO, MDY", Kind::Only(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
+    ("DateStyle", "ISO, MDY", Kind::Special),
     ("default_transaction_read_only", "off", Kind::Special),
     ("in_hot_standby", "off", Kind::Fixed),
     ("integer_datetimes", "on", Kind::Fixed),
@@ -135,6 +135,28 @@ fn fits_tuning(name: &str, value: &str) -> bool {
             .any(|unit| value.trim().strip_suffix(unit).is_some_and(is_number)),
         _ => true,
     }
+}
+
+/// The order that a value of `DateStyle` names, if any.
+fn date_order(value: &str) -> Result<Option<values::DateOrder>> {
+    let mut named = None;
+    for word in value.to_ascii_lowercase().split(',') {
+        let order = match word.trim() {
+            "iso" => continue,
+            "mdy" | "us" | "noneuro" | "noneuropean" => values::DateOrder::MonthFirst,
+            "dmy" | "euro" | "european" => values::DateOrder::DayFirst,
+            "ymd" => values::DateOrder::YearFirst,
+            "sql" | "postgres" | "german" | "default" => {
+                let hint = "Choose ISO, with MDY, DMY or YMD for input. Use to_char for other output.";
+                return Err(SqlError::unsupported(format_args!("DateStyle = {value}"), hint));
+            }
+            _ => return Err(invalid("datestyle", value)),
+        };
+        if *named.get_or_insert(order) != order {
+            return Err(invalid("datestyle", value));
+        }
+    }
+    Ok(named)
 }
 
 fn known(name: &str) -> Option<&'static (&'static str, &'static str, Kind)> {
@@ -385,6 +407,14 @@ impl Settings {
                 let settings = sql::Settings { time_zone: time_zone.clone(), ..settings };
                 self.for_statements = (settings != sql::Settings::default()).then(|| Arc::new(settings));
                 time_zone
+            }
+            "datestyle" => {
+                let before = self.for_statements.as_ref().map(|it| it.date_order).unwrap_or_default();
+                let order = date_order(value)?.unwrap_or(before);
+                if order != before {
+                    Arc::make_mut(self.for_statements.get_or_insert_default()).date_order = order;
+                }
+                format!("ISO, {}", order.name())
             }
             "intervalstyle" if is_one_of(value, &["postgres", "iso_8601"]) => {
                 let is_iso = value.eq_ignore_ascii_case("iso_8601");

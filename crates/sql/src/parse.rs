@@ -13,17 +13,12 @@ use syntax::{
 use values::Result;
 
 pub use crate::tree::Tree;
-use crate::{
-    define,
-    notify::notifies,
-    statement::{EXPLAIN, EXPLAIN_ANALYZE},
-};
+use crate::{define, notify::notifies, scan::Explaining};
 
 pub fn statement(text: &str) -> Result<Tree> {
-    if let Some(explained) = text.strip_prefix(EXPLAIN) {
-        let analyzed = text.strip_prefix(EXPLAIN_ANALYZE);
-        return match unexplained(analyzed.unwrap_or(explained))? {
-            tree @ Tree::Parsed(_) => Ok(Tree::Explain(Arc::new(tree), analyzed.is_some())),
+    if let Some((options, explained)) = Explaining::split(text) {
+        return match unexplained(explained)? {
+            tree @ Tree::Parsed(_) => Ok(Tree::Explain(Arc::new(tree), options)),
             _ => refuse("EXPLAIN of this statement"),
         };
     }

@@ -280,6 +280,8 @@ pub struct Write {
     pub shown_by: Vec<(String, Scalar)>,
     /// Whether each row may be written as soon as it is known, because nothing here reads the table.
     pub streams: bool,
+    /// It is an upsert that reads each earlier member of its WITH that writes its table, and so meets the keys that those leave.
+    pub follows_members: bool,
     /// A DELETE that SQLite can do by itself, because nothing has to see its rows.
     pub at_once: Option<Sql>,
     pub in_place: Option<InPlace>,
@@ -326,8 +328,8 @@ pub enum NewRows {
     Values(Vec<Vec<Scalar>>, Option<Vec<usize>>),
     /// Over each row of the query.
     Query(Sql, Vec<Type>, Vec<Scalar>),
-    /// Over the arguments, taken a row at a time.
-    Copy(Vec<Scalar>),
+    /// Over the arguments, taken a row at a time. Then the column that each field is for.
+    Copy(Vec<Scalar>, Vec<usize>),
 }
 
 pub struct OnConflict {

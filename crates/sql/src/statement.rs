@@ -41,9 +41,6 @@ use crate::{
 
 /// In a template, `(parameter, NULL::type)` stands for a parameter that PREPARE gave a database's own type.
 pub const DECLARED: &str = "bucketbound_declared";
-/// A template begins with one of these, whatever options were written.
-pub const EXPLAIN: &str = "EXPLAIN ";
-pub const EXPLAIN_ANALYZE: &str = "EXPLAIN ANALYZE ";
 /// What the wire protocol can carry.
 pub const MAX_PARAMETERS: usize = u16::MAX as usize;
 
@@ -157,7 +154,11 @@ pub struct Settings {
     pub user: String,
     pub time_zone: String,
     /// The time zone in which the statement was prepared, if that was another.
-    pub prepared_in: Option<String>,
+    pub prepared_in: Option<(String, values::DateOrder)>,
+    pub date_order: values::DateOrder,
+    /// For a COPY, where its rows stood in the client's file.
+    pub lines: crate::Lines,
+    pub export: Option<crate::scan::Export>,
     /// What SET CONSTRAINTS ALL last said in this transaction. It ran on one database, but it holds for the
     /// keys of the others too, and for keys that are made later.
     pub all_deferred: Option<bool>,
@@ -180,9 +181,18 @@ pub struct Settings {
 impl Settings {
     /// Of the parts whose length a client chooses.
     pub fn size_in_bytes(&self) -> usize {
-        let zones = self.time_zone.len() + self.prepared_in.as_ref().map_or(0, String::len);
+        let zones = self.time_zone.len()
+            + self.prepared_in.as_ref().map_or(0, |(zone, _)| zone.len())
+            + self.lines.size_in_bytes();
         let own = self.own.iter().flatten().flat_map(|(name, value)| [name, value]);
-        zones + size_of_strings(self.search_path.iter().flatten().chain(own))
+        zones
+            + size_of_strings(
+                self.search_path
+                    .iter()
+                    .flatten()
+                    .chain(own)
+                    .chain(self.export.iter().flat_map(|it| &it.quoted)),
+            )
     }
 
     pub fn set_own(&mut self, name: &str, value: &str) {
@@ -205,6 +215,9 @@ impl Default for Settings {
             user: "postgres".into(),
             time_zone: "UTC".into(),
             prepared_in: None,
+            date_order: Default::default(),
+            lines: Default::default(),
+            export: None,
             all_deferred: None,
             ignores_foreign_keys: false,
             trusts_function_bodies: false,

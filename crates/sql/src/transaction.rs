@@ -106,6 +106,7 @@ impl<'a> Transaction<'a> {
         if !one_read {
             self.connection.begin()?;
         }
+        self.connection.context().env.clock = Default::default();
         for (index, statement) in statements.iter().enumerate() {
             progress.inspect(|progress| progress.begin(statement.timeout));
             self.carried.may_wait = index + 1 < statements.len();
@@ -207,6 +208,9 @@ impl<'a> Transaction<'a> {
         } else {
             self.work(runner, plan, statement)
         }?;
+        if let Some(export) = statement.settings.as_ref().and_then(|settings| settings.export.as_ref()) {
+            export.check(&answer)?;
+        }
         if plan.copied.is_none() && statement.leaves_types_to_infer() {
             answer.parameters = parameter_types(plan, statement).collect();
         }
@@ -276,7 +280,9 @@ impl<'a> Transaction<'a> {
             Some(settings) => Zone::named(&settings.time_zone)?,
         };
         let seed = u128::from(statement.seed) << 64 | u128::from(statement.now as u64);
-        context.env = Env::new(statement.now, zone, seed);
+        let earlier = std::mem::replace(&mut context.env, Env::new(statement.now, zone, seed));
+        context.env.clock = earlier.clock;
+        context.env.date_order = statement.settings.as_ref().map(|it| it.date_order).unwrap_or_default();
         (context.env.secret, context.env.elapsed) = (statement.secret, statement.elapsed);
         context.env.iso_intervals =
             statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
@@ -326,10 +332,13 @@ impl<'a> Transaction<'a> {
 /// PostgreSQL reads a prepared statement's literals in the zone in which it last parsed it, and it parses
 /// again whenever it sees fit. So a literal that means something else in the present zone has no sure meaning.
 fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()> {
-    let Some(zone) = statement.settings.as_ref().and_then(|settings| settings.prepared_in.as_ref()) else {
+    let Some((zone, date_order)) =
+        statement.settings.as_ref().and_then(|settings| settings.prepared_in.as_ref())
+    else {
         return Ok(());
     };
-    let then = Env::new(statement.now, Zone::named(zone)?, 0);
+    let mut then = Env::new(statement.now, Zone::named(zone)?, 0);
+    then.date_order = *date_order;
     let mut arguments = statement.arguments.iter().zip(&plan.parameters).zip(values);
     let differs = arguments.any(|((argument, &ty), value)| {
         argument.source == Source::Literal
@@ -338,7 +347,7 @@ fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()
     });
     if differs || plan.reads_in_zone {
         return Err(SqlError::unsupported(
-            "a time without an offset in a statement that was prepared in another time zone",
+            "a time without an offset in a statement that was prepared in another time zone or DateStyle",
             "Prepare it again, or write the time with its offset.",
         ));
     }

@@ -18,6 +18,5 @@ pub enum Tree {
     Do(String),
     /// A channel and a payload.
     Notify(String, String),
-    /// With whether the statement is also run.
-    Explain(Arc<Tree>, bool),
+    Explain(Arc<Tree>, crate::scan::Explaining),
 }

@@ -1,6 +1,8 @@
 //! The names of columns in an expression over one table's row, and how to rewrite them.
 
-use sqlparser::ast::{self, AccessExpr, Expr, FunctionArg, FunctionArguments, Ident};
+use sqlparser::ast::{
+    self, AccessExpr, Expr, FunctionArg, FunctionArguments, Ident, Query, SelectItem, SetExpr,
+};
 
 use crate::walk::{Edit, Walk};
 
@@ -59,4 +61,49 @@ impl Respeller<'_> {
             _ => {}
         }
     }
+}
+
+/// Renames a column wherever `is_it` says that it is meant. An output that had its old name keeps that.
+pub fn rename_in_query(query: &mut Query, old: &str, new: &Ident, is_it: impl Fn(&Ident) -> bool) {
+    fn last_name(expr: &mut Expr) -> Option<&mut Ident> {
+        match expr {
+            Expr::Identifier(name) => Some(name),
+            Expr::CompoundIdentifier(parts) => parts.last_mut(),
+            Expr::Nested(inner) | Expr::Cast { expr: inner, kind: _, data_type: _, format: _ } => {
+                last_name(inner)
+            }
+            _ => None,
+        }
+    }
+    query.edit(|part| match part {
+        Edit::Query(query) => {
+            for item in outputs(&mut query.body) {
+                if let SelectItem::UnnamedExpr(expr) = item
+                    && last_name(expr).is_some_and(|name| is_it(name))
+                {
+                    *item =
+                        SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', old) };
+                }
+            }
+        }
+        Edit::ExprEnd(expr) => {
+            last_name(expr).filter(|name| is_it(name)).into_iter().for_each(|name| *name = new.clone())
+        }
+        _ => {}
+    });
+}
+
+/// The select lists of a query's own terms.
+fn outputs(body: &mut SetExpr) -> Vec<&mut SelectItem> {
+    let (mut items, mut pending) = (Vec::new(), vec![body]);
+    while let Some(body) = pending.pop() {
+        match body {
+            SetExpr::Select(select) => items.extend(&mut select.projection),
+            SetExpr::SetOperation { left, right, op: _, set_quantifier: _ } => {
+                pending.extend([&mut **left, right])
+            }
+            _ => {}
+        }
+    }
+    items
 }

@@ -18,13 +18,24 @@ pub fn too_deep() -> SqlError {
     SqlError::new(SqlState::TOO_COMPLEX, "statement is too complex").with_hint("Nest less deeply.")
 }
 
-/// Refuses a construct, pointing to the list of those that work.
+/// Refuses a construct, with the advice that `hints.txt` has for it.
 pub fn refuse<T>(what: impl std::fmt::Display) -> Result<T> {
     Err(refusal(what))
 }
 
 pub fn refusal(what: impl std::fmt::Display) -> SqlError {
-    SqlError::unsupported(what, "docs/sql.md says what works, and what to write instead.")
+    let what = what.to_string();
+    SqlError::unsupported(&what, hint_for(&what))
+}
+
+/// Each line of the file has words that a refusal may hold, parted by `|`, and then what to write instead.
+fn hint_for(what: &str) -> &'static str {
+    let start = &what[..what.floor_char_boundary(200)];
+    let mut hints = include_str!("hints.txt").lines().filter_map(|line| line.split_once(" => "));
+    let found = hints.find(|(phrases, _)| phrases.split('|').any(|phrase| start.contains(phrase)));
+    found.map_or("Leave it out, or do that part in the client. docs/sql.md lists what works.", |(_, hint)| {
+        hint
+    })
 }
 
 /// Refuses the first of these constructs that is present.

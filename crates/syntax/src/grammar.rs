@@ -18,7 +18,7 @@ use values::{Result, SqlError, fail};
 use crate::{outline::Outline, refuse};
 
 /// PostgreSQL's grammar makes a level of its tree for each entry of a list, and dropping that tree recurses.
-const MAX_CHECKED_TOKENS: usize = 4000;
+pub(crate) const MAX_CHECKED_TOKENS: usize = 4000;
 
 const STEPS_PER_TOKEN: usize = 5;
 /// Nothing can stop that grammar once it has begun, so it is paid for first. It takes up to 3.5 µs a token.
@@ -41,18 +41,22 @@ const SYNONYMS: [(&str, &str); 7] = [
 pub fn check(template: &str) -> Result<()> {
     let Some(outline) = Outline::of(template, MAX_CHECKED_TOKENS) else { return Ok(()) };
     account::spend(STEPS_PER_CHECK + outline.token_count() * STEPS_PER_CHECKED_TOKEN)?;
+    first_mistake(&outline).map_or_else(|| check_operators(&outline.text), |(error, _)| Err(error))
+}
+
+/// With where its token starts, unless it is at the end.
+pub(crate) fn first_mistake(outline: &Outline) -> Option<(SqlError, Option<usize>)> {
     // A mistake of our own after the statement saves building a second tree, by recursion, that nobody would
     // read. It must be one that no statement can take in, as `CREATE RULE ... DO (` would a bracket.
     match postgresql_cst_parser::parse(&format!("{} ; ,", outline.text)) {
         Err(ParserError::ParseError { start_byte_pos: at, message: _, end_byte_pos: _ })
             if at <= outline.text.len() + 1 =>
         {
-            match outline.token_at(at) {
-                Some(token) => fail!(SYNTAX_ERROR, "syntax error at or near \"{token:.60}\""),
-                None => fail!(SYNTAX_ERROR, "syntax error at end of input"),
-            }
+            let (start, token) = outline.token_at(at).unzip();
+            let place = token.map_or("end of input".into(), |token| format!("or near \"{token:.60}\""));
+            Some((SqlError::new(values::SqlState::SYNTAX_ERROR, format!("syntax error at {place}")), start))
         }
-        _ => check_operators(&outline.text),
+        _ => None,
     }
 }
 
@@ -86,6 +90,7 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     quote_conflict_keys(&mut tokens)?;
+    let mut tokens = part_subscripted_targets(tokens);
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     for at in 0..tokens.len() {
         account::spend(STEPS_PER_TOKEN)?;
@@ -205,6 +210,48 @@ fn quote_conflict_keys(tokens: &mut Vec<TokenWithSpan>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The parser takes no subscript on the left of an assignment. So `SET a[1] = ...` is passed through it as two: one of
+/// `a[1]` to a [marker](is_subscript_marker), and then one to `a`.
+fn part_subscripted_targets(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Keyword::{FROM, RETURNING, SET, UPDATE, WHERE};
+    if !tokens.iter().any(|token| token.token == Token::LBracket) {
+        return tokens;
+    }
+    let mut parted = Vec::<TokenWithSpan>::with_capacity(tokens.len());
+    // The depth of the SET list at hand, and where its latest target began, until its `=` has come.
+    let (mut depth, mut is_update, mut list, mut target) = (0_isize, false, None, None);
+    for token in tokens {
+        match &token.token {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => (list, depth) = (list.filter(|&own| own < depth), depth - 1),
+            Token::Word(word) if word.keyword == UPDATE => is_update = true,
+            Token::Word(word) if word.keyword == SET && std::mem::take(&mut is_update) => {
+                (list, target) = (Some(depth), Some(parted.len() + 1))
+            }
+            _ if list != Some(depth) => {}
+            Token::Word(word) if matches!(word.keyword, FROM | RETURNING | WHERE) => list = None,
+            Token::Comma => target = Some(parted.len() + 1),
+            Token::Eq => {
+                if let Some(at) = target
+                    .take()
+                    .filter(|at| parted.get(at + 1).is_some_and(|it| it.token == Token::LBracket))
+                {
+                    let (name, marker) = (parted[at].clone(), Token::make_word("[]", Some(EXPRESSION_QUOTE)));
+                    parted.splice(at..at, [marker, Token::Eq].map(TokenWithSpan::wrap));
+                    parted.extend([TokenWithSpan::wrap(Token::Comma), name]);
+                }
+            }
+            _ => {}
+        }
+        parted.push(token);
+    }
+    parted
+}
+
+pub fn is_subscript_marker(target: &sqlparser::ast::ObjectName) -> bool {
+    target.0[0].as_ident().is_some_and(is_star)
 }
 
 /// What stood in the list after ON CONFLICT.

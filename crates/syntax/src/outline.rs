@@ -21,8 +21,8 @@ const MAX_TOUCHING_SIGNS: usize = 63;
 /// some escapes, on `..`, on `U&'...'` and on stray characters, and an outline holds none of those.
 pub struct Outline<'a> {
     pub text: String,
-    /// Where each token starts in `text`, and how it was written.
-    tokens: Vec<(usize, &'a str)>,
+    /// Where each token starts in `text` and in the template, and how it was written.
+    tokens: Vec<(usize, usize, &'a str)>,
 }
 
 impl<'a> Outline<'a> {
@@ -51,7 +51,7 @@ impl<'a> Outline<'a> {
             } else if !(gap.is_empty() && is_sign) {
                 outline.text.push(if gap.contains(['\n', '\r']) { '\n' } else { ' ' });
             }
-            outline.tokens.push((outline.text.len(), written));
+            outline.tokens.push((outline.text.len(), token.start, written));
             outline.text.push_str(match token.kind {
                 Kind::Word(_) if !may_be_keyword(written) => "word",
                 Kind::QuotedName => "\"name\"",
@@ -74,10 +74,10 @@ impl<'a> Outline<'a> {
         self.tokens.len()
     }
 
-    /// The client's token at an offset into `text`, or None at its end.
-    pub fn token_at(&self, offset: usize) -> Option<&'a str> {
-        let found = self.tokens.iter().rfind(|(start, _)| *start <= offset);
-        found.filter(|_| offset < self.text.len()).map(|(_, written)| *written)
+    /// The client's token at an offset into `text`, after where it starts. None at the end.
+    pub fn token_at(&self, offset: usize) -> Option<(usize, &'a str)> {
+        let found = self.tokens.iter().rfind(|(start, ..)| *start <= offset);
+        found.filter(|_| offset < self.text.len()).map(|&(_, start, written)| (start, written))
     }
 }
 

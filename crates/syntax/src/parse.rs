@@ -23,7 +23,7 @@ const MAX_NESTING: usize = 120;
 const MAX_CHAIN_TOKENS: usize = 10_000;
 /// Printing `int[][]...` or a chain of UNIONs recurses too, with larger frames.
 const TOKENS_PER_DIMENSION: usize = 200;
-const TOKENS_PER_SET_OPERATOR: usize = 16;
+const TOKENS_PER_SET_OPERATOR: usize = 2;
 /// The parser recurses for each JOIN that has no ON yet, and does not count that as nesting.
 const TOKENS_PER_JOIN: usize = 100;
 /// About the least that a syntax tree takes.
@@ -112,6 +112,7 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
             is_one_of(&token.token, &[SELECT]) && is_one_of(previous, &[UNION, EXCEPT, INTERSECT, ALL]);
         level.joins =
             if is_new_arm { 0 } else { level.joins + usize::from(is_one_of(&token.token, &[JOIN])) };
+        level.since_comma *= usize::from(!is_new_arm);
         // An ORM qualifies every column, which makes the tree no higher.
         let is_in_name = matches!(
             (previous, &token.token),

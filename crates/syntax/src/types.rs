@@ -53,6 +53,7 @@ pub fn own_type(data_type: &DataType) -> Option<(Name, bool)> {
 pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
     let (name, numbers) = type_name(data_type);
     let numbers = match (name.trim_end_matches("[]"), &numbers[..]) {
+        ("bit", []) if !data_type.to_string().contains(['"', '.']) => &[1][..],
         ("char" | "character", []) => &[1][..],
         ("float", [1..=24]) if name == "float" => return Ok((Type::Float4, Typmod::NONE)),
         ("float", [1..=24]) => return Ok((Type::Array(&Type::Float4), Typmod::NONE)),

@@ -118,7 +118,7 @@ macro_rules! roots {
     )+};
 }
 
-roots!(Cte Expr OrderByExpr Query SelectItem SetExpr Statement);
+roots!(Cte Expr NamedWindowDefinition OrderByExpr Query SelectItem SetExpr Statement);
 
 impl<T: Walk> Walk for Box<T> {
     fn walk(&self, visit: &mut dyn FnMut(Met) -> ControlFlow<()>) -> ControlFlow<()> {

@@ -4,7 +4,7 @@ use num_traits::ToPrimitive;
 
 use crate::{
     Category, Env, Function, Native, Result, SqlError, Type, Typmod, Value, Volatility, fail,
-    functions::{float, integer},
+    functions::{bits, float, integer},
     json,
     network::Network,
     routine::Call,
@@ -44,14 +44,14 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
         }
         (Int2 | Int4 | Int8, Oid) | (Composite(_), Record) | (Record, Composite(_)) => Implicit,
         (Oid, Int4 | Int8) | (Int4 | Int8 | Numeric, Money) | (Money, Numeric) => Assignment,
-        (Int4, Bool | Char) | (Bool | Char, Int4) => Explicit,
+        (Int4, Bool | Char) | (Bool | Char, Int4) | (Int4 | Int8, Bit) | (Bit, Int4 | Int8) => Explicit,
         (Text | Varchar | Bpchar, Text | Varchar | Bpchar | Name) | (Name | Char, Text) => Implicit,
         (Text | Varchar | Bpchar, Char) => Assignment,
         (Date, Timestamp | Timestamptz) | (Timestamp, Timestamptz) | (Time, Interval) => Implicit,
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => Explicit,
-        (Cidr, Inet) | (Citext, Text | Varchar) => Implicit,
+        (Cidr, Inet) | (Bit, Varbit) | (Varbit, Bit) | (Citext, Text | Varchar) => Implicit,
         (Inet, Cidr) => Assignment,
         _ if let (Some(from), Some(to)) = (from.element(), to.element()) => return least_context(from, to),
         _ if to.category() == Category::String => Assignment,
@@ -118,6 +118,10 @@ pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
 }
 
 fn run(call: &Call, explicit: bool) -> Result<Value> {
+    let [from, to] = [call.types[0], call.result].map(|ty| ty.element().unwrap_or(ty));
+    if from.is_integer() && to == Type::Bit {
+        return bits::of_integer(&call[0], call.typmod);
+    }
     let value = convert(&call[0], call.types[0], call.result, call.env)?;
     if call.typmod == Typmod::NONE { Ok(value) } else { constrain(value, call.result, call.typmod, explicit) }
 }
@@ -144,6 +148,7 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         (Int4 | Int8, Money) => integer::fit(to, value.int().checked_mul(100))?,
         (Numeric, Money) => integer::fit(to, value.numeric().multiply(&100.into())?.to_i64()?)?,
         (Money, Numeric) => crate::Numeric::Finite(crate::Decimal::new(value.int(), 2)).into(),
+        (Bit, Int4 | Int8) => bits::to_integer(value.text(), to)?,
         (Int4, Bool) => (value.int() != 0).into(),
         (Bool, Int4) => i64::from(value.bool()).into(),
         (Bool, Text | Varchar | Bpchar | Citext) => value.bool().to_string().into(),
@@ -192,6 +197,7 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
 /// Applies a modifier. Only an explicit cast may cut anything but blanks from a string.
 fn constrain(value: Value, ty: Type, typmod: Typmod, explicit: bool) -> Result<Value> {
     Ok(match value {
+        Value::Text(text) if ty.category() == Category::Bits => bits::fit(text, ty, typmod, explicit)?,
         Value::Text(mut text) => {
             if let Some((end, _)) = text.char_indices().nth(typmod.length()) {
                 if !explicit && text[end..].contains(|c| c != ' ') {

@@ -1,8 +1,8 @@
 //! All that an answer may depend on besides its arguments.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
-use crate::Zone;
+use crate::{DateOrder, Zone};
 
 /// Made afresh for each run of a statement, so that a replay draws the same random numbers.
 /// The default, which is enough for output and constants, is UTC at the start of 1970.
@@ -15,6 +15,9 @@ pub struct Env {
     pub zone: Zone,
     /// `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
+    pub date_order: DateOrder,
+    /// What `clock_timestamp()` last said, in microseconds after `now()`.
+    pub clock: AtomicI64,
     seed: u128,
     /// The key under which random bits are drawn. Whoever lacks it cannot tell them from chance.
     pub secret: [u8; 32],
@@ -26,6 +29,16 @@ impl Env {
     /// uuids, and with 64 bits that happens within a day at 100,000 statements a second.
     pub fn new(transaction_time: i64, zone: Zone, seed: u128) -> Self {
         Self { transaction_time, zone, seed, ..Self::default() }
+    }
+
+    pub fn in_order(date_order: DateOrder) -> Self {
+        Self { date_order, ..Self::default() }
+    }
+
+    /// Microseconds from `now()` until `clock_timestamp()`, which starts at the statement's time and gains one at each call.
+    pub fn tick(&self) -> i64 {
+        self.clock.fetch_max(self.elapsed, Ordering::Relaxed);
+        self.clock.fetch_add(1, Ordering::Relaxed) + 1
     }
 
     /// The next 128 random bits.

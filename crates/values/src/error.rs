@@ -158,6 +158,8 @@ pub struct Details {
     pub table: Option<String>,
     pub column: Option<String>,
     pub phase: Phase,
+    /// In characters of the client's text, from 1.
+    pub position: Option<u32>,
     pub schema: Option<String>,
     pub data_type: Option<String>,
     /// Where stored code was, from the innermost call outwards.

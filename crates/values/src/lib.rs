@@ -41,6 +41,6 @@ pub use range::Range;
 pub use record::{Record, spell_row};
 pub use resolve::{choose_overload, is_builtin};
 pub use routine::{Function, Native, Routine, Rows, SetFunction, Volatility, decide};
-pub use time::{Interval, Zone};
+pub use time::{DateOrder, Interval, Zone};
 pub use types::{Category, MAX_NAME_BYTES, Type, Typmod};
 pub use value::Value;

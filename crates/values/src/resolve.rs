@@ -384,5 +384,17 @@ fn missing(name: &str, args: &[Type]) -> SqlError {
 }
 
 fn refusal(name: &str, args: &[Type]) -> SqlError {
-    SqlError::unsupported(describe(name, args), "docs/sql.md lists the functions and operators that work.")
+    const INSTEAD: [(&[&str], &str); 8] = [
+        (&["pg_sleep"], "Wait in the client."),
+        (&["txid_", "xact_id", "snapshot"], "Use a sequence, or gen_random_uuid()."),
+        (&["tsvector", "tsquery", "ts_"], "Search with ILIKE or a regular expression."),
+        (&["xml", "xpath"], "Use jsonb and its functions."),
+        (&["timeofday"], "Use clock_timestamp()::text."),
+        (&["setseed"], "Sort by a hash, such as md5(id || 'seed')."),
+        (&["multirange", "range_agg"], "Use a row for each range."),
+        (&["lo_"], "Use a bytea column."),
+    ];
+    let known = INSTEAD.iter().find(|(parts, _)| parts.iter().any(|part| name.contains(part)));
+    let otherwise = "Cast the arguments to other types, or write it with CREATE FUNCTION under another name. docs/sql.md lists those that work.";
+    SqlError::unsupported(describe(name, args), known.map_or(otherwise, |(_, hint)| hint))
 }

@@ -44,6 +44,9 @@ pub enum Type {
     JsonPath,
     Inet,
     Cidr,
+    /// These two are held as text of zeros and ones.
+    Bit,
+    Varbit,
     Int4Range,
     Int8Range,
     NumRange,
@@ -83,6 +86,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    Bits = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -180,6 +184,8 @@ facts! {
     Void       2278    0  4 Pseudo   "void"        "void";
     Inet        869 1041 -1 Network  "inet"        "inet";
     Cidr        650  651 -1 Network  "cidr"        "cidr";
+    Bit        1560 1561 -1 Bits     "bit"         "bit";
+    Varbit     1562 1563 -1 Bits     "varbit"      "bit varying";
     Int4Range  3904 3905 -1 Range    "int4range"   "int4range";
     Int8Range  3926 3927 -1 Range    "int8range"   "int8range";
     NumRange   3906 3907 -1 Range    "numrange"    "numrange";
@@ -316,6 +322,7 @@ impl Type {
                 | Self::Timestamptz
                 | Self::Interval
                 | Self::Inet
+                | Self::Varbit
         )
     }
 
@@ -370,7 +377,8 @@ impl Type {
         let modifier = match (self.element().unwrap_or(self), numbers) {
             (_, []) => -1,
             (Self::Varchar | Self::Bpchar, &[length @ 1..=MAX_LENGTH]) => length + 4,
-            (Self::Varchar | Self::Bpchar, _) => {
+            (Self::Bit | Self::Varbit, &[length @ 1..=MAX_LENGTH]) => length,
+            (Self::Varchar | Self::Bpchar | Self::Bit | Self::Varbit, _) => {
                 fail!(INVALID_PARAMETER, "length for type {name} must be between 1 and {MAX_LENGTH}")
             }
             (Self::Numeric, &[precision]) => return self.typmod(&[precision, 0]),
@@ -391,6 +399,7 @@ impl Type {
             Self::Array(element) => format!("{}[]", element.format(typmod)),
             _ if typmod == Typmod::NONE => self.to_string(),
             Self::Varchar | Self::Bpchar => format!("{self}({})", typmod.length()),
+            Self::Bit | Self::Varbit => format!("{self}({})", typmod.0),
             Self::Numeric => format!("numeric({},{})", typmod.precision(), typmod.scale()),
             Self::Interval => format!("interval({})", typmod.second_digits()),
             _ => self.to_string().replacen(" with", &format!("({}) with", typmod.second_digits()), 1),

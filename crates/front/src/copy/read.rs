@@ -1,10 +1,10 @@
 //! Rows of COPY FROM STDIN. A client may cut its data anywhere, even inside a field.
 
 use sql::{
-    Arguments,
+    Arguments, Column, Lines,
     scan::{CopyFormat, CopyOptions},
 };
-use values::{Result, fail};
+use values::{Result, SqlError, fail};
 
 use super::{BINARY_SIGNATURE, field_format};
 use crate::wire::Fields;
@@ -23,7 +23,22 @@ enum LineEnd {
     Both,
 }
 
+/// What the options say of one column.
+struct Target {
+    name: String,
+    force_null: bool,
+    force_not_null: bool,
+}
+
+/// The fields of whole rows, and how many rows came before them.
+pub type Batch = (Arguments, u64);
+
 pub struct Reader {
+    table: String,
+    targets: Vec<Target>,
+    /// How many have ended, inside quotes too.
+    whole_lines: u64,
+    pub lines: Lines,
     options: CopyOptions,
     /// The columns' types.
     types: Vec<u32>,
@@ -38,14 +53,25 @@ pub struct Reader {
     ended: bool,
     field: Vec<u8>,
     batch: Arguments,
-    full_batches: Vec<Arguments>,
+    rows_before_batch: u64,
+    full_batches: Vec<Batch>,
     full_bytes: usize,
     rows: u64,
 }
 
 impl Reader {
-    pub fn new(options: CopyOptions, types: Vec<u32>) -> Self {
+    pub fn new(options: CopyOptions, table: &str, columns: &[Column], types: Vec<u32>) -> Self {
+        let target = |Column { name, .. }: &Column| Target {
+            name: name.to_string(),
+            force_null: options.force_null.iter().any(|it| **it == **name),
+            force_not_null: options.force_not_null.iter().any(|it| **it == **name),
+        };
         Self {
+            table: table.into(),
+            targets: columns.iter().map(target).collect(),
+            whole_lines: 0,
+            lines: Lines::default(),
+            rows_before_batch: 0,
             header_due: options.header || options.format == CopyFormat::Binary,
             options,
             types,
@@ -63,6 +89,11 @@ impl Reader {
         }
     }
 
+    /// Says where in the file it met an error.
+    pub fn blame(&self, error: SqlError) -> SqlError {
+        Lines::blame(error, &self.table, &format!("line {}", self.whole_lines + 1), None)
+    }
+
     pub fn read(&mut self, data: &[u8]) -> Result<()> {
         let mut partial = std::mem::take(&mut self.partial);
         if self.options.format == CopyFormat::Binary {
@@ -76,6 +107,7 @@ impl Reader {
                 } else if self.ends_line(byte, &partial)? {
                     self.line(&partial)?;
                     partial.clear();
+                    self.whole_lines += 1;
                 } else {
                     partial.push(byte);
                 }
@@ -86,7 +118,7 @@ impl Reader {
     }
 
     /// The fields of all rows, in batches of whole rows.
-    pub fn finish(&mut self) -> Result<Vec<Arguments>> {
+    pub fn finish(&mut self) -> Result<Vec<Batch>> {
         let last = std::mem::take(&mut self.partial);
         self.completes_line_end(0)?;
         match self.options.format {
@@ -100,15 +132,15 @@ impl Reader {
             CopyFormat::Csv if last == END_MARKER => self.row(&last)?,
             _ => self.line(&last)?,
         }
-        self.full_batches.push(std::mem::take(&mut self.batch));
+        self.end_batch();
         Ok(std::mem::take(&mut self.full_batches))
     }
 
     /// The oldest batches, as many as come to about `bytes`.
-    pub fn take_batches(&mut self, bytes: usize) -> Vec<Arguments> {
+    pub fn take_batches(&mut self, bytes: usize) -> Vec<Batch> {
         let count = self.full_batches.len().min(bytes / BATCH_BYTES);
         let batches = Vec::from_iter(self.full_batches.drain(..count));
-        self.full_bytes -= batches.iter().map(Arguments::size_in_bytes).sum::<usize>();
+        self.full_bytes -= batches.iter().map(|(fields, _)| fields.size_in_bytes()).sum::<usize>();
         batches
     }
 
@@ -157,7 +189,10 @@ impl Reader {
             _ => self.after_escape = byte == b'\\',
         }
         match byte {
-            _ if self.in_quotes => return Ok(false),
+            _ if self.in_quotes => {
+                self.whole_lines += u64::from(byte == b'\n');
+                return Ok(false);
+            }
             b'\n' => self.check_line_end(LineEnd::Newline)?,
             b'\r' => self.after_return = true,
             _ => return Ok(false),
@@ -170,29 +205,47 @@ impl Reader {
         if self.ended { Ok(()) } else { self.row(line) }
     }
 
-    fn row(&mut self, mut rest: &[u8]) -> Result<()> {
+    fn row(&mut self, line: &[u8]) -> Result<()> {
+        let decoded = self.options.encoding.as_ref().map(|encoding| encoding.decode(line)).transpose()?;
+        let mut rest = decoded.as_ref().map_or(line, String::as_bytes);
         // The header too: all of a file in another encoding can arrive as one line.
-        values::utf8(rest)?;
-        if std::mem::take(&mut self.header_due) {
+        values::utf8(rest).map_err(|error| match rest.contains(&0) || rest.starts_with(b"\xff\xfe") {
+            true => error.with_hint("If the file is in UTF-16, convert it to UTF-8 first, as with iconv."),
+            false => {
+                error.with_hint("If the file is not in UTF-8, name its encoding, as in ENCODING 'WIN1252'.")
+            }
+        })?;
+        let is_header = std::mem::take(&mut self.header_due);
+        if is_header && !self.options.checks_header {
             return Ok(());
         }
-        for column in 0..self.types.len() {
-            if column > 0 && rest.split_off_first().is_none() {
-                fail!(BAD_COPY_FORMAT, "missing data for column {} in row {}", column + 1, self.rows + 1);
+        for (at, Target { name, force_null, force_not_null }) in self.targets.iter().enumerate() {
+            if at > 0 && rest.split_off_first().is_none() {
+                fail!(BAD_COPY_FORMAT, "missing data for column \"{name}\"");
             }
             self.field.clear();
             let length = match self.options.format {
                 CopyFormat::Csv => csv_field(rest, &self.options, &mut self.field),
                 _ => text_field(rest, self.options.delimiter, &mut self.field),
             };
-            let is_null = rest[..length] == *self.options.null.as_bytes();
+            let null = self.options.null.as_bytes();
+            let is_null =
+                if rest[..length] == *null { !force_not_null } else { *force_null && self.field == null };
             rest = &rest[length..];
-            self.batch.push_parameter(0, field_format(&self.options), (!is_null).then_some(&self.field));
+            if !is_header {
+                self.batch.push_parameter(0, field_format(&self.options), (!is_null).then_some(&self.field));
+            } else if self.field != name.as_bytes() {
+                let (number, found) = (at + 1, String::from_utf8_lossy(&self.field));
+                fail!(
+                    BAD_COPY_FORMAT,
+                    "column name mismatch in header line field {number}: got {found:?}, expected \"{name}\""
+                );
+            }
         }
         if !rest.is_empty() {
-            fail!(BAD_COPY_FORMAT, "extra data after last expected column in row {}", self.rows + 1);
+            fail!(BAD_COPY_FORMAT, "extra data after last expected column");
         }
-        self.end_row()
+        if is_header { Ok(()) } else { self.end_row() }
     }
 
     /// Takes the whole rows at the start of `data`, and returns their size.
@@ -230,6 +283,7 @@ impl Reader {
                     }
                     rest = row;
                     self.end_row()?;
+                    self.whole_lines += 1;
                 }
             }
         }
@@ -239,15 +293,23 @@ impl Reader {
         Ok(data.len())
     }
 
+    fn end_batch(&mut self) {
+        self.full_batches.push((
+            std::mem::take(&mut self.batch),
+            std::mem::replace(&mut self.rows_before_batch, self.rows),
+        ));
+    }
+
     fn end_row(&mut self) -> Result<()> {
         // A row without fields would otherwise leave no trace.
         if self.types.is_empty() {
             self.batch.push_parameter(0, field_format(&self.options), None);
         }
         self.rows += 1;
+        self.lines.note(self.rows, self.whole_lines + 1);
         if self.batch.size_in_bytes() >= BATCH_BYTES {
             self.full_bytes += self.batch.size_in_bytes();
-            self.full_batches.push(std::mem::take(&mut self.batch));
+            self.end_batch();
         }
         self.check_size()
     }

@@ -37,11 +37,15 @@ pub fn write_slice(replies: &mut Replies, answer: &Answer, options: &CopyOptions
     } else {
         if options.header && is_first {
             let names = columns.iter().map(|column| Some(column.name.as_bytes()));
-            replies.copy_data(|data| line(data, names, options));
+            replies.copy_data(|data| line(data, names, &[], options));
         }
-        let options = options.clone();
+        let is_forced = |name: &str| {
+            options.force_quote.as_ref().is_some_and(|all| all.is_empty() || all.iter().any(|it| it == name))
+        };
+        let (forced, options) =
+            (Vec::from_iter(columns.iter().map(|column| is_forced(&column.name))), options.clone());
         replies.rows_later(answer, move |replies, row| {
-            replies.copy_data(|data| line(data, row.fields(), &options))
+            replies.copy_data(|data| line(data, row.fields(), &forced, &options))
         });
     }
 }
@@ -64,14 +68,27 @@ fn put_header(data: &mut Vec<u8>) {
     data.put_u64(0);
 }
 
-fn line<'a>(data: &mut Vec<u8>, fields: impl Iterator<Item = Option<&'a [u8]>>, options: &CopyOptions) {
+/// `forced` says which fields are always quoted.
+fn line<'a>(
+    data: &mut Vec<u8>,
+    fields: impl Iterator<Item = Option<&'a [u8]>>,
+    forced: &[bool],
+    options: &CopyOptions,
+) {
+    let start = data.len();
     for (index, field) in fields.enumerate() {
         data.extend((index > 0).then_some(options.delimiter));
         match (field, options.format) {
             (None, _) => data.put_slice(options.null.as_bytes()),
-            (Some(field), CopyFormat::Csv) => csv_field(data, field, options),
+            (Some(field), CopyFormat::Csv) => {
+                csv_field(data, field, forced.get(index) == Some(&true), options)
+            }
             (Some(field), _) => text_field(data, field, options),
         }
+    }
+    if let Some(encoding) = &options.encoding {
+        let text = data.split_off(start);
+        data.extend(encoding.encode(&text).unwrap_or(text));
     }
     data.push(b'\n');
 }
@@ -86,9 +103,12 @@ fn text_field(data: &mut Vec<u8>, field: &[u8], options: &CopyOptions) {
     }
 }
 
-fn csv_field(data: &mut Vec<u8>, field: &[u8], options: &CopyOptions) {
+fn csv_field(data: &mut Vec<u8>, field: &[u8], is_forced: bool, options: &CopyOptions) {
     let special = [options.delimiter, options.quote, b'\n', b'\r'];
-    if field != options.null.as_bytes() && field != b"\\." && !field.iter().any(|byte| special.contains(byte))
+    if !is_forced
+        && field != options.null.as_bytes()
+        && field != b"\\."
+        && !field.iter().any(|byte| special.contains(byte))
     {
         return data.put_slice(field);
     }

@@ -128,8 +128,8 @@ impl<B: Backend> Session<'_, B> {
             Control::Prepare { name, types, text } => {
                 Box::pin(self.prepare(name, types, text)).await.map(|()| "PREPARE")?
             }
-            Control::Execute { name, arguments } => {
-                return Box::pin(self.execute_named(name, arguments, reply)).await;
+            Control::Execute { name, arguments, explaining } => {
+                return Box::pin(self.execute_named(name, arguments, *explaining, reply)).await;
             }
             Control::AlterSystem { name, values } => {
                 self.alter_system(name.as_deref(), values).boxed().await.map(|()| "ALTER SYSTEM")?

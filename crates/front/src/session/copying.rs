@@ -8,14 +8,14 @@ use std::sync::Arc;
 use host::Instant;
 use sql::{
     Arguments, Column, DatabaseId, Formats, Piece, Privileges,
-    scan::{Copy, Direction, Query},
+    scan::{Copy, CopyOptions, Direction, Query},
 };
 use values::{Result, SqlError, fail};
 
 use super::{Origin, Session, TEXT, fairness::TURN, pending::Reply, staging::Stage};
 use crate::{
     Backend, Routed,
-    copy::{Reader, field_format},
+    copy::{Batch, Reader, field_format},
     limits::Limit,
     wire::Frame,
 };
@@ -60,7 +60,7 @@ impl<B: Backend> Session<'_, B> {
             if let Some(database) = database.clone().filter(|_| self.may_dump(copy, ends_query)) {
                 return self.begin_dump(database, copy).await;
             }
-            let statement = self.statement(query, query.literals.clone(), Formats::All(format));
+            let statement = self.exporting(query, query.literals.clone(), options);
             return self.submit(database, statement, query, Reply::Copy(Box::new(options.clone()))).await;
         }
         let Some(database) = database.filter(|_| ends_query) else {
@@ -84,10 +84,14 @@ impl<B: Backend> Session<'_, B> {
                 "Leave FREEZE out: it changes nothing here.",
             ));
         }
+        let filled = described.columns.as_deref().unwrap_or_default();
+        copy.check_columns(filled)?;
         self.replies.copy_in(format, described.parameters.len());
-        let columns = Column::fingerprint(described.columns.as_deref().unwrap_or_default());
+        let columns = Column::fingerprint(filled);
         let stages_at = self.staging_threshold(&database, described.fills_heap);
-        let (reader, origin) = (Reader::new(options.clone(), described.parameters), self.position.origin);
+        let reader =
+            Reader::new(options.clone(), copy.table().unwrap_or_default(), filled, described.parameters);
+        let origin = self.position.origin;
         let deadline = self.copy_deadline(&database);
         let query = query.clone();
         self.copying = Some(Box::new(CopyIn {
@@ -102,6 +106,20 @@ impl<B: Backend> Session<'_, B> {
             stage: None,
         }));
         Ok(())
+    }
+
+    /// A statement whose rows a COPY TO will write.
+    pub(super) fn exporting(
+        &mut self,
+        query: &Query,
+        arguments: Arguments,
+        options: &CopyOptions,
+    ) -> sql::Statement {
+        let mut statement = self.statement(query, arguments, Formats::All(field_format(options)));
+        if let Some(export) = options.export() {
+            Arc::make_mut(statement.settings.get_or_insert_default()).export = Some(export);
+        }
+        statement
     }
 
     pub(super) fn copy_deadline(&self, database: &str) -> Option<Instant> {
@@ -169,7 +187,7 @@ impl<B: Backend> Session<'_, B> {
             if batches.is_empty() {
                 break;
             }
-            self.stage(stage, batches).await?;
+            self.stage(stage, batches.into_iter().map(|(fields, _)| fields).collect()).await?;
         }
         Ok(())
     }
@@ -189,7 +207,7 @@ impl<B: Backend> Session<'_, B> {
     fn defer_rows(
         &mut self,
         copy: &CopyIn,
-        fields: Arguments,
+        (fields, earlier_rows): Batch,
         piece: Piece,
         is_first: bool,
         reply: Reply,
@@ -197,6 +215,9 @@ impl<B: Backend> Session<'_, B> {
         let mut statement = self.statement(&copy.query, fields, TEXT);
         (statement.expected_columns, statement.confined_to) = (Some(copy.columns), copy.confined_to);
         (statement.piece, statement.privileges) = (piece, self.access.privileges(&copy.database));
+        let lines = &mut Arc::make_mut(statement.settings.get_or_insert_default()).lines;
+        lines.clone_from(&copy.reader.lines);
+        lines.earlier_rows = earlier_rows;
         self.show_temporary(&copy.database, &mut statement);
         let (database, terms) = (copy.database.clone(), self.terms(&copy.database));
         let routed = Routed { database, statement, terms };
@@ -206,18 +227,19 @@ impl<B: Backend> Session<'_, B> {
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
     /// A COPY of no rows finds that out, and its error comes first.
     fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
-        self.defer_rows(copy, Arguments::default(), Piece::Last, true, Reply::Silent).err().unwrap_or(error)
+        let error = copy.reader.blame(error);
+        self.defer_rows(copy, Batch::default(), Piece::Last, true, Reply::Silent).err().unwrap_or(error)
     }
 
     async fn finish_copy(&mut self, copy: &mut CopyIn) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
         let batches = copy.reader.finish().map_err(|error| self.misfit(copy, error))?;
         if let Some(stage) = &mut copy.stage {
-            self.stage(stage, batches).await?;
+            self.stage(stage, batches.into_iter().map(|(fields, _)| fields).collect()).await?;
             let piece = Piece::Staged(stage.staging);
             self.defer_rows(
                 copy,
-                Arguments::default(),
+                Batch::default(),
                 piece,
                 true,
                 Reply::Copied { is_first: true, is_last: true },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use host::Instant;
 use sql::{
-    Answer, Arguments, Format, Formats,
+    Answer, Arguments, Format,
     scan::{Copy, CopyOptions, Query},
 };
 use values::Result;
@@ -59,8 +59,7 @@ impl<B: Backend> Session<'_, B> {
         }
         self.cancel.get().cloned().map_or(Ok(()), Err)?;
         self.check_access(|access| access.check(&dump.database, &dump.query))?;
-        let (arguments, format) = (dump.next.take().unwrap_or_default(), copy::field_format(&dump.options));
-        let statement = self.statement(&dump.query, arguments, Formats::All(format));
+        let statement = self.exporting(&dump.query, dump.next.take().unwrap_or_default(), &dump.options);
         let routed = self.routed(dump.database.clone(), statement).await?;
         self.dump = Some(dump);
         self.defer(routed, Reply::Slice)?;

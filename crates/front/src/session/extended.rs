@@ -235,9 +235,10 @@ impl<B: Backend> Session<'_, B> {
         prepared: &Prepared,
         bound: Option<Arc<str>>,
     ) -> Result<Description> {
-        if let Some(Scanned::Control(Control::Execute { name, .. })) = &prepared.statement {
+        if let Some(Scanned::Control(Control::Execute { name, explaining, .. })) = &prepared.statement {
             let named = self.named_query(name)?;
             let columns = self.description_of_own(&named, None).await?.columns;
+            let columns = explaining.map(|options| [options.column()].into()).or(columns);
             return Ok(Description::new(prepared.declared.clone(), columns));
         }
         // Its first run may be pending, in another database.

@@ -403,7 +403,9 @@ impl<'a, B: Backend> Session<'a, B> {
             b'P' | b'B' | b'D' | b'E' | b'C' | b'Q' | b'F' if self.copying.is_some() => {
                 self.interrupt_copy(frame)
             }
-            b'P' => self.parse(frame.body, next).await,
+            b'P' => self.parse(frame.body, next).await.map_err(|error| {
+                sql::scan::locate(error, frame.body.parse().map_or("", |(_, text, _)| text))
+            }),
             b'B' => self.bind(frame.body, next).await,
             b'D' => {
                 let before = self.replies.bytes.len();
@@ -422,7 +424,8 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.position.origin = Origin::Query;
                 let done = std::mem::take(&mut self.position.done);
                 let start = Position { next: self.position.next - frame.size(), done, ..self.position };
-                self.query(frame.body.query()?, start).await
+                let text = frame.body.query()?;
+                self.query(text, start).await.map_err(|error| sql::scan::locate(error, text))
             }
             b'F' => {
                 self.position.origin = Origin::Query;
@@ -507,7 +510,10 @@ impl<'a, B: Backend> Session<'a, B> {
     /// Reports an error. Statements before it still get their answers, and the client hears the
     /// first error among them instead, as it would have if they had run at once.
     async fn fail(&mut self, error: SqlError) {
-        let error = self.answer_without_keeping().await.err().unwrap_or(error);
+        let mut error = self.answer_without_keeping().await.err().unwrap_or(error);
+        if let Some(prepared) = &self.pending.failed {
+            error = sql::scan::locate(error, prepared.whole_text());
+        }
         self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
         if self.run_again(&error) {

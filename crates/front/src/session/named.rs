@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sql::{
     Arguments, Format,
-    scan::{Constant, Scanned},
+    scan::{Constant, Explaining, Scanned},
 };
 use values::{Result, SqlError, fail};
 
@@ -42,6 +42,7 @@ impl<B: Backend> Session<'_, B> {
         &mut self,
         name: &str,
         constants: &[Constant],
+        explaining: Option<Explaining>,
         reply: Reply,
     ) -> Result<()> {
         let prepared = self.named_query(name)?;
@@ -58,8 +59,11 @@ impl<B: Backend> Session<'_, B> {
         }
         arguments.append(&query.literals);
         let formats = if let Reply::Rows { formats, .. } = &reply { formats.clone() } else { TEXT };
+        let explained = explaining.map(|options| options.of(query.clone())).transpose()?;
+        let query = explained.as_ref().unwrap_or(query);
         let mut statement = self.statement(query, arguments, formats);
         prepared.hold_to_types(&mut statement);
+        statement.expected_columns.take_if(|_| explained.is_some());
         prepared.hold_to_zone(&mut statement);
         self.submit(self.route(query)?, statement, query, reply).await
     }

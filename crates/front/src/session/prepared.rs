@@ -43,10 +43,12 @@ pub struct Prepared {
     types: OnceLock<Types>,
     /// The time zone in which it was prepared.
     zone: Box<str>,
+    date_order: values::DateOrder,
     /// Where it was first bound or described, and so where its types come from.
     pub first_database: OnceLock<Arc<str>>,
     /// For `pg_stat_activity`.
     pub shown: Box<str>,
+    is_shown_whole: bool,
     size: usize,
     _weight: Option<Weight>,
 }
@@ -97,6 +99,8 @@ impl<B: Backend> Session<'_, B> {
             declared,
             types,
             zone,
+            is_shown_whole: *shown == *text,
+            date_order: date_order(&self.settings.current.for_statements),
             first_database,
             shown,
             size,
@@ -107,6 +111,10 @@ impl<B: Backend> Session<'_, B> {
 
 pub fn zone(settings: &Option<Arc<sql::Settings>>) -> &str {
     settings.as_ref().map_or("UTC", |settings| &settings.time_zone)
+}
+
+fn date_order(settings: &Option<Arc<sql::Settings>>) -> values::DateOrder {
+    settings.as_ref().map(|settings| settings.date_order).unwrap_or_default()
 }
 
 impl Prepared {
@@ -155,11 +163,16 @@ impl Prepared {
         if self.has_guessed_types() { &self.declared } else { self.parameter_types() }
     }
 
+    /// Empty, unless it is short enough to have been kept whole.
+    pub fn whole_text(&self) -> &str {
+        if self.is_shown_whole { &self.shown } else { "" }
+    }
+
     /// Makes a run of it fail if the time zone has changed in a way that its literals would feel.
     pub fn hold_to_zone(&self, statement: &mut Statement) {
-        if *self.zone != *zone(&statement.settings) {
+        if *self.zone != *zone(&statement.settings) || self.date_order != date_order(&statement.settings) {
             Arc::make_mut(statement.settings.get_or_insert_default()).prepared_in =
-                Some(self.zone.to_string());
+                Some((self.zone.to_string(), self.date_order));
         }
     }
 

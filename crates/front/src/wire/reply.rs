@@ -266,8 +266,8 @@ impl Replies {
             Severity::Error => (b'E', "ERROR"),
             Severity::Fatal => (b'E', "FATAL"),
         };
-        // There is no position: it would count in the template, not in the client's text.
         let details = error.details.as_deref();
+        let position = details.and_then(|details| details.position).map(|position| position.to_string());
         let fields = [
             (b'S', Some(severity)),
             (b'V', Some(severity)),
@@ -275,6 +275,7 @@ impl Replies {
             (b'M', Some(&error.message)),
             (b'D', details.and_then(|details| details.detail.as_deref())),
             (b'H', error.hint.as_deref()),
+            (b'P', position.as_deref()),
             (b'W', details.and_then(|details| details.context.as_deref())),
             (b's', details.and_then(|details| details.schema.as_deref())),
             (b'd', details.and_then(|details| details.data_type.as_deref())),

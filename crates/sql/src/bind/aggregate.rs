@@ -145,6 +145,12 @@ impl Binder<'_> {
             written = self.spell_aliases(written, result)?;
         }
         let of_enum = match &mut written[..] {
+            // SQLite chooses among any cells, even if the key's type has no such aggregate.
+            [value @ Typed { is_locator: true, ty: Type::Uuid | Type::Bytea, .. }]
+                if ["min", "max"].contains(&name) =>
+            {
+                Some(std::mem::replace(&mut value.ty, Type::Int8))
+            }
             [value @ Typed { ty: Type::Enum(_), .. }] if ["min", "max"].contains(&name) => {
                 Some(std::mem::replace(value, Typed { ty: Type::Int4, ..self.ranked(value.clone())? }).ty)
             }
@@ -359,11 +365,11 @@ impl Binder<'_> {
             if *units == WindowFrameUnits::Groups && window.order.is_empty() {
                 fail!(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
             }
-            let start = self.frame_bound(start_bound, *units, &window)?;
+            let start = self.frame_bound(start_bound, *units, &mut window)?;
             let end = self.frame_bound(
                 end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow),
                 *units,
-                &window,
+                &mut window,
             )?;
             // Infinity plus an interval is still infinity, so PostgreSQL would put such a row in its own frame.
             let omits_own_row = matches!(start_bound, WindowFrameBound::Following(_))
@@ -379,7 +385,7 @@ impl Binder<'_> {
     }
 
     /// An interval in the unit in which a date or a timestamp is held, if it is as long wherever it starts.
-    fn fixed_length(&mut self, offset: &Expr, key: Type) -> Result<i64> {
+    fn fixed_length(&mut self, offset: &Expr, key: Type, partition: &mut Vec<String>) -> Result<i64> {
         const DAY: i64 = 86_400_000_000;
         const LONGEST: i64 = 100_000 * DAY;
         let refusal = || refuse("RANGE with an offset, but for integers and intervals of a fixed length,");
@@ -398,9 +404,13 @@ impl Binder<'_> {
         else {
             return refusal();
         };
+        if key == Type::Timestamptz && days > 0 {
+            // The same for all rows. It is there to fail, since a plan does not know its session's zone.
+            partition.push(self.builtin("pg_days_are_even", Vec::new())?.sql);
+        }
         match (key, days, micros) {
             (Type::Date, _, 0) => Ok(days.into()),
-            (Type::Timestamp, ..) | (Type::Timestamptz, 0, _) => Ok(i64::from(days) * DAY + micros),
+            (Type::Timestamp | Type::Timestamptz, ..) => Ok(i64::from(days) * DAY + micros),
             _ => refusal(),
         }
     }
@@ -409,7 +419,7 @@ impl Binder<'_> {
         &mut self,
         bound: &WindowFrameBound,
         units: WindowFrameUnits,
-        window: &Window,
+        window: &mut Window,
     ) -> Result<String> {
         let (offset, side) = match bound {
             WindowFrameBound::Preceding(Some(offset)) => (offset, "PRECEDING"),
@@ -418,7 +428,10 @@ impl Binder<'_> {
         };
         match (units, &window.order[..]) {
             (WindowFrameUnits::Range, [key]) if !key.value.ty.is_integer() => {
-                return Ok(format!("{} {side}", self.fixed_length(offset, key.value.ty)?));
+                return Ok(format!(
+                    "{} {side}",
+                    self.fixed_length(offset, key.value.ty, &mut window.partition)?
+                ));
             }
             (WindowFrameUnits::Range, [] | [_, _, ..]) => {
                 fail!(

@@ -34,6 +34,8 @@ impl Binder<'_> {
                 unknown(text)
             }
             DollarQuotedString(quoted) => unknown(&quoted.value),
+            SingleQuotedByteStringLiteral(digits) => self.read_constant(&format!("b{digits}"), Type::Bit),
+            HexStringLiteral(digits) => self.read_constant(&format!("x{digits}"), Type::Bit),
             Boolean(truth) => Ok(Typed::constant((*truth).into(), Type::Bool)),
             Null => Ok(Typed::constant(Value::Null, Type::Unknown)),
             Placeholder(name) => self.parameter(name),
@@ -89,7 +91,11 @@ impl Binder<'_> {
                 if let Some(Argument { source: Source::Literal, bytes: Some(text), oid: _ }) =
                     self.arguments.get(index)
                 {
-                    ty.read_text(text, &Env::default())?;
+                    let fits =
+                        |order| ty.holds_moments() && ty.read_text(text, &Env::in_order(order)).is_ok();
+                    ty.read_text(text, &Env::default()).map(drop).or_else(|error| {
+                        if values::DateOrder::ALL.into_iter().any(fits) { Ok(()) } else { Err(error) }
+                    })?;
                 }
                 // An index met since it was bound may make a constant of it, which has no type yet.
                 let again = self.argument(index)?;
@@ -104,7 +110,26 @@ impl Binder<'_> {
     /// statement runs. Reading it at other times and in other zones tells whether it does.
     fn read_constant(&mut self, text: &str, ty: Type) -> Result<Typed> {
         const YEAR_MICROSECONDS: i64 = 365 * 86_400_000_000;
-        let mut value = ty.parse_text(text, &Env::default())?;
+        let in_order = |order| ty.parse_text(text, &Env::in_order(order));
+        let usual = in_order(Default::default());
+        let by_order = ty.holds_moments()
+            && values::DateOrder::ALL
+                .into_iter()
+                .any(|order| in_order(order).ok().as_ref() != usual.as_ref().ok());
+        let is_definition = self.stored.is_some() && !self.is_in_function;
+        if by_order && !is_definition {
+            self.reads_in_zone |= !self.is_in_function;
+            let value = self.read_at_each_run(text, ty)?;
+            // PostgreSQL reads it at once, so it fails even if no row needs it.
+            self.checks.extend((!self.is_in_function).then(|| value.clone().into_scalar()));
+            return Ok(value);
+        } else if by_order && self.date_order != Default::default() {
+            return Err(SqlError::unsupported(
+                format_args!("'{text}' in a definition"),
+                "Write the year first, as in 2027-01-31.",
+            ));
+        }
+        let mut value = usual?;
         self.catalog.finish_reading(ty, &mut value)?;
         if !ty.holds_moments() {
             return Ok(Typed::constant(value, ty));
@@ -116,8 +141,7 @@ impl Binder<'_> {
         match self.stored.filter(|_| !self.is_in_function) {
             None if by_time || by_zone => {
                 self.reads_in_zone |= by_zone && !self.is_in_function;
-                let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
-                Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
+                self.read_at_each_run(text, ty)
             }
             Some(zone_is_utc) if by_time || (by_zone && !zone_is_utc) => Err(SqlError::unsupported(
                 format_args!("'{text}' in a definition"),
@@ -125,6 +149,11 @@ impl Binder<'_> {
             )),
             _ => Ok(Typed::constant(value, ty)),
         }
+    }
+
+    fn read_at_each_run(&mut self, text: &str, ty: Type) -> Result<Typed> {
+        let read = values::cast(Type::Text, ty, Typmod::NONE, Coercion::Explicit)?;
+        Ok(self.apply(read, vec![Typed::constant(text.into(), Type::Text)]))
     }
 
     pub(super) fn coerce(&mut self, value: Typed, ty: Type, context: Coercion) -> Result<Typed> {
@@ -181,6 +210,10 @@ impl Binder<'_> {
         typmod: Typmod,
         context: Coercion,
     ) -> Result<Typed> {
+        // The length says how many of an integer's bits are wanted.
+        if ty.element().unwrap_or(ty) == Type::Bit && value.ty.element().unwrap_or(value.ty).is_integer() {
+            return Ok(self.convert(values::cast(value.ty, ty, typmod, context)?, value));
+        }
         let value = self.coerce(value, ty, context)?;
         if typmod == Typmod::NONE || typmod == value.typmod {
             return Ok(Typed { typmod, alias: None, ..value });
@@ -209,6 +242,7 @@ impl Binder<'_> {
     /// Makes a value fit for a column.
     pub fn assign(&mut self, value: Typed, column: &catalog::Column) -> Result<Typed> {
         let catalog::Column { name, ty, .. } = column;
+        value.check_is_value()?;
         if !values::can_cast(value.ty, *ty, Coercion::Assignment) {
             let message = format!("column \"{name}\" is of type {ty} but expression is of type {}", value.ty);
             let error = SqlError::new(SqlState::DATATYPE_MISMATCH, message);
@@ -440,7 +474,6 @@ impl Binder<'_> {
         }
         // What any other name means depends on the session, so it is looked up as each run begins.
         let is_checked = self.stored.is_none()
-            && matches!(alias, Alias::Class | Alias::Type | Alias::Namespace)
             && matches!((value.ty, &value.direct), (Type::Unknown, Some(Direct::Constant(Value::Text(name)))) if !is_system_index(name));
         let oid = match value.ty.category() {
             Category::String | Category::Unknown => self.builtin(alias.input(), vec![value])?,

@@ -29,6 +29,9 @@ const MAX_LISTED: usize = 5000;
 
 impl Binder<'_> {
     pub(super) fn operator(&mut self, left: Typed, name: &str, right: Typed) -> Result<Typed> {
+        if left.is_locator != right.is_locator {
+            left.check_is_value().and(right.check_is_value())?;
+        }
         let function = values::operator(name, Some(left.ty), right.ty)?;
         if left.alias.or(right.alias).is_some() && function.result == Type::Text {
             return self.function(name, vec![left, right]);
@@ -229,7 +232,7 @@ impl Binder<'_> {
         Ok((None, tests))
     }
 
-    pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget) -> Result<Typed> {
+    pub(super) fn membership(&mut self, operand: &Expr, target: &InTarget, negated: bool) -> Result<Typed> {
         if let InTarget::Subquery(_) = target {
             self.note_quantified(operand, None);
         }
@@ -238,10 +241,11 @@ impl Binder<'_> {
         let operand = self
             .inlining(may_be_literal && matches!(target, InTarget::List(_)), |binder| binder.row(operand))?;
         let list = match target {
-            InTarget::Subquery(query) => return self.in_subquery(operand, query),
+            InTarget::Subquery(query) => return self.in_subquery(operand, query, negated),
             InTarget::List(list) if !list.is_empty() => list,
             _ => fail!(SYNTAX_ERROR, "syntax error after IN"),
         };
+        operand.iter().try_for_each(Typed::check_is_value)?;
         // PostgreSQL gives one type to the members that name no column, and compares the others one by one.
         let (mut rows, mut fixed, mut varying) = (Vec::new(), Vec::new(), Vec::new());
         for member in list {
@@ -275,10 +279,10 @@ impl Binder<'_> {
             self.check_single(std::slice::from_ref(&test), "IN")?;
             tests.push(test);
         }
-        Ok(in_turn(tests, "OR"))
+        Ok(negate(in_turn(tests, "OR"), negated))
     }
 
-    fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query) -> Result<Typed> {
+    fn in_subquery(&mut self, operand: Vec<Typed>, query: &ast::Query, negated: bool) -> Result<Typed> {
         let (query, runs_once) = self.expression_subquery(query)?;
         self.limited_lists += usize::from(query.is_limited);
         let mut query = if runs_once { self.shelved_once(query) } else { self.open(query) };
@@ -289,7 +293,25 @@ impl Binder<'_> {
         self.check_single(&operand, "IN")?;
         let (operand, outputs) = self.comparable(operand, "=", query.values())?;
         query.set_values(outputs);
-        Ok(boolean(format!("({} IN ({}))", collated_row(&operand), query.sql())))
+        let (row, rows) = (collated_row(&operand), query.sql());
+        let mut test = format!("({row} IN ({rows}))");
+        // To tell false from NULL, SQLite compares a row that it has not found with all the others. Only those with a NULL matter.
+        if negated
+            && operand.len() > 1
+            && !runs_once
+            && !query.volatility.max(most_volatile(&operand)).is_volatile()
+        {
+            let has_null = join(operand.iter().map(|value| format!("{} IS NULL", value.sql)), " OR ");
+            let mut open = self.wrap(query);
+            let is_open = join(open.outputs.iter().map(|it| format!("{} IS NULL", it.value.sql)), " OR ");
+            open.rest += &format!(" WHERE {is_open}");
+            self.copied_bytes += 2 * rows.len();
+            test = format!(
+                "(CASE WHEN {test} THEN 1 WHEN {has_null} THEN {test} ELSE {row} IN ({}) END)",
+                open.sql()
+            );
+        }
+        Ok(negate(boolean(test), negated))
     }
 
     /// `operand name ANY (set)`, or ALL.
@@ -304,7 +326,7 @@ impl Binder<'_> {
         let references = self.references();
         let array = match set {
             Expr::Subquery(query) if is_membership => {
-                return Ok(negate(self.in_subquery(operand, query)?, !any));
+                return self.in_subquery(operand, query, !any);
             }
             _ if operand.len() > 1 => return refuse("ANY or ALL on a row"),
             Expr::Subquery(query) => self.array_of(query)?,

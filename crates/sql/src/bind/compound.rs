@@ -28,7 +28,8 @@ impl Binder<'_> {
             if query.locks { Err(nothing_to_lock()) } else { Ok(binder.open(query)) }
         };
         let mut result = arm(self, body)?;
-        let mut compound = String::new();
+        // What closes the chain, if another term may join it.
+        let mut end = String::new();
         for (at, (operator, quantifier, right)) in chain.into_iter().rev().enumerate() {
             let mut right = arm(self, right)?;
             let (before, counted) =
@@ -38,25 +39,30 @@ impl Binder<'_> {
             if counted {
                 (result, right) = (self.number_copies(result), self.number_copies(right));
             }
+            let is_sorted = operator == "UNION ALL" && (result.is_sorted || right.is_sorted);
             // The chain goes on unless the rows so far must be cast first.
-            if compound.is_empty()
+            if end.is_empty()
                 || at % MOST_TERMS == 0
+                || counted
                 || before.iter().zip(&result.outputs).any(|(old, new)| old.sql != new.value.sql)
             {
-                compound = result.sql();
+                let source = self.new_source();
+                result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({}", result.sql()));
+                account::spend(result.rest.len() / SQL_BYTES_PER_STEP)?;
+                end = format!(") {source}");
+            } else {
+                result.rest.truncate(result.rest.len() - end.len());
             }
-            compound += &format!(" {operator} {}", right.sql());
-            let is_sorted = operator == "UNION ALL" && (result.is_sorted || right.is_sorted);
-            let source = self.new_source();
-            result = Query::new(seen_as(&source, &result.outputs), format!(" FROM ({compound}) {source}"));
+            let term = format!(" {operator} {}{end}", right.sql());
+            result.rest += &term;
             (result.volatility, result.is_sorted) = (self.volatility, is_sorted);
-            account::spend(compound.len() / SQL_BYTES_PER_STEP)?;
-            if compound.len() > MAX_SQL_BYTES {
+            account::spend(term.len() / SQL_BYTES_PER_STEP)?;
+            if result.rest.len() > MAX_SQL_BYTES {
                 return Err(syntax::too_deep());
             }
             if counted {
                 result.outputs.pop();
-                compound.clear();
+                end.clear();
             }
         }
         Ok(result)

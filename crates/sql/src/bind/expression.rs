@@ -138,7 +138,12 @@ impl Binder<'_> {
         crate::grammar::check_precedence(expr)?;
         let (ungrouped, reached) = (self.scope().ungrouped.len(), self.scope().reached.len());
         let (earlier_constants, references) = (self.constants.found.len(), self.references());
+        let locators = std::mem::take(&mut self.locators);
         let (mut value, volatility) = self.tracking(|binder| binder.nested(1, |binder| binder.form(expr)))?;
+        if self.locators > 0 {
+            Self::check_locators(expr, self.locators, &mut value)?;
+        }
+        self.locators = locators + usize::from(value.is_locator);
         value.volatility = volatility;
         self.reach_first(reached, expr, &mut value);
         self.outline(expr, &value, [earlier_constants, references]);
@@ -183,6 +188,7 @@ impl Binder<'_> {
                     ast::DataType::Char(None) | ast::DataType::Character(None) => {
                         self.coerce(text, Type::Bpchar, values::Coercion::Explicit)
                     }
+                    ast::DataType::Bit(None) => self.coerce(text, Type::Bit, values::Coercion::Explicit),
                     _ => self.cast_value(text, data_type),
                 }
             }
@@ -207,9 +213,7 @@ impl Binder<'_> {
             Expr::Between { expr, negated, low, high } => {
                 Ok(negate(self.between(expr, low, high)?, *negated))
             }
-            Expr::In { expr, target, negated, global: false } => {
-                Ok(negate(self.membership(expr, target)?, *negated))
-            }
+            Expr::In { expr, target, negated, global: false } => self.membership(expr, target, *negated),
             Expr::AnyOp { left, compare_op, right, is_some: _ } => {
                 self.quantified(left, &self.operator_name(compare_op)?, right, true)
             }
@@ -429,9 +433,26 @@ impl Binder<'_> {
         Ok(Typed { typmod, alias, ..self.function(name, arguments)? })
     }
 
-    /// Subscripts of `jsonb` are the steps of a path.
     fn part_of_document(&mut self, document: Typed, chain: &[AccessExpr]) -> Result<Typed> {
-        let mut arguments = vec![document];
+        let (steps, _) = self.path_in_document(chain)?;
+        self.function("jsonb_extract_path", [vec![document], steps].concat())
+    }
+
+    /// What `SET whole[...] = part` makes of the whole.
+    pub(super) fn with_part(&mut self, whole: Typed, chain: &[AccessExpr], part: &Expr) -> Result<Typed> {
+        syntax::refuse_any(&[(whole.ty != Type::Jsonb, "assigning to a part of anything but jsonb")])?;
+        let ((steps, is_array), part) = (self.path_in_document(chain)?, self.expression(part)?);
+        let (path, part) =
+            (self.array_from(steps)?, self.require(part, Type::Jsonb, "a subscripted assignment")?);
+        self.function(
+            "jsonb_with_part",
+            vec![whole, path, part, Typed::constant(is_array.into(), Type::Bool)],
+        )
+    }
+
+    /// Subscripts of `jsonb` are the steps of a path. Also says whether the first is a number.
+    fn path_in_document(&mut self, chain: &[AccessExpr]) -> Result<(Vec<Typed>, bool)> {
+        let (mut arguments, mut is_array) = (Vec::new(), false);
         for step in chain {
             let index = match step {
                 AccessExpr::Subscript(Subscript::Index { index }) => self.expression(index)?,
@@ -446,9 +467,10 @@ impl Binder<'_> {
             {
                 fail!(DATATYPE_MISMATCH, "subscript type {} is not supported", index.ty);
             }
+            is_array |= arguments.is_empty() && index.ty.is_integer();
             arguments.push(self.coerce(index, Type::Text, values::Coercion::Assignment)?);
         }
-        self.function("jsonb_extract_path", arguments)
+        Ok((arguments, is_array))
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {

@@ -248,9 +248,6 @@ impl Binder<'_> {
                 let arguments = self.coerce_all(arguments, &[Type::Int4; 2])?;
                 self.builtin(name, arguments)
             }
-            ("clock_timestamp", []) => {
-                Err(values::SqlError::unsupported(name, "Use statement_timestamp(), or now()."))
-            }
             ("generate_subscripts", [array, _]) if array.alias.is_some_and(Alias::counts_from_zero) => self
                 .generator_in_outputs(name, arguments)
                 .and_then(|from_one| self.counted_from_zero(from_one)),

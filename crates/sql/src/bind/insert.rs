@@ -38,7 +38,13 @@ impl<'a> Binder<'a> {
             .on_conflict
             .map(|clause| self.row_by_row(|binder| binder.on_conflict(target, name, clause)))
             .transpose()?;
-        let (names, _) = self.target_row(target, name, Place::Input(0))?;
+        let (mut names, _) = self.target_row(target, name, Place::Input(0))?;
+        // Applications ask whether it is 0, to learn whether an upsert inserted.
+        let xmax = match on_conflict {
+            Some(_) => Typed::slot(Slot::Input(layout::row_types(table).len(), Type::Oid), Type::Oid),
+            None => Typed::constant(0.into(), Type::Oid),
+        };
+        names.relations[0].hidden.extend((!target.is_view()).then(|| Field::new("xmax", xmax)));
         let returning = self.returning(insert.returning, names)?;
         let on_conflict =
             on_conflict.transpose().or_else(|unmatched| self.try_constants().and(Err(unmatched)))?;
@@ -143,7 +149,7 @@ impl<'a> Binder<'a> {
             (target, Some(Typed::slot(Slot::Input(at, ty), ty)))
         });
         let fills = self.fills(target)?;
-        Ok(NewRows::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?))
+        Ok(NewRows::Copy(self.new_row(table, &fills, fields, Some(&InsertOverriding::System))?, targets))
     }
 
     pub(super) fn unless_default(

@@ -36,6 +36,8 @@ pub struct Joins {
     pub guards: Vec<Typed>,
     /// The alias of the entry that SQLite must read in its outermost loop.
     pub outermost: Option<String>,
+    /// For each key of a FULL JOIN, the SQL of whichever side is not NULL, and of a plain column that equals it.
+    merged_keys: Vec<(String, String)>,
 }
 
 pub struct Entry {
@@ -60,6 +62,20 @@ pub enum Stands {
     /// With the alias of its right side.
     LeftJoin(String),
     FullJoin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lookup {
+    None,
+    /// By constants alone. SQLite takes that to find ten rows, and would read them again for each row that they join.
+    SameRows,
+    /// By another row's values, or by all of a unique key.
+    Narrow,
+}
+
+/// No column is stored under a name with two spaces.
+fn key_column(at: usize) -> String {
+    format!("\"join key {at}\"")
 }
 
 pub fn alias(entry: &str) -> &str {
@@ -197,20 +213,52 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether an index of the entry's table begins with this value.
-    fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
+    /// The built indexes of the entry's table, each with its keys.
+    fn indexes_of(&self, entry: &Entry) -> Vec<(&Index, Vec<Typed>)> {
         let Some(table) = entry.table.filter(|_| !self.is_outline).map(|id| self.catalog.table(id)) else {
-            return false;
+            return Vec::new();
         };
         let (mut binder, place) =
             (Binder::for_definition(self.catalog, true), Place::Source(alias(&entry.sql)));
         binder.path = self.path;
-        let mut keys = table
-            .indexes
-            .iter()
-            .filter(|index| index.method.is_built())
-            .filter_map(|index| binder.index_keys(table, index, place).ok());
-        keys.any(|keys| keys[0].sql == value.sql)
+        let built = table.indexes.iter().filter(|index| index.method.is_built());
+        built.filter_map(|index| Some((index, binder.index_keys(table, index, place).ok()?))).collect()
+    }
+
+    /// Whether an index of the entry's table begins with this value.
+    fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
+        self.indexes_of(entry).iter().any(|(_, keys)| keys[0].sql == value.sql)
+    }
+
+    /// The best that an index does for the entry's equalities.
+    fn lookup(&self, entry: &Entry, joins: &Joins) -> Lookup {
+        let equalities = self.keys_of(entry, joins);
+        let by_index = |(index, keys): (&Index, Vec<Typed>)| {
+            let by_key = |key: &Typed| {
+                let own = equalities.iter().filter(|(_, own, _)| own.sql == key.sql);
+                own.map(|(.., other)| if reads_a_row(&other.sql) { Lookup::Narrow } else { Lookup::SameRows })
+                    .max()
+            };
+            let used = Vec::from_iter(keys.iter().map_while(by_key));
+            if index.is_unique() && used.len() == keys.len() {
+                Some(Lookup::Narrow)
+            } else {
+                used.into_iter().max()
+            }
+        };
+        self.indexes_of(entry).into_iter().filter_map(by_index).max().unwrap_or(Lookup::None)
+    }
+
+    /// The entry's rows that pass `filters`, with these values as further columns, which SQLite can index.
+    fn with_keys<'t>(&self, entry: &Entry, keys: impl Iterator<Item = &'t Typed>, filters: &str) -> String {
+        let mut columns = String::from("*");
+        if entry.sql.starts_with('"') && entry.table.is_some_and(|id| has_rowid(self.catalog.table(id))) {
+            columns += ", rowid AS rowid";
+        }
+        for (at, key) in keys.enumerate() {
+            columns += &format!(", {} AS {}", key.collated(), key_column(at));
+        }
+        format!("(SELECT {columns} FROM {} WHERE {filters}{FENCE}) {}", entry.sql, alias(&entry.sql))
     }
 
     /// The equalities between a value of this entry and one of others, if they apply to its rows before any join.
@@ -285,52 +333,80 @@ impl Binder<'_> {
                 self.is_indexed(entry, key) || (is_join && (is_column(key) || is_reversible()))
             };
             let joining = Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
-            if joining.is_empty() || keys.iter().any(is_served) {
+            // An index serves the constants of both sides, and the join on neither.
+            let is_rescanned = || {
+                keys.len() > joining.len()
+                    && self.lookup(entry, &joins) == Lookup::SameRows
+                    && joining.iter().all(|(.., other)| {
+                        let mut partners =
+                            joins.entries.iter().filter(|it| is_of(&other.sql, alias(&it.sql)));
+                        partners.any(|it| self.lookup(it, &joins) == Lookup::SameRows)
+                    })
+            };
+            if joining.is_empty() || (keys.iter().any(is_served) && !is_rescanned()) {
                 continue;
-            }
-            let mut columns = String::from("*");
-            if entry.table.is_some_and(|id| has_rowid(self.catalog.table(id))) {
-                columns += ", rowid AS rowid";
             }
             let filters = joins.conditions.iter().filter(|it| it.filters(entry) && is_of(&it.sql, own));
             let filters = join(filters.map(|it| &*it.sql).chain(["1"]), " AND ");
-            for (at, (condition, key, other)) in joining.into_iter().enumerate() {
-                // No column is stored under a name with two spaces.
-                columns += &format!(", {} AS \"join key {at}\"", key.collated());
+            for (at, (condition, key, other)) in joining.iter().enumerate() {
                 // Without the `+`, a column would lend the comparison an affinity that the index lacks.
-                let key = layout::collate(&format!("{own}.\"join key {at}\""), key.ty);
+                let key = layout::collate(&format!("{own}.{}", key_column(at)), key.ty);
                 replace(&condition.sql, &format!("({key} = +{})", other.collated()));
             }
-            replace(
-                &entry.sql,
-                &format!("(SELECT {columns} FROM {} WHERE {filters}{FENCE}) {own}", entry.sql),
-            );
+            replace(&entry.sql, &self.with_keys(entry, joining.iter().map(|(_, key, _)| *key), &filters));
             keyed.push(&entry.sql);
         }
         Ok(())
     }
 
-    /// A FULL JOIN on plain columns, as two left joins to the keys that either side has. A key with a NULL in it
+    /// A FULL JOIN on equalities, as two left joins to the keys that either side has. A key with a NULL in it
     /// matches nothing, so it is listed for its own side alone. `conditions` is where those of its ON begin.
     pub(super) fn full_join(&mut self, left: &str, right: &str, conditions: usize) -> Option<String> {
         let entry = self.joins.entries.last().filter(|entry| entry.sql == right)?;
         let pair = |condition: &Condition| {
-            let mut sides = condition.sides.clone().filter(|sides| sides.iter().all(is_column))?;
+            let mut sides = condition.sides.clone()?;
             sides.sort_by_key(|side| is_of(&side.sql, alias(right)));
             let is_left = |name: &&str| {
                 self.joins.entries.iter().any(|it| alias(&it.sql) == *name && left.contains(&it.sql))
             };
-            (aliases(&sides[0].sql).iter().all(is_left) && is_of(&sides[1].sql, alias(right)))
+            let read = aliases(&sides[0].sql);
+            (!read.is_empty() && read.iter().all(is_left) && is_of(&sides[1].sql, alias(right)))
                 .then_some(sides)
         };
-        let pairs = self.joins.conditions[conditions..].iter().map(pair).collect::<Option<Vec<_>>>()?;
+        let mut pairs = self.joins.conditions[conditions..].iter().map(pair).collect::<Option<Vec<_>>>()?;
         if pairs.is_empty()
             || self.volatility.is_volatile()
             || pairs.iter().any(|[_, key]| self.is_indexed(entry, key))
         {
             return None;
         }
-        let keys = self.new_source();
+        let merged =
+            Vec::from_iter(pairs.iter().map(|[left, right]| format!("coalesce({}, {}", left.sql, right.sql)));
+        for [key, _] in &mut pairs {
+            if let Some((_, column)) = self.joins.merged_keys.iter().find(|(either, _)| *either == key.sql) {
+                *key = key.moved_to(column.clone());
+            }
+        }
+        let (mut operands, mut widened) = ([left, right].map(String::from), Vec::new());
+        for (side, sql) in operands.iter_mut().enumerate() {
+            if !pairs.iter().all(|pair| is_column(&pair[side])) {
+                let at =
+                    self.joins.entries.iter().position(|it| it.sql == *sql && sql.starts_with(['"', '(']))?;
+                *sql = self.with_keys(&self.joins.entries[at], pairs.iter().map(|pair| &pair[side]), "1");
+                for (at, pair) in pairs.iter_mut().enumerate() {
+                    pair[side] = pair[side].moved_to(format!("{}.{}", alias(sql), key_column(at)));
+                }
+                widened.push((at, sql.clone()));
+            }
+        }
+        widened.into_iter().for_each(|(at, sql)| self.joins.entries[at].sql = sql);
+        let (keys, [left, right]) = (self.new_source(), &operands);
+        for (at, either) in merged.iter().enumerate() {
+            // As USING writes it, and as the client's COALESCE is written.
+            self.joins
+                .merged_keys
+                .extend([")", ", NULL)"].map(|end| (format!("{either}{end}"), format!("{keys}.k{at}"))));
+        }
         let [(list_left, join_left), (list_right, join_right)] =
             [(0, left), (1, right)].map(|(side, sql)| {
                 let columns = || pairs.iter().map(|pair| pair[side].collated()).enumerate();

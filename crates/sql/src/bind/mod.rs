@@ -17,6 +17,7 @@ mod effects;
 mod expression;
 mod from;
 mod function;
+mod hidden;
 mod in_place;
 mod inline;
 mod insert;
@@ -105,6 +106,8 @@ pub struct Typed {
     pub nullable: bool,
     /// Set if its real type is one such as `regclass`.
     pub alias: Option<Alias>,
+    /// Set if it is a [`ctid`](hidden), or an array of them.
+    is_locator: bool,
     /// Set if a COLLATE went into it.
     collation: Option<collation::Collation>,
     /// The same expression, if it can be had without SQLite. One of unknown type always can.
@@ -121,6 +124,7 @@ impl Typed {
             typmod: Typmod::NONE,
             nullable: true,
             domain: None,
+            is_locator: false,
             alias: None,
             collation: collation::of_type(ty),
             direct: None,
@@ -239,6 +243,8 @@ pub struct Binder<'a> {
     indexed: Arc<[Box<[u8]>]>,
     /// Set while binding text that the catalog keeps, or will keep: whether the session's zone is UTC.
     stored: Option<bool>,
+    /// That of the session which is writing such text.
+    pub date_order: values::DateOrder,
     /// Set to learn only what stored text [means](meaning), apart from the functions, views and domains that it names.
     pub is_outline: bool,
     /// The innermost is last.
@@ -263,6 +269,10 @@ pub struct Binder<'a> {
     copied_bytes: usize,
     /// The relations and columns named so far, not counting those behind views.
     pub used: Vec<Part>,
+    /// In an outline, where the name of each of those columns was written.
+    pub mentions: Vec<(sqlparser::tokenizer::Span, Part)>,
+    /// How many operands of the expression at hand are a [`ctid`](hidden).
+    locators: usize,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
     /// Those of them that a VOLATILE function reads, which would see what the statement has written so far.
@@ -354,6 +364,7 @@ impl<'a> Binder<'a> {
             inline_literals: false,
             indexed: Arc::default(),
             stored: Some(zone_is_utc),
+            date_order: Default::default(),
             is_outline: false,
             scopes: vec![Scope::empty(Clause::Plain("this place"))],
             common_tables: Vec::new(),
@@ -368,6 +379,8 @@ impl<'a> Binder<'a> {
             sources: 0,
             copied_bytes: 0,
             used: Vec::new(),
+            mentions: Vec::new(),
+            locators: 0,
             reads: Vec::new(),
             reads_afresh: Vec::new(),
             calling: Vec::new(),
@@ -494,6 +507,7 @@ impl<'a> Binder<'a> {
     /// The result's columns as a client sees them, where a `regclass` is a name.
     fn presented(&mut self, fields: &mut [Field]) -> Result<()> {
         for field in fields {
+            field.value.check_is_value()?;
             let alias = field.value.alias.filter(|alias| *alias != Alias::FromZero);
             if alias.is_some_and(|alias| alias.oid().is_some()) && field.value.ty.is_array() {
                 return refuse("an array of regclass or its kin as a result");
@@ -509,10 +523,12 @@ impl<'a> Binder<'a> {
 
 pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
     let mut binder = Binder::new(&schema.catalog, path, arguments)?;
-    let &Tree::Explain(ref explained, runs) = &**tree else { return Ok(plan_with(binder, schema, tree)?.0) };
+    let &Tree::Explain(ref explained, options) = &**tree else {
+        return Ok(plan_with(binder, schema, tree)?.0);
+    };
     binder.labelled = Some(Vec::new());
     let (mut plan, entries) = plan_with(binder, schema, explained)?;
-    let columns = [Column::new("QUERY PLAN", Type::Text.oid(), -1)];
+    let (columns, runs) = ([options.column()], options.runs);
     Ok(Plan {
         parameters: plan.parameters.clone(),
         pinned: std::mem::take(&mut plan.pinned),
@@ -522,7 +538,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         command: if runs && plan.writes { plan.command } else { Command::Explain },
         fingerprint: Column::fingerprint(&columns),
         columns: Some(columns.into()),
-        types: vec![Type::Text],
+        types: vec![options.result()],
         from_zero: Vec::new(),
         copied: None,
         writes: runs && plan.writes,

@@ -433,18 +433,31 @@ impl Binder<'_> {
             let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
             let (level, entry) = self.relation_in(schema.as_deref(), &qualifier)?;
             let Some(field) = only(&entry.fields, &name)?.or(only(&entry.hidden, &name)?).cloned() else {
-                return Err(no_column(&name, &format!("{qualifier}.{name}")));
+                let field = self
+                    .system_column(entry, &name)
+                    .ok_or_else(|| no_column(&name, &format!("{qualifier}.{name}")))?;
+                return self.refer(level, field);
             };
-            return self.refer(level, field);
+            return self.refer_by(parts, level, field);
         }
         for level in (0..self.scopes.len()).rev() {
             let names = &self.scopes[level].names;
             let hidden = || match &names.relations[..] {
-                [entry] => entry.hidden.iter().find(|field| field.name == name),
+                [entry] => entry
+                    .hidden
+                    .iter()
+                    .find(|field| field.name == name)
+                    .cloned()
+                    .or_else(|| self.system_column(entry, &name)),
                 _ => None,
             };
-            if let Some(field) = only(&names.visible, &name)?.or_else(hidden).cloned() {
-                return self.refer(level, field);
+            if let Some(field) = only(&names.visible, &name)?.cloned().or_else(hidden) {
+                return self.refer_by(parts, level, field);
+            } else if crate::catalog::SYSTEM_COLUMNS.contains(&&*name)
+                && (names.has(Kind::Stored) || names.has(Kind::Outer))
+            {
+                // It must not be taken for that of an outer query's table.
+                break;
             }
         }
         match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {
@@ -455,6 +468,13 @@ impl Binder<'_> {
             Ok(_) => self.row_as_value(&sqlparser::ast::Expr::Identifier(parts[0].clone())),
             Err(_) => Err(no_column(&name, &format!("\"{name}\""))),
         }
+    }
+
+    fn refer_by(&mut self, written: &[Ident], level: usize, field: Field) -> Result<Typed> {
+        if self.is_outline {
+            self.mentions.extend(written.last().map(|name| name.span).zip(field.origin));
+        }
+        self.refer(level, field)
     }
 
     /// A relation, and the level at which it is found.

@@ -1,7 +1,7 @@
 //! ROLLUP, CUBE and GROUPING SETS: the query once for each set, with NULL for the keys that the set lacks.
 
-use sqlparser::ast::{Expr, OrderByExpr, SelectItem};
-use syntax::walk::{Met, Walk};
+use sqlparser::ast::{Expr, Ident, OrderByExpr, SelectItem};
+use syntax::walk::{Edit, Met, Walk};
 use values::{Result, Type, fail};
 
 use super::{
@@ -57,6 +57,10 @@ fn is_plain(tree: &impl Walk) -> bool {
     })
 }
 
+fn has_window(tree: &impl Walk) -> bool {
+    tree.has(|part| matches!(part, Met::Expr(Expr::Function(call)) if call.over.is_some()))
+}
+
 impl Binder<'_> {
     #[inline(never)]
     pub(super) fn select_by_sets(&mut self, select: &Select, order: &[OrderByExpr]) -> Result<Query> {
@@ -74,6 +78,9 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { expr, alias } => (syntax::name(alias), expr),
                 _ => return refuse("* beside grouping sets"),
             });
+        }
+        if select.outputs.iter().any(has_window) || order.iter().any(has_window) {
+            return self.windows_over_sets(select, order, &written);
         }
         // What is only sorted by must come out of each set too.
         let (mut outputs, mut sorted_by) = (select.outputs.to_vec(), Vec::new());
@@ -95,8 +102,8 @@ impl Binder<'_> {
                 self.within(Scope::new(names, Clause::GROUP_BY), |binder| binder.inlining(true, bind))?;
             self.joins = outer_joins;
             let is_volatile = self.volatility.is_volatile() || self.kept_values > kept_values;
-            let is_odd = scope.windowed || scope.names.has(Kind::Recursion) || is_volatile;
-            refuse_any(&[(is_odd, "a window, a recursion or a volatile function beside grouping sets")])?;
+            let is_odd = scope.names.has(Kind::Recursion) || is_volatile;
+            refuse_any(&[(is_odd, "a recursion or a volatile function beside grouping sets")])?;
             let mut arm = self.open(arm);
             for field in arm.outputs.iter_mut().filter(|field| field.value.ty == Type::Unknown) {
                 field.value = self.resolved(field.value.clone())?;
@@ -121,6 +128,67 @@ impl Binder<'_> {
         }
         fields.truncate(written.len());
         let query = self.arrange(Query::new(fields, format!(" FROM ({all}) {source}")), Vec::new(), keys)?;
+        Ok(Query { kind: Kind::Merged, ..query })
+    }
+
+    /// A window sees the rows of all sets. So the sets work out the parts that have no window, and another query the rest.
+    fn windows_over_sets(
+        &mut self,
+        select: &Select,
+        order: &[OrderByExpr],
+        written: &[(String, &Expr)],
+    ) -> Result<Query> {
+        let label = |at: usize| format!("of set {at}");
+        let column = |at| Expr::Identifier(Ident::with_quote('"', label(at)));
+        let named =
+            |expr, name: &str| SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', name) };
+        let (mut inner, mut outer) = (Vec::new(), Vec::new());
+        for (at, &(ref name, expr)) in written.iter().enumerate() {
+            let [below, above] = match has_window(expr) {
+                true => [Expr::value(sqlparser::ast::Value::Null), expr.clone()],
+                false => [expr.clone(), column(at)],
+            };
+            inner.push(named(below, name));
+            outer.push(named(above, name));
+        }
+        let mut lower = |part: Edit| {
+            let varies = |part: Met| {
+                matches!(
+                    part,
+                    Met::Expr(Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Function(_))
+                )
+            };
+            if let Edit::Expr(expr) = part
+                && !has_window(expr)
+                && expr.has(varies)
+            {
+                inner.push(named(std::mem::replace(expr, column(inner.len())), &label(inner.len())));
+            }
+        };
+        let (mut order, mut windows) = (order.to_vec(), select.windows.to_vec());
+        outer.iter_mut().filter(|item| has_window(*item)).for_each(|item| item.edit(&mut lower));
+        windows.iter_mut().for_each(|window| window.edit(&mut lower));
+        for key in &mut order {
+            if self.output_written(&key.expr, written, "ORDER BY")?.is_none() {
+                key.edit(&mut lower);
+            }
+        }
+        let sets = self.select_by_sets(&Select { outputs: &inner, windows: &[], ..*select }, &[])?;
+        let (source, outer_joins) = (self.new_source(), std::mem::take(&mut self.joins));
+        let mut fields = seen_as(&source, &sets.outputs);
+        fields.iter_mut().enumerate().for_each(|(at, field)| field.name = label(at));
+        let select = Select {
+            outputs: &outer,
+            windows: &windows,
+            filter: None,
+            group_by: &[],
+            having: None,
+            ..*select
+        };
+        let scope = Scope::new(Namespace::of(String::new(), Kind::Merged, fields), Clause::WHERE);
+        let from = vec![format!("({}) {source}", sets.sql())];
+        let (query, _) = self.within(scope, |binder| binder.select_from(from, &select, &order))?;
+        self.joins = outer_joins;
         Ok(Query { kind: Kind::Merged, ..query })
     }
 

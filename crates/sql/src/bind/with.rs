@@ -50,6 +50,8 @@ pub struct CommonTable {
     pub fields: Vec<Field>,
     pub rows: Rows,
     pub references: usize,
+    /// The table that it changes.
+    pub writes: Option<crate::catalog::Id>,
     /// Whether it reads a row of an outer query.
     pub is_correlated: bool,
     pub is_sorted: bool,
@@ -251,6 +253,7 @@ impl Binder<'_> {
             fields,
             rows,
             references: 0,
+            writes: None,
             is_correlated: false,
             is_sorted: false,
             outline: None,

@@ -91,9 +91,7 @@ impl<'a> Binder<'a> {
                     writes |= writing(Written::of(member)?.query.body).is_some();
                 }
                 if writes {
-                    members = self.each_member(query, |binder, member| {
-                        binder.member(schema, member, query.recursive, statement)
-                    })?;
+                    self.run_beforehand(schema, query, statement, &mut members)?;
                 }
                 match writing(query.body) {
                     Some(statement) => self.write(schema, statement)?,
@@ -132,29 +130,56 @@ impl<'a> Binder<'a> {
         Ok((command, Work::Steps(members, step), fields))
     }
 
+    /// Adds the members of a query's WITH to those of the plan.
+    fn run_beforehand(
+        &mut self,
+        schema: &Schema,
+        query: &Clauses,
+        whole: &Statement,
+        members: &mut Vec<Member>,
+    ) -> Result<()> {
+        let first = members.len();
+        self.each_member(query, |binder, member| {
+            binder.member(schema, member, (query.recursive, first), whole, members)
+        })
+        .map(drop)
+    }
+
+    /// Its siblings start at `first`.
     fn member(
         &mut self,
         schema: &Schema,
         member: &Written,
-        recursive: bool,
+        (recursive, first): (bool, usize),
         whole: &Statement,
-    ) -> Result<Member> {
-        let index = self.common_tables.len();
+        members: &mut Vec<Member>,
+    ) -> Result<()> {
+        let mut index = self.common_tables.len();
         let step = match writing(member.query.body) {
             Some(statement) => {
                 refuse_any(&[
-                    (!member.query.is_bare(), "a WITH inside a member that writes"),
+                    (
+                        member.query.members.iter().any(|inner| writing(&inner.query.body).is_some()),
+                        "a statement that writes, anywhere but in the outermost WITH,",
+                    ),
                     (matches!(statement, Statement::Merge(_)), "MERGE as a member of a WITH"),
                 ])?;
+                self.run_beforehand(schema, &member.query, whole, members)?;
                 let (_, step, fields) = self.write(schema, statement)?;
+                // Its own members are out of sight from here on.
+                self.common_tables[index..].iter_mut().for_each(|inner| inner.name.clear());
+                index = self.common_tables.len();
                 let rows = if fields.is_some() { Rows::Member(index) } else { Rows::None };
-                self.declare(member, fields.unwrap_or_default(), rows, 0)?;
+                self.declare(member, fields.unwrap_or_default(), rows, first)?;
+                if let Step::Write(write) = &step {
+                    self.common_tables[index].writes = Some(write.table.id);
+                }
                 step
             }
             None => {
                 let earlier_reads = self.reads.len();
                 let (mut definition, volatility) =
-                    self.tracking(|binder| binder.common_table(member, recursive, 0))?;
+                    self.tracking(|binder| binder.common_table(member, recursive, first))?;
                 if recursive {
                     self.keep_lazy(index, std::slice::from_mut(&mut definition));
                 }
@@ -175,7 +200,8 @@ impl<'a> Binder<'a> {
             }
         };
         let types = self.common_tables[index].fields.iter().map(|field| field.value.ty).collect();
-        Ok(Member { step, types, needed: true })
+        members.push(Member { step, types, needed: true });
+        Ok(())
     }
 
     fn write(&mut self, schema: &Schema, statement: &Statement) -> Result<Bound> {
@@ -246,14 +272,28 @@ impl<'a> Binder<'a> {
             writer.is_edited() && is_read_afterwards && !is_one_row && self.reads.contains(&table.id),
             "reading a table that has BEFORE triggers in its own RETURNING",
         )])?;
+        let mut earlier =
+            self.common_tables.iter().filter(|member| member.writes == Some(table.id)).peekable();
+        let follows_members = matches!(kind, WriteKind::Insert(NewRows::Query(..), Some(_)))
+            && earlier.peek().is_some()
+            && earlier.all(|member| member.references > 0);
         let streams = matches!(kind, WriteKind::Insert(_, _))
+            && !follows_members
             && !self.reads.contains(&table.id)
             && !writer.reads_itself
             && !self.interpreted.contains(&values::Volatility::Stable);
         let (at_once, alone) =
             if writer.is_watched || !self.interpreted.is_empty() { (None, None) } else { (at_once, alone) };
-        let mut write =
-            Box::new(Write { table: writer, kind, returning, shown_by, streams, at_once, in_place: None });
+        let mut write = Box::new(Write {
+            table: writer,
+            kind,
+            returning,
+            shown_by,
+            streams,
+            follows_members,
+            at_once,
+            in_place: None,
+        });
         if let Some((alone, list)) = alone {
             write.in_place = self.in_place(&write, &target, alone, list)?;
         }
@@ -321,8 +361,30 @@ impl<'a> Binder<'a> {
         list: &[ast::Assignment],
     ) -> Result<(Vec<usize>, Vec<Typed>)> {
         let (table, mut positions, mut values) = (target.table, Vec::new(), Vec::new());
+        let (mut part, mut edited) = (None, Vec::new());
         for ast::Assignment { target: names, value } in list {
             let (names, given): (_, Vec<_>) = match (names, value) {
+                (AssignmentTarget::ColumnName(name), Expr::CompoundFieldAccess { root: _, access_chain })
+                    if syntax::grammar::is_subscript_marker(name) =>
+                {
+                    part = Some(access_chain);
+                    continue;
+                }
+                (AssignmentTarget::ColumnName(name), value) if let Some(path) = part.take() => {
+                    // Several parts of one column are set one after another.
+                    let position = target.position(&syntax::local(name)?)?;
+                    let whole =
+                        match positions.iter().position(|own| *own == position && edited.contains(own)) {
+                            Some(at) => (positions.remove(at), values.remove(at)).1,
+                            None => {
+                                let parts =
+                                    [self.scope().names.relations[0].name.clone(), syntax::local(name)?];
+                                self.column(&parts.map(|part| ast::Ident::with_quote('"', part)))?
+                            }
+                        };
+                    edited.push(position);
+                    (std::slice::from_ref(name), vec![Err(self.with_part(whole, path, value)?)])
+                }
                 (AssignmentTarget::ColumnName(name), value) => (std::slice::from_ref(name), vec![Ok(value)]),
                 (AssignmentTarget::Tuple(names), Expr::Tuple(values)) => {
                     (names, values.iter().map(Ok).collect())

@@ -11,6 +11,7 @@ mod index;
 mod like;
 mod materialized;
 mod method;
+mod moments;
 mod objects;
 mod parameters;
 pub mod read;
@@ -155,6 +156,7 @@ impl<'a> Definer<'a> {
     fn binder(&self) -> Binder<'_> {
         let mut binder =
             Binder::for_definition(&self.catalog, self.runner.connection.context().env.zone == Zone::UTC);
+        binder.date_order = self.runner.connection.context().env.date_order;
         (binder.path, binder.temporary) = (&self.path, self.catalog.temporary_in(&self.path));
         binder
     }
@@ -297,7 +299,11 @@ impl<'a> Definer<'a> {
 
     /// Checks an expression over one row of a table, and readies it for the catalog.
     fn row_expression(&self, expr: &Expr, table: Id, purpose: Purpose) -> Result<Expression> {
-        let (mut binder, expr) = (self.binder(), &*self.qualified(expr)?);
+        let mut expr = std::borrow::Cow::Borrowed(expr);
+        if !self.reads_moments_as_stored() {
+            self.respell_moments(expr.to_mut(), Some(self.catalog.table(table)));
+        }
+        let (mut binder, expr) = (self.binder(), &*self.qualified(&*expr)?);
         let (value, constants) = binder.with_constants(|binder| {
             binder.over_row(expr, self.catalog.table(table), STORED, purpose.clause())
         })?;

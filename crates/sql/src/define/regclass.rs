@@ -42,7 +42,7 @@ pub fn each_name(tree: &mut impl Walk, mut visit: impl FnMut(&mut ast::Value, &s
     });
 }
 
-fn literal(expr: &mut Expr) -> Option<&mut ast::Value> {
+pub(super) fn literal(expr: &mut Expr) -> Option<&mut ast::Value> {
     match expr {
         Expr::Nested(inner) => literal(inner),
         Expr::Value(value) => Some(&mut value.value),
@@ -166,10 +166,12 @@ impl Requalifier<'_> {
 impl Definer<'_> {
     /// A part of a definition, with its names such that they mean the same without the session's search path.
     pub(super) fn qualified<'t, T: Clone + Walk>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
-        if *self.path == *STORED_PATH && self.runner.connection.context().naming.is_at_home() {
+        let is_at_home = self.runner.connection.context().naming.is_at_home();
+        if *self.path == *STORED_PATH && is_at_home && self.reads_moments_as_stored() {
             return Ok(Cow::Borrowed(tree));
         }
         let mut tree = tree.clone();
+        self.respell_moments(&mut tree, None);
         self.localize(&mut tree)?;
         self.check_found(&mut tree)?;
         requalify(&mut tree, &self.catalog, &self.path, &self.catalog).map(|()| Cow::Owned(tree))

@@ -1,8 +1,7 @@
 //! Renaming relations, columns and constraints.
 //!
-//! The catalog keeps expressions and views as text, which must go on meaning the same. Tables'
-//! expressions are rewritten, and the columns that a view uses cannot be renamed. Whatever that
-//! misses is refused, by comparing what each text means before and after.
+//! The catalog keeps expressions and views as text, which must go on meaning the same. So that text is
+//! rewritten. Whatever that misses is refused, by comparing what each text means before and after.
 
 use sqlparser::ast::Ident;
 use values::{Result, fail, quote_identifier};
@@ -14,7 +13,7 @@ use super::{
     view,
 };
 use crate::{
-    bind::{Meanings, Reach},
+    bind::{Binder, Meanings, Reach},
     catalog::{Expression, Fill, Id, Part, Relation, Table, Term},
     column_names,
     sqlite::layout,
@@ -113,17 +112,35 @@ impl Definer<'_> {
             },
             _ => return refuse("renaming a column of an index or a sequence"),
         };
-        self.refuse_if_viewed(Part { relation: id, column: Some(position) })?;
+        let ident = if quote_identifier(new) == new { Ident::new(new) } else { Ident::with_quote('"', new) };
         self.keeping_meanings(Reach::Names, |definer| {
+            definer.rename_in_views(Part { relation: id, column: Some(position) }, old, &ident)?;
             if let Some(own) = definer.catalog.views.iter_mut().find(|view| view.id == id) {
                 own.columns[position].name = new.into();
                 return Ok(());
             }
-            let ident =
-                if quote_identifier(new) == new { Ident::new(new) } else { Ident::with_quote('"', new) };
             respell(definer.catalog.table_mut(id), Some((old, &ident)))?;
             definer.set_column_name(id, position, new.into())
         })
+    }
+
+    fn rename_in_views(&mut self, column: Part, old: &str, new: &Ident) -> Result<()> {
+        let mut texts = Vec::new();
+        for view in self.catalog.queries().filter(|view| view.uses.contains(&column)) {
+            let (mut binder, mut query) =
+                (Binder::for_definition(&self.catalog, true), syntax::query(&view.query)?);
+            (binder.is_outline, binder.view_sources) = (true, &view.sources);
+            binder.subquery(&query)?;
+            let places =
+                host::Set::from_iter(binder.mentions.iter().filter(|it| it.1 == column).map(|it| it.0));
+            column_names::rename_in_query(&mut query, old, new, |name| places.contains(&name.span));
+            texts.push((view.id, syntax::stored(&query, syntax::query)?));
+        }
+        let materialized = self.catalog.tables.iter_mut().filter_map(|table| table.query.as_deref_mut());
+        for view in self.catalog.views.iter_mut().chain(materialized) {
+            texts.iter().filter(|(id, _)| *id == view.id).for_each(|(_, text)| view.query.clone_from(text));
+        }
+        Ok(())
     }
 
     pub(super) fn set_column_name(&mut self, id: Id, position: usize, name: String) -> Result<()> {

@@ -242,7 +242,11 @@ impl Definer<'_> {
 
     pub(super) fn default(&self, expr: &Expr, column: &Column) -> Result<Fill> {
         refuse_subquery(expr, "a DEFAULT expression")?;
-        let text = syntax::stored(&*self.qualified(expr)?, syntax::expression)?;
+        let mut expr = std::borrow::Cow::Borrowed(expr);
+        if !self.reads_moments_as_stored() {
+            self.respell_moment(super::regclass::literal(expr.to_mut()), column.ty);
+        }
+        let text = syntax::stored(&*self.qualified(&*expr)?, syntax::expression)?;
         // The commonest default is held by oid, so that no insert has to look its name up.
         let named = text
             .strip_prefix("nextval('")

@@ -1,6 +1,7 @@
 //! EXPLAIN: SQLite's account of how it will run each query of a plan, in the client's names and PostgreSQL's words.
 //! There are no costs in it, since there are no statistics.
 
+use serde_json::{Map, Value as Json, json};
 use values::{Result, Type, Value};
 
 use super::{Output, Runner};
@@ -25,28 +26,20 @@ pub fn explain(
     let mut explainer = Explainer { runner, catalog: &schema.catalog, explained, lines: Vec::new() };
     explainer.step(last, 0)?;
     for member in members {
-        explainer.line(1, "CTE, run beforehand");
+        explainer.lines.push((1, "CTE, run beforehand".into()));
         explainer.step(&member.step, 2)?;
     }
-    let mut lines = explainer.lines;
+    let (nodes, mut count) = (explainer.lines, None);
     if explained.runs {
         // The client's formats are for the lines.
         let statement =
             Statement { result_formats: crate::Formats::All(crate::Format::Text), ..statement.clone() };
-        lines[0] += &format!(
-            " (actual rows={})",
-            super::steps(
-                runner,
-                schema,
-                &explained.plan,
-                members,
-                last,
-                &statement,
-                &mut Default::default()
-            )?
-            .count
-        );
+        let carried = &mut Default::default();
+        count =
+            Some(super::steps(runner, schema, &explained.plan, members, last, &statement, carried)?.count);
     }
+    let lines =
+        if plan.types == [Type::Json] { vec![as_json(&nodes, count)] } else { as_text(&nodes, count) };
     let mut rows = Vec::new();
     for line in &lines {
         Output::Client(&[Type::Text], &statement.result_formats, &mut rows)
@@ -59,11 +52,57 @@ pub fn explain(
     })
 }
 
+/// A line of the plan, and the same as the members of an object.
+struct Node {
+    text: String,
+    members: Map<String, Json>,
+}
+
+impl Node {
+    fn new(text: &str, kind: &str) -> Self {
+        Self { text: text.into(), members: Map::new() }.with("Node Type", Some(kind))
+    }
+
+    fn with(mut self, name: &str, value: Option<&str>) -> Self {
+        self.members.extend(value.map(|value| (name.into(), value.into())));
+        self
+    }
+}
+
+impl From<&str> for Node {
+    fn from(text: &str) -> Self {
+        Self::new(text, text.split(',').next().unwrap_or(text))
+    }
+}
+
+fn as_text(nodes: &[(usize, Node)], count: Option<u64>) -> Vec<String> {
+    let line = |(depth, Node { text, .. }): &(usize, Node)| match (depth, count) {
+        (0, None) => text.clone(),
+        (0, Some(count)) => format!("{text} (actual rows={count})"),
+        _ => format!("{}->  {text}", " ".repeat(6 * depth - 4)),
+    };
+    nodes.iter().map(line).collect()
+}
+
+fn as_json(nodes: &[(usize, Node)], count: Option<u64>) -> String {
+    /// Takes the first node, and all below it.
+    fn tree(rest: &mut &[(usize, Node)]) -> Json {
+        let Some((depth, node)) = rest.split_off_first() else { return Json::Null };
+        let below = std::iter::from_fn(|| (rest.first()?.0 > *depth).then(|| tree(rest)));
+        let (below, mut members) = (Vec::from_iter(below), node.members.clone());
+        members.extend((!below.is_empty()).then(|| ("Plans".into(), below.into())));
+        members.into()
+    }
+    let mut root = tree(&mut { nodes });
+    count.inspect(|&count| root["Actual Rows"] = count.into());
+    format!("{:#}", json!([{ "Plan": root }]))
+}
+
 struct Explainer<'a> {
     runner: Runner<'a>,
     catalog: &'a Catalog,
     explained: &'a Explained,
-    lines: Vec<String>,
+    lines: Vec<(usize, Node)>,
 }
 
 /// How SQLite's lines begin, other than those about a scan, and what we say instead.
@@ -85,11 +124,6 @@ const WORDS: [(&str, &str); 14] = [
 ];
 
 impl Explainer<'_> {
-    fn line(&mut self, depth: usize, text: &str) {
-        let arrow = if depth > 0 { format!("{}->  ", " ".repeat(6 * depth - 4)) } else { String::new() };
-        self.lines.push(arrow + text);
-    }
-
     fn step(&mut self, step: &Step, depth: usize) -> Result<()> {
         let (title, query) = match step {
             Step::Query(sql) => ("Select".into(), Some(sql)),
@@ -103,16 +137,12 @@ impl Explainer<'_> {
                     WriteKind::Delete(sql, ..) => ("Delete", Some(sql)),
                     WriteKind::Merge(sql, ..) => ("Merge", Some(sql)),
                 };
-                (
-                    format!(
-                        "{verb} on {}",
-                        values::quote_identifier(&self.catalog.table(write.table.id).name)
-                    ),
-                    query,
-                )
+                let name = &*self.catalog.table(write.table.id).name;
+                let node = Node::new(&format!("{verb} on {}", values::quote_identifier(name)), "ModifyTable");
+                (node.with("Operation", Some(verb)).with("Relation Name", Some(name)), query)
             }
         };
-        self.line(depth, &title);
+        self.lines.push((depth, title));
         query.map_or(Ok(()), |query| self.query(query, depth + 1))
     }
 
@@ -130,15 +160,15 @@ impl Explainer<'_> {
                 (row.get_unwrap(0), row.get_unwrap(1), row.get_unwrap(3));
             account::spend(100 + self.explained.entries.len())?;
             ancestors.truncate(ancestors.iter().position(|own| *own == parent).map_or(0, |at| at + 1));
-            if let Some(text) = self.translate(&detail) {
-                self.line(depth + ancestors.len(), &text);
+            if let Some(node) = self.translate(&detail) {
+                self.lines.push((depth + ancestors.len(), node));
                 ancestors.push(id);
             }
         }
         Ok(())
     }
 
-    fn translate(&self, detail: &str) -> Option<String> {
+    fn translate(&self, detail: &str) -> Option<Node> {
         if let Some((_, ours)) = WORDS.iter().find(|(start, _)| detail.starts_with(start)) {
             return Some((*ours).into());
         }
@@ -148,7 +178,7 @@ impl Explainer<'_> {
                 .contains(&first)
                 .then(|| match first {
                     "LEFT" | "RIGHT" | "INDEX" => "Subquery".into(),
-                    _ => first[..1].to_owned() + &first[1..].to_lowercase(),
+                    _ => Node::from(&*(first[..1].to_owned() + &first[1..].to_lowercase())),
                 });
         };
         let (alias, how) = scan.split_once(' ').unwrap_or((scan, ""));
@@ -179,17 +209,23 @@ impl Explainer<'_> {
                 .map(|key| &*key.name),
         };
         let only = if how.contains("COVERING") { "Only " } else { "" };
-        let mut text = match index.map(values::quote_identifier) {
-            Some(index) => format!("Index {only}Scan using {index} on {label}"),
-            None if how.contains("AUTOMATIC") => format!("Temporary Index Scan on {label}"),
-            None if how.contains("VIRTUAL") => format!("Function Scan on {label}"),
-            None if table.is_some() => format!("Seq Scan on {label}"),
-            None => format!("Subquery Scan on {label}"),
+        let kind = match index {
+            Some(_) => &format!("Index {only}Scan"),
+            None if how.contains("AUTOMATIC") => "Temporary Index Scan",
+            None if how.contains("VIRTUAL") => "Function Scan",
+            None if table.is_some() => "Seq Scan",
+            None => "Subquery Scan",
         };
-        if let (Some((_, keys)), Some(table), Some(_)) = (how.split_once(" ("), table, index) {
-            text += &format!(" ({}", conditions(table, keys.trim_end_matches(" LEFT-JOIN")));
-        }
-        Some(text + if how.ends_with("LEFT-JOIN") { ", left joined" } else { "" })
+        let using =
+            index.map(|index| format!(" using {}", values::quote_identifier(index))).unwrap_or_default();
+        let keys = how.split_once(" (").zip(index.and(table));
+        let keys = keys.map(|((_, keys), table)| {
+            format!(" ({}", conditions(table, keys.trim_end_matches(" LEFT-JOIN")))
+        });
+        let joined = if how.ends_with("LEFT-JOIN") { ", left joined" } else { "" };
+        let text = format!("{kind}{using} on {label}{}{joined}", keys.as_deref().unwrap_or_default());
+        let node = Node::new(&text, kind).with("Relation Name", table.map(|table| &*table.name));
+        Some(node.with("Index Name", index).with("Index Cond", keys.as_deref().map(str::trim_start)))
     }
 }
 

@@ -4,6 +4,7 @@
 //! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
 mod construct;
+mod copy;
 mod explain;
 mod foreign;
 mod in_place;

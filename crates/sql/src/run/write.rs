@@ -14,7 +14,6 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
-    Arguments, Piece,
     plan::{Late, NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
     sqlite::names,
     stored,
@@ -219,7 +218,8 @@ impl Changer<'_> {
             && write.on_conflict().is_none_or(|clause| clause.update.is_none());
         self.may_lose_parents = !only_adds && !write.table.children.is_empty();
         let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
-        let has_no_query = matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(_), _));
+        let has_no_query =
+            matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(..), _));
         self.candidates(write, |changer, change, others| {
             if write.table.is_edited() && write.streams && has_no_query {
                 return changer.edit_and_make(&mut progress, change, others);
@@ -246,6 +246,12 @@ impl Changer<'_> {
                 }
             }
         })?;
+        if let Some(earlier) = progress.later.as_deref().filter(|_| write.follows_members) {
+            earlier
+                .iter()
+                .filter(|(table, _)| table.id == write.table.id)
+                .try_for_each(|(table, change)| self.apply(table, change.clone()))?;
+        }
         if write.table.is_edited() {
             self.begin_editing(&write.table, progress.later.is_none() && !write.reads_late());
         }
@@ -325,7 +331,8 @@ impl Changer<'_> {
                 return Ok(());
             };
             change = resolved;
-            reported = self.report(progress, &change, &[]);
+            let xmax = i64::from(matches!(change, Change::Update { .. }));
+            reported = self.report(progress, &change, &[xmax.into()]);
         }
         // The table's own constraints come first.
         let hidden = self.hiding_view(progress.write, change.row())?;
@@ -381,28 +388,8 @@ impl Changer<'_> {
             WriteKind::Insert(NewRows::Values(rows, order), _) => {
                 rows.iter().try_for_each(|row| insert(self, runner.new_row(row, order.as_deref())?))
             }
-            WriteKind::Insert(NewRows::Copy(row), _) => {
-                let (catalog, statement) =
-                    (&self.schema.catalog, self.statement.expect("a COPY is a statement"));
-                let mut copy = |fields: &Arguments| {
-                    let mut values = Row::new();
-                    if runner.types.is_empty() {
-                        return fields.iter().try_for_each(|_| insert(self, runner.values(row, none)?));
-                    }
-                    for (field, &ty) in fields.iter().zip(runner.types.iter().cycle()) {
-                        let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
-                        catalog.finish_reading(ty, value)?;
-                        if values.len() == runner.types.len() {
-                            insert(self, runner.values(row, Inputs::of(&values))?)?;
-                            values.clear();
-                        }
-                    }
-                    Ok(())
-                };
-                match statement.piece {
-                    Piece::Staged(staging) => staging.each(runner, catalog, copy),
-                    Piece::Early | Piece::Last => copy(&statement.arguments),
-                }
+            WriteKind::Insert(NewRows::Copy(row, targets), _) => {
+                self.copied_rows(table, row, targets, insert)
             }
             WriteKind::Insert(NewRows::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
                 insert(self, runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)

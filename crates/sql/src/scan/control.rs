@@ -64,6 +64,7 @@ pub enum Control {
     Execute {
         name: String,
         arguments: Vec<Constant>,
+        explaining: Option<super::Explaining>,
     },
     /// Lets go of something that no session ever holds here, or asks for what is so already. Only its command tag is left.
     Nothing(&'static str),
@@ -167,7 +168,7 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
     } else if cursor.eat("prepare") {
         prepare::prepare(cursor)?
     } else if cursor.eat("execute") {
-        prepare::execute(cursor)?
+        prepare::execute(cursor, None)?
     } else if cursor.eat("alter system") {
         alter_system(cursor)?
     } else if cursor.eat("checkpoint") {

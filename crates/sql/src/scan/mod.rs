@@ -11,8 +11,10 @@
 mod control;
 mod copy;
 mod declare;
+mod encoding;
 mod explain;
 mod filter;
+mod into;
 mod masking;
 mod names;
 mod placement;
@@ -25,9 +27,10 @@ mod template;
 use std::{collections::BTreeSet, sync::Arc};
 
 pub use control::{Call, Control, Modes, Operand, SessionFunction, no_two_phase_commit};
-pub use copy::{Copy, CopyFormat, CopyOptions, Direction};
+pub use copy::{Copy, CopyFormat, CopyOptions, Direction, Export};
 pub use cursor::split_names;
 pub use declare::{Declaration, Motion};
+pub use explain::Explaining;
 pub use filter::Asked;
 pub use masking::without_values;
 pub use names::Names;
@@ -35,6 +38,7 @@ pub use placement::Placement;
 pub use prepare::Constant;
 pub use role::{Right, RoleAction, RoleChange};
 pub use subject::{Schemas, Subject};
+pub use syntax::locate;
 use values::{Result, SqlError, SqlState};
 
 use crate::{Arguments, Effect, PUBLIC, Statement, catalog::Name, grammar, oids::Oid, syntax, system};
@@ -283,6 +287,10 @@ impl Scanner {
 
     fn statement(&mut self, text: &str, declared: usize) -> Result<Scanned> {
         let (mut cursor, sees_schemas) = (Cursor::new(text, &self.tokens), self.walk.sees_schemas);
+        if let Some(definition) = into::as_definition(cursor) {
+            let scanned = Self::default().seeing_schemas(sees_schemas).next(&mut &*definition, declared)?;
+            return scanned.expect("it is not empty");
+        }
         let mut query =
             |tokens: &[Token]| template::query(text, tokens, declared, &mut self.walk, &mut self.template);
         match self.tokens[0].kind {
@@ -301,7 +309,7 @@ impl Scanner {
                 if cursor.eat("declare") {
                     return declare::declare(cursor, query).map(Scanned::Query);
                 } else if cursor.eat("explain") {
-                    return explain::explain(cursor, query).map(Scanned::Query);
+                    return explain::explain(cursor, query);
                 }
             }
         }

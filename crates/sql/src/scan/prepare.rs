@@ -104,7 +104,7 @@ pub fn prepare(cursor: &mut Cursor) -> Result<Control> {
 }
 
 /// What follows EXECUTE.
-pub fn execute(cursor: &mut Cursor) -> Result<Control> {
+pub fn execute(cursor: &mut Cursor, explaining: Option<super::Explaining>) -> Result<Control> {
     let (name, mut arguments) = (cursor.name()?, Vec::new());
     if cursor.eat_kind(Kind::Open) {
         arguments = cursor.list(|cursor| constant(cursor).ok_or_else(not_plain))?;
@@ -112,7 +112,7 @@ pub fn execute(cursor: &mut Cursor) -> Result<Control> {
             return Err(not_plain());
         }
     }
-    Ok(Control::Execute { name, arguments })
+    Ok(Control::Execute { name, arguments, explaining })
 }
 
 fn constant(cursor: &mut Cursor) -> Option<Constant> {

@@ -354,8 +354,8 @@ impl WindowAggregate<Folding, Bound<Value>> for Fold {
     }
 
     fn inverse(&self, _: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
-        group.accumulator.remove_oldest();
-        Ok(())
+        let Group { aggregate, accumulator, .. } = &mut group.0;
+        self.shared.with(|context| aggregate.remove_oldest(accumulator, &context.env))
     }
 }
 

@@ -225,7 +225,9 @@ pub fn class(catalog: &Catalog, name: &Name, path: &[Id]) -> Option<Id> {
 }
 
 fn schema_named(context: &Context, text: &str) -> Result<Id> {
-    let name = syntax::name_in(text)?.to_string();
+    let crate::catalog::Name { schema: None, name } = syntax::name_in(text)? else {
+        values::fail!(INVALID_NAME, "invalid name syntax");
+    };
     context.find_schema(&name)?.map_or_else(|| no_schema(&name), Ok)
 }
 
@@ -259,7 +261,7 @@ fn type_named(context: &Context, text: &str) -> Result<Id> {
 /// For the functions that give NULL in place of an error. A refusal does not say that the name finds nothing.
 fn unless_absent<T>(found: Result<T>) -> Result<Option<T>> {
     match found {
-        Err(error) if error.state != SqlState::NOT_SUPPORTED => Ok(None),
+        Err(error) if ![SqlState::NOT_SUPPORTED, SqlState::INVALID_NAME].contains(&error.state) => Ok(None),
         found => found.map(Some),
     }
 }

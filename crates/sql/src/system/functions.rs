@@ -130,6 +130,13 @@ macro_rules! advisory {
 }
 
 const BUILTINS: &[Builtin] = &[
+    define("pg_days_are_even", &[], Int8, |context, _| match context.env.zone.is_fixed() {
+        true => Ok(0.into()),
+        false => Err(values::SqlError::unsupported(
+            "a RANGE of days over timestamptz, in a time zone that changes its offset,",
+            "Count hours, as in interval '720 hours', or sort by the column cast to timestamp.",
+        )),
+    }),
     define("pg_limit", &[Int8], Int8, |_, count| match count[0] {
         Value::Int(..0) => fail!(INVALID_LIMIT, "LIMIT must not be negative"),
         Value::Null => Ok((-1).into()),

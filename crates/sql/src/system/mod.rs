@@ -73,6 +73,7 @@ macro_rules! data {
 }
 
 data! {
+    values::Interval: |own| own;
     bool: |own| own;
     i32: |own| own;
     i64: |own| own;

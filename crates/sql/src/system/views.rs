@@ -69,6 +69,14 @@ pub const TABLES: &[Table] = &[
                 .collect()
         },
     },
+    Table {
+        name: "pg_timezone_names",
+        columns: "",
+        rows: |context| {
+            let of = |(name, abbrev, offset, is_dst): (String, String, values::Interval, bool)| row![name: name, abbrev: abbrev, utc_offset: offset, is_dst: is_dst];
+            values::Zone::regions(context.env.transaction_time).map(of).collect()
+        },
+    },
     // Nothing is counted for each table or index, so the counts are NULL. Tools use these as lists all the same.
     Table { name: "pg_stat_user_tables pg_statio_user_tables", columns: "", rows: user_tables },
     Table { name: "pg_stat_sys_tables pg_statio_sys_tables", columns: "", rows: system_tables },

@@ -112,7 +112,7 @@ fn the_highest_trees_fit_the_stack() {
             ("SELECT a FROM t WHERE true#", " OR true", 2),
             ("SELECT a FROM t GROUP BY ROLLUP (a, a#)", " NOTNULL", 1),
             ("SELECT a FROM t#", " UNPIVOT(a FOR b IN (c))", 2),
-            ("SELECT a FROM t#", " UNION SELECT 1", 19),
+            ("SELECT a FROM t#", " UNION SELECT 1", 2),
         ];
         let places = [
             "#",

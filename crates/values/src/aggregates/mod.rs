@@ -17,6 +17,11 @@ use crate::{
 pub trait Fold: Send {
     fn step(&mut self, row: &Call) -> Result<()>;
     fn value(&self, result: Type) -> Result<Value>;
+
+    /// Takes out its oldest row, if that gives exactly what folding the others would.
+    fn remove(&mut self, _row: &Call) -> Result<bool> {
+        Ok(false)
+    }
 }
 
 type Start = fn() -> Box<dyn Fold>;
@@ -45,8 +50,8 @@ impl Aggregate {
         Accumulator { fold: (self.body)(), frame: None, stale: false }
     }
 
-    /// For a frame that rows also leave. It keeps them, and folds them again after any has left:
-    /// subtracting would not restore a float's rounding, a numeric's scale or a minimum.
+    /// For a frame that rows also leave. It keeps them, to fold them again where subtracting would not restore a
+    /// float's rounding, a numeric's scale or a minimum. PostgreSQL does the same.
     pub fn start_moving(&self) -> Accumulator {
         Accumulator { frame: Some(VecDeque::new()), ..self.start() }
     }
@@ -56,6 +61,17 @@ impl Aggregate {
             frame.push_back(row.to_vec());
         }
         if accumulator.stale { Ok(()) } else { self.fold(&mut *accumulator.fold, row, env) }
+    }
+
+    /// Takes the oldest row out of a moving frame.
+    pub fn remove_oldest(&self, accumulator: &mut Accumulator, env: &Env) -> Result<()> {
+        let oldest = accumulator.frame.as_mut().expect("only a moving frame loses rows").pop_front();
+        if let Some(oldest) = oldest.filter(|_| !accumulator.stale)
+            && let Some(row) = self.bind(&oldest, env)?
+        {
+            accumulator.stale = !accumulator.fold.remove(&row)?;
+        }
+        Ok(())
     }
 
     /// The answer for the rows so far. More may follow.
@@ -87,12 +103,4 @@ pub struct Accumulator {
     frame: Option<VecDeque<Vec<Value>>>,
     /// Whether `fold` still counts rows that have left the frame.
     stale: bool,
-}
-
-impl Accumulator {
-    /// Takes the oldest row out of a moving frame.
-    pub fn remove_oldest(&mut self) {
-        self.frame.as_mut().expect("only a moving frame loses rows").pop_front();
-        self.stale = true;
-    }
 }

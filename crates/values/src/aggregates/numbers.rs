@@ -44,6 +44,12 @@ impl<const AVERAGE: bool> Fold for IntegerSum<AVERAGE> {
         Ok(())
     }
 
+    fn remove(&mut self, row: &Call) -> Result<bool> {
+        self.total -= i128::from(row[0].int());
+        self.count -= 1;
+        Ok(true)
+    }
+
     fn value(&self, result: Type) -> Result<Value> {
         let total = || Numeric::Finite(Decimal::new(self.total, 0));
         match result {
@@ -55,8 +61,30 @@ impl<const AVERAGE: bool> Fold for IntegerSum<AVERAGE> {
     }
 }
 
+/// The largest scale among some numbers, which is that of their sum, and how many have it.
+#[derive(Default)]
+struct Finest(i32, usize);
+
+impl Finest {
+    fn add(&mut self, number: &Numeric) {
+        match number.finite().map(Decimal::scale) {
+            Some(scale) if scale > self.0 => *self = Self(scale, 1),
+            scale => self.1 += usize::from(scale == Some(self.0)),
+        }
+    }
+
+    /// Whether subtracting the number gives the sum of the others.
+    fn remove(&mut self, number: &Numeric) -> bool {
+        number.finite().is_some_and(|number| {
+            self.1 -= usize::from(number.scale() == self.0);
+            self.1 > 0
+        })
+    }
+}
+
 #[derive(Default)]
 struct Sum<const AVERAGE: bool> {
+    finest: Finest,
     total: Value,
     count: i64,
 }
@@ -70,8 +98,25 @@ impl<const AVERAGE: bool> Fold for Sum<AVERAGE> {
             (Value::Int(total), next) => integer::fit(row.result, total.checked_add(next.int()))?,
             (_, first) => first.clone(),
         };
+        if let Value::Numeric(number) = &row[0] {
+            self.finest.add(number);
+        }
         self.count += 1;
         Ok(())
+    }
+
+    fn remove(&mut self, row: &Call) -> Result<bool> {
+        self.count -= 1;
+        let rest = match (&self.total, &row[0]) {
+            _ if self.count == 0 => None,
+            (Value::Numeric(total), Value::Numeric(gone)) if self.finest.remove(gone) => {
+                Some(total.subtract(gone)?.into())
+            }
+            (Value::Interval(total), gone) => total.add(-1, gone.interval()).ok().map(Value::from),
+            (Value::Int(total), gone) => total.checked_sub(gone.int()).map(Value::Int),
+            _ => None,
+        };
+        Ok(rest.map(|rest| self.total = rest).is_some())
     }
 
     fn value(&self, _: Type) -> Result<Value> {
@@ -119,12 +164,20 @@ struct Spread {
     count: i64,
     /// The sum, and the sum of squares.
     exact: [Numeric; 2],
+    finest: Finest,
     float: FloatMoments,
 }
 
 impl Spread {
     fn start(sample: bool, root: bool) -> Box<dyn Fold> {
-        Box::new(Self { sample, root, count: 0, exact: [0.into(), 0.into()], float: FloatMoments::default() })
+        Box::new(Self {
+            sample,
+            root,
+            count: 0,
+            exact: [0.into(), 0.into()],
+            finest: Finest::default(),
+            float: FloatMoments::default(),
+        })
     }
 }
 
@@ -136,7 +189,19 @@ impl Fold for Spread {
         }
         let (x, [sum, squares]) = (convert(&row[0], row.types[0], Type::Numeric, row.env)?, &self.exact);
         self.exact = [wide_sum(sum, x.numeric()), wide_sum(squares, &wide_product(x.numeric(), x.numeric()))];
+        self.finest.add(x.numeric());
         Ok(())
+    }
+
+    fn remove(&mut self, row: &Call) -> Result<bool> {
+        if row.result == Type::Float8 {
+            return Ok(false);
+        }
+        let (x, [sum, squares]) = (convert(&row[0], row.types[0], Type::Numeric, row.env)?, &self.exact);
+        let less = x.numeric().negate();
+        self.exact = [wide_sum(sum, &less), wide_sum(squares, &wide_product(x.numeric(), &less))];
+        self.count -= 1;
+        Ok(self.finest.remove(x.numeric()))
     }
 
     fn value(&self, result: Type) -> Result<Value> {

@@ -34,6 +34,7 @@ pub fn add(table: &mut Aggregates) {
     }
 
     table.add("string_agg(text, text) -> text", start::<Joined>).takes_nulls();
+    table.refuse("bit_and bit_or bit_xor(bit) -> bit");
     table.refuse("string_agg(bytea, bytea) -> bytea");
     table.add("array_agg(anynonarray) -> anyarray", start::<Gathered>).takes_nulls();
     table.refuse("array_agg(anyarray) -> anyarray");

@@ -6,6 +6,7 @@ use bytes::BufMut;
 use super::array::unsupported_shape;
 use crate::{
     Env, Interval, Numeric, Range, Result, Type, Value, fail,
+    functions::bits,
     network::Network,
     range::{Bound, subtype},
     time,
@@ -94,6 +95,10 @@ impl Type {
             | Self::DateRange
             | Self::TsRange
             | Self::TstzRange => read_range(self, &mut reader, env)?.into(),
+            Self::Bit | Self::Varbit => match usize::try_from(reader.i32()?) {
+                Ok(length) => bits::unpack(reader.take(length.div_ceil(8))?, length)?,
+                Err(_) => fail!(INVALID_BINARY, "invalid length in external bit string"),
+            },
             Self::Inet | Self::Cidr => Network::read(self, reader.rest())?.into_value(self),
             Self::Unknown
             | Self::Void
@@ -129,6 +134,10 @@ impl Type {
                 out.put_i32(interval.months);
             }
             (Self::Char, Value::Text(text)) => out.put_u8(text.bytes().next().unwrap_or(0)),
+            (Self::Bit | Self::Varbit, Value::Text(text)) => {
+                out.put_i32(text.len() as i32);
+                out.put_slice(&bits::pack(text));
+            }
             (Self::Inet | Self::Cidr, _) => out.put_slice(&Network::held(value).bytes(self)),
             (Self::Jsonb | Self::JsonPath, Value::Text(text)) => {
                 out.put_u8(JSONB_VERSION);

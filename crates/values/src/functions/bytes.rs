@@ -39,7 +39,30 @@ pub fn add(table: &mut Scalars) {
     table.refuse("length(bytea, name) -> int4");
     table.refuse("position(bytea, bytea) -> int4");
     table.refuse("btrim ltrim rtrim like_escape(bytea, bytea) -> bytea");
-    table.refuse("overlay(bytea, bytea, int4[, int4]) -> bytea");
+    table.add("overlay(bytea, bytea, int4[, int4]) -> bytea", overlay);
+    table.add("get_bit(bytea, int8) -> int4", |call| {
+        let (at, mask) = bit_at(call)?;
+        Ok(i64::from(call[0].bytes()[at] & mask != 0).into())
+    });
+    table.add("set_bit(bytea, int8, int4) -> bytea", |call| {
+        let ((at, mask), mut bytes) = (bit_at(call)?, call[0].bytes().to_vec());
+        match call[2].int() {
+            0 => bytes[at] &= !mask,
+            1 => bytes[at] |= mask,
+            _ => fail!(INVALID_PARAMETER, "new bit must be 0 or 1"),
+        }
+        Ok(bytes.into())
+    });
+    table.add("bit_count(bytea) -> int8", |call| {
+        Ok(call[0].bytes().iter().map(|byte| i64::from(byte.count_ones())).sum::<i64>().into())
+    });
+    for function in ["int2send(int2)", "int4send(int4)", "int8send(int8)", "uuid_send(uuid)"] {
+        table.add(&format!("{function} -> bytea"), |call| {
+            let mut bytes = Vec::new();
+            call.types[0].write_binary(&call[0], &mut bytes);
+            Ok(bytes.into())
+        });
+    }
     table.refuse("~~ !~~(bytea, bytea) -> bool");
 
     table.add("encode(bytea, text) -> text", encode);
@@ -171,4 +194,27 @@ fn decode(call: &Call) -> Result<Value> {
         },
         other => fail!(INVALID_PARAMETER, "unrecognized encoding: \"{other}\""),
     }
+}
+
+/// The byte that holds the bit which the second argument counts, and its mask there.
+fn bit_at(call: &Call) -> Result<(usize, u8)> {
+    match usize::try_from(call[1].int()) {
+        Ok(at) if at / 8 < call[0].bytes().len() => Ok((at / 8, 1 << (at % 8))),
+        _ => fail!(ARRAY_SUBSCRIPT_ERROR, "index {} out of valid range", call[1].int()),
+    }
+}
+
+fn overlay(call: &Call) -> Result<Value> {
+    let (whole, part, from) = (call[0].bytes(), call[1].bytes(), call[2].int());
+    if from < 1 {
+        fail!(SUBSTRING_ERROR, "negative substring length not allowed");
+    }
+    let to = super::integer::fit(
+        crate::Type::Int4,
+        Some(from + call.get(3).map_or(part.len() as i64, Value::int)),
+    )?
+    .int();
+    let [from, to] = [from, to].map(|at| (at - 1).clamp(0, whole.len() as i64) as usize);
+    crate::error::make_room(2 * whole.len() + part.len())?;
+    Ok([&whole[..from], part, &whole[to..]].concat().into())
 }

@@ -98,6 +98,21 @@ pub fn add(table: &mut Scalars) {
         Json::Array(items).into_value()
     });
     table.add("#- jsonb_delete_path(jsonb, text[]) -> jsonb", |call| edit(call, Edit::Remove));
+    // For an assignment to a subscript. The last argument says whether a NULL document begins as an array.
+    table
+        .add("jsonb_with_part(jsonb, text[], jsonb, bool) -> jsonb", |call| {
+            let given =
+                |at: usize, otherwise| if call[at].is_null() { Ok(otherwise) } else { parse(call, at) };
+            let mut json = given(0, container(call[3] == Value::Bool(true)))?;
+            match &call[1] {
+                Value::Array(path) if path.len() <= 100 => {
+                    *make_part(&mut json, path)? = given(2, Json::Null)?
+                }
+                _ => fail!(LIMIT_EXCEEDED, "an assignment may have at most 100 subscripts"),
+            }
+            json::document(Type::Jsonb, json.to_string())
+        })
+        .takes_nulls();
     table.add("jsonb_set(jsonb, text[], jsonb[, bool]) -> jsonb", |call| {
         edit(call, Edit::Set { to: parse(call, 2)?, create: call.get(3).is_none_or(Value::bool) })
     });
@@ -342,6 +357,34 @@ fn edit_at(json: &mut Json, path: &[Value], edit: Edit) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+fn container(is_array: bool) -> Json {
+    if is_array { Json::Array(Vec::new()) } else { Json::Object(Default::default()) }
+}
+
+/// The place that a path leads to. What is missing on the way is made, and arrays are padded with nulls.
+fn make_part<'j>(json: &'j mut Json, path: &[Value]) -> Result<&'j mut Json> {
+    let Some((step, rest)) = path.split_first() else { return Ok(json) };
+    let Value::Text(step) = step else {
+        fail!(NULL_NOT_ALLOWED, "jsonb subscript in assignment must not be null")
+    };
+    let missing = || container(matches!(rest.first(), Some(Value::Text(next)) if index(next).is_some()));
+    let part = match (json, index(step)) {
+        (Json::Object(members), _) => members.entry(Key::from(step.as_str())).or_insert_with(missing),
+        (Json::Array(items), Some(index)) => match position(index, items.len()) {
+            Some(at) => &mut items[at],
+            None if index < 0 => fail!(INVALID_PARAMETER, "path element is out of range: {index}"),
+            None => {
+                crate::error::make_room(index as usize * size_of::<Json>())?;
+                items.resize_with(index as usize, || Json::Null);
+                items.push_mut(missing())
+            }
+        },
+        (Json::Array(_), None) => fail!(INVALID_TEXT, "path element is not an integer: \"{step}\""),
+        _ => fail!(INVALID_PARAMETER, "cannot replace existing key"),
+    };
+    make_part(part, rest)
 }
 
 fn strip_nulls(json: &mut Json) {

@@ -18,6 +18,7 @@
 
 mod array;
 mod automaton;
+pub(crate) mod bits;
 mod bytes;
 pub(crate) mod compare;
 mod extension;
@@ -56,6 +57,7 @@ type Generators = Table<Generator>;
 pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
     Table::build(&[
         array::add,
+        bits::add,
         bytes::add,
         compare::add,
         extension::add,

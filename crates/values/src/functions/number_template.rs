@@ -1,4 +1,4 @@
-//! `to_char` for numbers, with templates such as `FM$999,990.00`.
+//! `to_char` and `to_number`, with templates such as `FM$999,990.00`.
 //!
 //! Where the sign goes, and which zeros are kept, follows no simple rule. So [`Writer`] takes PostgreSQL's own steps.
 
@@ -17,6 +17,7 @@ pub fn add(table: &mut Scalars) {
     for ty in ["int4", "int8", "numeric", "float4", "float8"] {
         table.add(&format!("to_char({ty}, text) -> text"), to_char).stable();
     }
+    table.add("to_number(text, text) -> numeric", to_number).stable();
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,6 +83,62 @@ impl Template {
         }
         self.slots.push(Slot::Pattern(name));
         Some(())
+    }
+}
+
+/// PostgreSQL makes some number of any text, by dropping what does not fit. We read only text that follows its template.
+fn to_number(call: &Call) -> Result<Value> {
+    let (text, written) = (call[0].text(), call[1].text());
+    account::spend(written.len() * STEPS_PER_SLOT)?;
+    let template = (written.len() <= MAX_TEMPLATE_BYTES).then(|| Template::parse(written)).flatten();
+    match template.and_then(|template| template.read(text)) {
+        Some(digits) => Type::Numeric.parse_text(&digits, call.env),
+        None => Err(SqlError::unsupported(
+            format_args!("reading \"{text:.100}\" as \"{written:.100}\""),
+            "Take the separators out with replace(), and cast the rest to numeric.",
+        )),
+    }
+}
+
+impl Template {
+    /// The number, plainly spelt.
+    fn read(&self, mut rest: &str) -> Option<String> {
+        let (mut sign, mut digits, mut is_past_point) = (None, String::new(), false);
+        let take = |rest: &mut &str, wanted: &dyn Fn(char) -> bool| {
+            rest.chars().next().filter(|&it| wanted(it)).inspect(|it| *rest = &rest[it.len_utf8()..])
+        };
+        for slot in &self.slots {
+            match *slot {
+                Slot::Pattern("9" | "0" | "." | "D") => {
+                    is_past_point |= matches!(slot, Slot::Pattern("." | "D"));
+                    if digits.is_empty() && sign.is_none() {
+                        sign = take(&mut rest, &|it| "+-".contains(it));
+                    }
+                    // Each of these slots takes one character, whichever kind that is.
+                    let has_point = digits.contains('.');
+                    match take(&mut rest, &|it| {
+                        if it == '.' {
+                            self.has_point && !has_point
+                        } else {
+                            it.is_ascii_digit() && (has_point || !is_past_point)
+                        }
+                    }) {
+                        Some(next) => digits.push(next),
+                        None => rest.is_empty().then_some(())?,
+                    }
+                }
+                Slot::Pattern("," | "G") if !digits.is_empty() => drop(take(&mut rest, &|it| it == ',')),
+                Slot::Pattern("S" | "MI") if sign.is_none() && !rest.is_empty() => {
+                    sign = Some(take(&mut rest, &|it| "+-".contains(it))?)
+                }
+                Slot::Text(own) if !own.is_ascii_digit() => drop(take(&mut rest, &|it| it == own)?),
+                Slot::Pattern("FM") => {}
+                _ => rest.is_empty().then_some(())?,
+            }
+        }
+        let fraction = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        (rest.is_empty() && digits.contains(char::is_numeric) && fraction <= self.fraction)
+            .then(|| String::from_iter(sign) + &digits)
     }
 }
 

@@ -51,6 +51,9 @@ fn clocks(table: &mut Scalars) {
             .stable();
     }
     table
+        .add("clock_timestamp() -> timestamptz", |call| Ok((now(call.env) + call.env.tick()).into()))
+        .volatile();
+    table
         .add("statement_timestamp() -> timestamptz", |call| Ok((now(call.env) + call.env.elapsed).into()))
         .stable();
 }

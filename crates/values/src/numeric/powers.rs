@@ -159,7 +159,8 @@ fn ln_exponent(x: &Decimal) -> i32 {
     match offset.abs().compare(&Decimal::new(1, 1)) {
         _ if offset.is_zero() => 0,
         order if order.is_le() => offset.exponent(),
-        _ => rough_ln(x).abs().log10() as i32,
+        // It is beyond these bounds only once the statement has been stopped, and arithmetic gives zeros.
+        _ => (rough_ln(x).abs().log10() as i32).clamp(-2, 6),
     }
 }
 

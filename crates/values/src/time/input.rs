@@ -12,10 +12,41 @@ use super::{
 };
 use crate::{Env, Result, SqlError, SqlState, Type, codec::trim, fail};
 
+/// The part of `DateStyle` that says what `01/02/03` means.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum DateOrder {
+    #[default]
+    MonthFirst,
+    DayFirst,
+    YearFirst,
+}
+
+impl DateOrder {
+    pub const ALL: [Self; 3] = [Self::MonthFirst, Self::DayFirst, Self::YearFirst];
+
+    pub fn name(self) -> &'static str {
+        ["MDY", "DMY", "YMD"][self as usize]
+    }
+}
+
+/// A number in a date. Its length says whether it is a year, and whether that has its century.
+#[derive(Clone, Copy)]
+struct Number {
+    value: i64,
+    is_short: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Date {
+    year: Number,
+    month: i64,
+    day: i64,
+}
+
 /// What was written, before any check of its ranges.
 #[derive(Default)]
 struct Written<'a> {
-    date: Option<Civil>,
+    date: Option<Date>,
     before_christ: bool,
     clock: Option<[i64; 4]>,
     afternoon: Option<bool>,
@@ -29,7 +60,7 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
     if let Some(moment) = special(ty, text, env) {
         return moment;
     }
-    let written = scan(text)
+    let written = scan(text, env.date_order)
         .filter(|written| if ty == Type::Time { written.clock.is_some() } else { written.date.is_some() });
     let Some(written) = written else { return Err(unreadable(ty, input)) };
     let overflow = || {
@@ -49,7 +80,7 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
         Some(_) => fail!(INVALID_ZONE_OFFSET, "time zone displacement out of range: \"{input}\""),
         None => None,
     };
-    let Some(Civil { year, month, day }) = written.date else {
+    let Some(Date { year, month, day }) = written.date else {
         // A region's offset depends on the date.
         return if written.zone.is_some_and(|name| name.len() > 4) {
             Err(unreadable(ty, input))
@@ -57,8 +88,18 @@ pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
             Ok(time)
         };
     };
+    let year = match year.value {
+        whole if !year.is_short || written.before_christ => whole,
+        year @ ..70 => year + 2000,
+        year => year + 1900,
+    };
     let date = Civil::checked(if written.before_christ { 1 - year } else { year }, month, day);
-    let days = date.filter(|_| year > 0).ok_or_else(overflow)?.to_days();
+    let misordered = || match month > 12 || day > 31 {
+        true => overflow()
+            .with_hint("If the fields are in another order, say so, as in SET DateStyle = 'ISO, DMY'."),
+        false => overflow(),
+    };
+    let days = date.filter(|_| year > 0).ok_or_else(misordered)?.to_days();
     let local = i128::from(days) * i128::from(DAY) + i128::from(time);
     match ty {
         Type::Time => Ok(time),
@@ -128,22 +169,23 @@ fn is_letter(c: char) -> bool {
     c.is_ascii_alphabetic()
 }
 
-fn scan(text: &str) -> Option<Written<'_>> {
+fn scan(text: &str, order: DateOrder) -> Option<Written<'_>> {
     let mut scanner = Scanner::new(text);
     // The day of the week is not checked.
     let has_weekday =
         scanner.attempt(|it| named(it, &WEEKDAYS).filter(|_| it.eat(",") | it.spaces())).is_some();
     let mut written = scanner.attempt(year_after_clock).unwrap_or_else(|| Written {
         date: scanner
-            .attempt(|it| numeric_date(it).filter(|_| !has_weekday))
-            .or_else(|| scanner.attempt(worded_date)),
+            .attempt(|it| numeric_date(it, order).filter(|_| !has_weekday))
+            .or_else(|| scanner.attempt(|it| worded_date(it, order, has_weekday))),
         ..Written::default()
     });
     if has_weekday && written.date.is_none() {
         return None;
     } else if written.clock.is_none() {
         written.clock = scanner.attempt(|scanner| {
-            let is_apart = written.date.is_none() || scanner.eat("T") || scanner.spaces();
+            let is_apart =
+                written.date.is_none() || scanner.eat("T") || (scanner.eat(",") | scanner.spaces());
             is_apart.then(|| {
                 scanner.attempt(Scanner::clock).or_else(|| written.date.and(compact_clock(scanner)))
             })?
@@ -183,8 +225,8 @@ fn year_after_clock<'a>(scanner: &mut Scanner) -> Option<Written<'a>> {
     let month = month(scanner)?;
     let day = scanner.spaces().then(|| short_number(scanner))??;
     let clock = scanner.spaces().then(|| scanner.clock())??;
-    let year = scanner.spaces().then(|| full_year(scanner))??;
-    Some(Written { date: Some(Civil { year, month, day }), clock: Some(clock), ..Written::default() })
+    let year = scanner.spaces().then(|| number(scanner))?.filter(|year| !year.is_short)?;
+    Some(Written { date: Some(Date { year, month, day }), clock: Some(clock), ..Written::default() })
 }
 
 /// `120000`. PostgreSQL does not check the fields of this form, so one that is out of range is not read.
@@ -194,42 +236,53 @@ fn compact_clock(scanner: &mut Scanner) -> Option<[i64; 4]> {
     (time_of_day(clock, None).is_some() && !scanner.rest.starts_with('-')).then_some(clock)
 }
 
-/// `2026-01-31`, `20260131` or `1/31/2026`.
-fn numeric_date(scanner: &mut Scanner) -> Option<Civil> {
-    let digits = scanner.digits();
-    let first: i64 = digits.parse().ok()?;
-    let Some(separator) = ["-", "/"].into_iter().find(|separator| scanner.eat(separator)) else {
-        return (digits.len() == 8).then_some(Civil {
-            year: first / 10_000,
-            month: first / 100 % 100,
-            day: first % 100,
+/// `2026-01-31`, `20260131`, `260131`, `1/31/26` or `31.1.2026`.
+fn numeric_date(scanner: &mut Scanner, order: DateOrder) -> Option<Date> {
+    let length = { *scanner }.digits().len();
+    let first = number(scanner)?;
+    let Some(separator) =
+        ["-", "/", ".", " "].into_iter().find(|it| (length < 6 || *it != " ") && scanner.eat(it))
+    else {
+        let year = Number { value: first.value / 10_000, is_short: length == 6 };
+        return matches!(length, 6 | 8).then_some(Date {
+            year,
+            month: first.value / 100 % 100,
+            day: first.value % 100,
         });
     };
     let second = short_number(scanner)?;
     scanner.expect(separator)?;
-    if digits.len() > 2 {
-        Some(Civil { year: first, month: second, day: short_number(scanner)? })
-    } else {
-        Some(Civil { month: first, day: second, year: full_year(scanner)? })
-    }
+    let date = match if first.is_short { order } else { DateOrder::YearFirst } {
+        DateOrder::YearFirst => Date { year: first, month: second, day: short_number(scanner)? },
+        DateOrder::MonthFirst => Date { month: first.value, day: second, year: year(scanner)? },
+        DateOrder::DayFirst => Date { day: first.value, month: second, year: year(scanner)? },
+    };
+    Some(date)
 }
 
-/// `January 31, 2026`, `31 Jan 2026` or `31-Jan-2026`.
-fn worded_date(scanner: &mut Scanner) -> Option<Civil> {
-    let Some(day) = scanner.attempt(short_number) else {
-        let month = month(scanner)?;
-        let day = scanner.spaces().then(|| short_number(scanner))??;
-        (scanner.eat(",") | scanner.spaces()).then_some(())?;
-        return Some(Civil { month, day, year: full_year(scanner)? });
+/// `January 31, 2026`, `31 Jan 26`, `2026-Jan-31` or `31JAN2026`.
+fn worded_date(scanner: &mut Scanner, order: DateOrder, has_weekday: bool) -> Option<Date> {
+    let before = scanner.attempt(year);
+    let gap = |scanner: &mut Scanner| match ["-", "/"].into_iter().find(|sign| scanner.eat(sign)) {
+        None if scanner.eat(",") | scanner.spaces() => " ",
+        sign => sign.unwrap_or_default(),
     };
-    let separator = ["-", " "].into_iter().find(|separator| scanner.eat(separator))?;
-    let month = month(scanner)?;
-    scanner.expect(separator)?;
-    Some(Civil { month, day, year: full_year(scanner)? })
+    let (first_gap, month, first) = match before {
+        Some(first) => (gap(scanner), month(scanner)?, first),
+        None => month(scanner).and_then(|month| Some((gap(scanner), month, year(scanner)?)))?,
+    };
+    let (second_gap, second) = (gap(scanner), year(scanner)?);
+    let ends = !scanner.rest.starts_with(is_letter) || first_gap == " ";
+    (first_gap == second_gap && ends && (first_gap == " " || !has_weekday)).then_some(())?;
+    let is_year_first = !first.is_short || (order == DateOrder::YearFirst && second.is_short);
+    let (year, day) = if is_year_first { (first, second) } else { (second, first) };
+    (day.is_short && (1..=31).contains(&day.value)).then_some(Date { year, month, day: day.value })
 }
 
 fn month(scanner: &mut Scanner) -> Option<i64> {
-    named(scanner, &MONTHS)
+    scanner
+        .attempt(|it| it.word().eq_ignore_ascii_case("sept").then_some(9))
+        .or_else(|| named(scanner, &MONTHS))
 }
 
 /// The number of one of these names, which may be cut to three letters.
@@ -246,8 +299,14 @@ fn short_number(scanner: &mut Scanner) -> Option<i64> {
     Some(scanner.digits()).filter(|digits| digits.len() <= 2)?.parse().ok()
 }
 
-fn full_year(scanner: &mut Scanner) -> Option<i64> {
-    Some(scanner.digits()).filter(|digits| digits.len() == 4)?.parse().ok()
+fn number(scanner: &mut Scanner) -> Option<Number> {
+    let digits = scanner.digits();
+    Some(Number { value: digits.parse().ok()?, is_short: digits.len() <= 2 })
+}
+
+/// Three digits might count the days of a year, and more than four might be a whole date.
+fn year(scanner: &mut Scanner) -> Option<Number> {
+    matches!({ *scanner }.digits().len(), 1 | 2 | 4).then(|| number(scanner))?
 }
 
 /// What follows the sign in `+05`, `+0530` or `+05:30:00`.

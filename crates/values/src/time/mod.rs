@@ -14,6 +14,7 @@ pub(crate) mod template_input;
 mod zone;
 
 pub(crate) use calendar::Civil;
+pub use input::DateOrder;
 pub use interval::Interval;
 pub use zone::Zone;
 

@@ -109,6 +109,27 @@ impl Zone {
         self.0.as_ref().map_or("UTC", |zone| &zone.0)
     }
 
+    /// Whether all its days have 24 hours, for certain.
+    pub fn is_fixed(&self) -> bool {
+        match self.0.as_deref() {
+            Some((_, Rules::Region(rules))) => rules.following(Timestamp::MIN).next().is_none(),
+            _ => true,
+        }
+    }
+
+    /// Each region's name, and at this time since 1970 its abbreviation, its offset, and whether that is for summer.
+    pub fn regions(micros: i64) -> impl Iterator<Item = (String, String, crate::Interval, bool)> {
+        let time = Timestamp::from_microsecond(micros).unwrap_or_default();
+        jiff::tz::db().available().filter(|name| !is_variant(name.as_str())).filter_map(move |name| {
+            account::charge(100);
+            let rules = TimeZone::get(name.as_str()).ok()?;
+            let now = rules.to_offset_info(time);
+            let offset =
+                crate::Interval { months: 0, days: 0, micros: i64::from(now.offset().seconds()) * SECOND };
+            Some((name.to_string(), now.abbreviation().into(), offset, now.dst().is_dst()))
+        })
+    }
+
     pub(crate) fn offset_at(&self, instant: i64) -> i64 {
         match self.0.as_deref() {
             None => 0,

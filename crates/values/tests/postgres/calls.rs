@@ -15,7 +15,8 @@ use crate::{
 };
 
 /// These depend on the clock or on chance.
-const UNREPEATABLE: &str = "now transaction_timestamp statement_timestamp random gen_random_uuid";
+const UNREPEATABLE: &str =
+    "now transaction_timestamp statement_timestamp clock_timestamp random gen_random_uuid";
 const MAX_ROWS: usize = 20;
 
 // The oids of PostgreSQL's polymorphic types, and of the one in which it takes a path.
@@ -177,7 +178,7 @@ async fn aggregates_give_postgres_answers_over_groups_and_moving_frames() {
             let mut answers = Vec::new();
             let ours = rows.iter().enumerate().try_for_each(|(at, row)| {
                 if moving && at >= 2 {
-                    accumulator.remove_oldest();
+                    found.remove_oldest(&mut accumulator, env)?;
                 }
                 found.step(
                     &mut accumulator,
