@@ -435,8 +435,16 @@ pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step 
 
 /// With no larger side, nobody is replaced at once. So the node could still commit what the role sends.
 pub async fn a_revoke_reaches_nodes_that_are_all_cut_apart(cluster: &Cluster) -> Step {
-    revoke_after_a_cut(cluster, |_| cluster.machines().for_each(|node| cluster.set_isolated(node, true)))
-        .await
+    let mut owner = None;
+    let cut = |_| {
+        owner = cluster.owner_of("pg_access").map(|node| (node, cluster.incarnation(node).ok()));
+        cluster.machines().for_each(|node| cluster.set_isolated(node, true));
+    };
+    let outcome = revoke_after_a_cut(cluster, cut).await;
+    // If the roles' owner has given way by then, their database is out, and a revoke may take 30 s.
+    owner
+        .filter(|(node, before)| cluster.incarnation(*node).ok() == *before)
+        .map_or(Err(Halt::Astray), |_| outcome)
 }
 
 async fn revoke_after_a_cut(cluster: &Cluster, cut: impl FnOnce(usize)) -> Step {
