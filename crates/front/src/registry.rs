@@ -126,6 +126,16 @@ pub struct Line {
 pub struct LockState {
     pub holds: BTreeSet<Hold>,
     pub waits_for: Vec<Hold>,
+    /// One of `holds` that may not have been granted yet.
+    pub wanted: Option<Hold>,
+}
+
+impl LockState {
+    fn granted(&self) -> BTreeSet<sql::ListedLock> {
+        let is_shown =
+            |hold: &&Hold| self.wanted != Some(**hold) && hold.lock.key != sql::advisory::Key::Temporary;
+        self.holds.iter().filter(is_shown).map(|hold| sql::ListedLock::Advisory(hold.lock)).collect()
+    }
 }
 
 impl Inquiry {
@@ -156,12 +166,30 @@ pub struct Seat<'a> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Inquiry {
     Waits,
-    Count { role: String, database: String },
-    List { role: Option<RoleId> },
-    Signal { role: Option<RoleId>, signals: Vec<(u32, Signal)> },
-    Locks { database: String, holds: Vec<Hold> },
-    Usage { role: Option<RoleId>, resets: bool },
-    Totals { among: Option<Vec<String>> },
+    /// The locks of these processes on rows and tables. The asker's own node is asked like any other.
+    HeldAtOwners(BTreeSet<u32>),
+    Count {
+        role: String,
+        database: String,
+    },
+    List {
+        role: Option<RoleId>,
+    },
+    Signal {
+        role: Option<RoleId>,
+        signals: Vec<(u32, Signal)>,
+    },
+    Locks {
+        database: String,
+        holds: Vec<Hold>,
+    },
+    Usage {
+        role: Option<RoleId>,
+        resets: bool,
+    },
+    Totals {
+        among: Option<Vec<String>>,
+    },
     Dropped(Vec<String>),
 }
 
@@ -173,6 +201,8 @@ pub struct Report {
     pub sessions: Vec<Activity>,
     /// They also come with the sessions.
     pub waits: Vec<crate::waits::LockWait>,
+    /// Each with its process.
+    pub held: Vec<(u32, sql::ListedLock)>,
     pub usage: Vec<sql::Usage>,
     pub usage_losses: u64,
     pub totals: ByDatabase,
@@ -353,6 +383,7 @@ impl Registry {
                 report.of_role = seated.by_role.get(role.as_str()).copied().unwrap_or(0);
                 report.in_database = seated.by_database.get(database.as_str()).copied().unwrap_or(0);
             }
+            Inquiry::HeldAtOwners(_) => {}
             Inquiry::Waits => report.waits = self.waits.list(),
             Inquiry::List { role } => {
                 report.waits = self.waits.list();
@@ -362,6 +393,7 @@ impl Registry {
                 let node = role.is_none().then(|| node.clone());
                 let describe = |line: Arc<Line>| {
                     let mut activity = Activity { node: node.clone(), ..line.activity.lock().clone() };
+                    activity.locks = line.locks.lock().granted();
                     // The scanner knows statements about roles, but not those inside DO or EXPLAIN, or behind a typo.
                     if activity.query.to_ascii_lowercase().contains("password") {
                         activity.query = HIDDEN.into();

@@ -11,37 +11,60 @@ use serde::{Deserialize, Serialize};
 /// PostgreSQL's `deadlock_timeout`.
 pub const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Who holds a lock, or waits for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Party {
+    pub process: u32,
+    /// `None` with an advisory lock, of which the session itself tells. Any other may outlast its transaction for a while.
+    pub transaction: Option<u64>,
+}
+
+impl Party {
+    fn is(self, other: Self) -> bool {
+        self.process == other.process && self.transaction.zip(other.transaction).is_none_or(|(a, b)| a == b)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockWait {
-    pub process: u32,
-    pub kind: sql::LockKind,
-    pub blockers: Vec<u32>,
+    pub waiter: Party,
+    pub lock: sql::ListedLock,
+    pub blockers: Vec<Party>,
     /// In microseconds since 1970.
     pub since: i64,
-    pub waited: Duration,
 }
 
 impl LockWait {
+    pub fn blocking_processes(&self) -> Vec<u32> {
+        Vec::from_iter(BTreeSet::from_iter(self.blockers.iter().map(|blocker| blocker.process)))
+    }
+
     /// Whether it is in a cycle, and is the one to fail: the last to have begun waiting for a row or a table.
     ///
-    /// `all` are not of one moment. A session that has let go of a lock may wait again while others are still said to
-    /// wait for it, so new waits do not count.
-    pub fn closes_cycle(&self, all: &[Self]) -> bool {
+    /// No survey of the nodes is of one moment. So only what two of them agree on counts, which was all so between them.
+    pub fn closes_cycle(&self, earlier: &[Self], later: &[Self]) -> bool {
         let goes_on = |other: &&Self| {
-            other.waited >= DEADLOCK_TIMEOUT / 2
-                && (other.kind == sql::LockKind::Advisory
-                    || (other.since, other.process) < (self.since, self.process))
+            matches!(other.lock, sql::ListedLock::Advisory(_))
+                || (other.since, other.waiter) < (self.since, self.waiter)
         };
-        let edges = BTreeSet::from_iter(
-            all.iter().filter(goes_on).flat_map(|it| it.blockers.iter().map(|&to| (it.process, to))),
-        );
-        let (mut seen, mut next) = (BTreeSet::new(), self.blockers.clone());
-        while let Some(process) = next.pop() {
-            if seen.insert(process) {
-                next.extend(edges.range((process, 0)..=(process, u32::MAX)).map(|&(_, to)| to));
-            }
+        let edges = |all: &[Self]| -> BTreeSet<_> {
+            all.iter()
+                .filter(goes_on)
+                .flat_map(|it| it.blockers.iter().map(|&to| (it.waiter, it.since, to)))
+                .collect()
+        };
+        let mut by_process = BTreeMap::<_, Vec<_>>::new();
+        for (from, _, to) in &edges(earlier) & &edges(later) {
+            by_process.entry(from.process).or_default().push((from, to));
         }
-        seen.contains(&self.process)
+        let (mut seen, mut next) = (BTreeSet::new(), self.blockers.clone());
+        while let Some(party) = next.pop() {
+            if let Some(edges) = by_process.get(&party.process).filter(|_| !seen.contains(&party)) {
+                next.extend(edges.iter().filter(|(from, _)| from.is(party)).map(|(_, to)| to));
+            }
+            seen.insert(party);
+        }
+        seen.iter().any(|party| party.is(self.waiter))
     }
 }
 
@@ -70,5 +93,36 @@ impl Waiting<'_> {
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         self.0.0.lock().remove(&self.1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each party is a process and a transaction.
+    fn wait(waiter: (u32, u64), blocker: (u32, u64), since: i64) -> LockWait {
+        let party = |(process, transaction)| Party { process, transaction: Some(transaction) };
+        LockWait { waiter: party(waiter), lock: sql::ListedLock::Rows, blockers: vec![party(blocker)], since }
+    }
+
+    #[test]
+    fn only_the_last_of_a_cycle_closes_it() {
+        let all = [wait((1, 10), (2, 20), 0), wait((2, 20), (3, 30), 1), wait((3, 30), (1, 10), 2)];
+        assert_eq!(all.each_ref().map(|it| it.closes_cycle(&all, &all)), [false, false, true]);
+    }
+
+    #[test]
+    fn what_a_sessions_earlier_transaction_has_left_makes_no_cycle() {
+        assert!(!wait((1, 11), (1, 10), 0).closes_cycle(&[], &[]));
+        for left in [[wait((2, 20), (1, 10), 0)], [wait((2, 19), (1, 11), 0)]] {
+            assert!(!wait((1, 11), (2, 20), 1).closes_cycle(&left, &left));
+        }
+    }
+
+    #[test]
+    fn a_wait_that_has_ended_since_the_first_survey_makes_no_cycle() {
+        let (earlier, later) = ([wait((2, 20), (1, 10), 0)], [wait((2, 20), (1, 10), 1)]);
+        assert!(!wait((1, 10), (2, 20), 2).closes_cycle(&earlier, &later));
     }
 }

@@ -81,6 +81,12 @@ impl Handler for Incarnation {
             Request::Ended(tokens) => {
                 Box::pin(async move { plain(Ok(Reply::Ended(self.shared.claims.ended_among(tokens)))) })
             }
+            Request::Sessions(front::Inquiry::HeldAtOwners(processes)) => Box::pin(async move {
+                plain(Ok(Reply::Sessions(front::Report {
+                    held: self.pins.list_locks(&processes),
+                    ..Default::default()
+                })))
+            }),
             Request::Sessions(inquiry) => {
                 Box::pin(async move { plain(Ok(Reply::Sessions(self.shared.front.answer(&inquiry)))) })
             }
@@ -108,10 +114,7 @@ impl Handler for Incarnation {
             Notice::AtWork(transaction) => self.shared.claims.note_work(transaction),
             Notice::Release(hold) => self.participant.holds.release(hold),
             Notice::Unlock(pin, steps) => self.pins.unlock(pin, steps),
-            Notice::Unpin(pin, ended) => {
-                self.pins.remove(pin);
-                ended.inspect(|&transaction| self.turns.waste(transaction));
-            }
+            Notice::Unpin(pin, _) => self.pins.remove(pin),
             Notice::Decided(txn, decision, stored_below) => {
                 self.decisions.hear(txn.term, stored_below);
                 self.decisions.learn(txn, decision);

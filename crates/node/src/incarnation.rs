@@ -37,8 +37,8 @@ use crate::{
     shard::{
         backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
         handover::Handovers, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
-        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, turns::Turns,
-        unowned::UnownedGroups, uploads::Uploads, write::Writer,
+        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, unowned::UnownedGroups,
+        uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -76,7 +76,6 @@ pub struct Incarnation {
     pub recovery: Arc<Recovery>,
     pub timekeeper: Arc<Timekeeper>,
     pub cleanup: Arc<Cleanup>,
-    pub turns: Arc<Turns>,
     pub pins: Arc<Pins>,
     pub notifier: Arc<Notifier>,
     pub snapshotter: Arc<Snapshotter>,
@@ -159,9 +158,8 @@ impl Incarnation {
         let filer = Filer::new(cx, Compactor::start(host, bucket, &cx.log, tuning));
         let groups = Groups::new(cx, &router, &recovery, &filer);
         let cleanup = Cleanup::new(cx, &router, &recovery, &groups);
-        let turns = Turns::new(cx, &health);
         let pins = Pins::new(cx);
-        let runner = Runner::new(cx, &health, &prover, &turns, &pins, &peers);
+        let runner = Runner::new(cx, &health, &prover, &pins, &peers);
         let snapshotter = Snapshotter::new(cx, &prover, &runner, &filer);
         let backpressure = Backpressure::new(cx, &health, &snapshotter);
         let uploads = Uploads::new(cx, &health);
@@ -174,14 +172,13 @@ impl Incarnation {
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
         let placement = Placement::new(cx, &health, &peers, handovers, &shards);
         let participant =
-            Participant::new(cx, &health, &peers, &turns, &pins, &runner, &locker, &backpressure, &writer);
+            Participant::new(cx, &health, &peers, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);
         let joint_snapshots = JointSnapshots::new(cx, &peers, &router, &coordinator);
         let local = LocalTransactions::new(
             cx,
             &health,
             &prover,
-            &turns,
             &runner,
             &locker,
             &backpressure,
@@ -189,7 +186,7 @@ impl Incarnation {
             &joint_snapshots,
         );
         let sequences = Sequences::new(cx, &health, &prover, &locker, &writer);
-        let overlays = Overlays::new(cx, &health, &prover, &turns, &pins, &runner, &joint_snapshots);
+        let overlays = Overlays::new(cx, &health, &prover, &pins, &runner, &joint_snapshots);
         let past = Past::new(cx, &health, &prover, &timekeeper, &runner);
         let catalog = Catalog::new(cx, &health, &prover, &shards, &local, &past);
         let copies = Copies::new(cx, &health, &prover, &router, &backpressure, &writer);
@@ -216,7 +213,6 @@ impl Incarnation {
             recovery,
             timekeeper,
             cleanup,
-            turns,
             pins,
             notifier,
             snapshotter,
@@ -317,7 +313,6 @@ impl Incarnation {
             let observed = Vec::from_iter(subjects_of(&self.members.roster(), self.me));
             self.peers.check_links(round, now, now - due, &observed);
             self.participant.holds.lapse(now, &self.peers);
-            self.turns.lapse(now);
             self.bucket.note_peers_wait(self.peers.takeover_wait(now));
             self.pacing.review(&self.members.roster(), &self.bucket, now);
             // These are in no hurry, and take longer.

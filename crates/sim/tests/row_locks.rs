@@ -169,7 +169,7 @@ fn a_waiter_that_gives_up_leaves_the_queue_and_an_idle_holder_is_ended() {
 }
 
 #[test]
-fn every_way_to_claim_a_row_locks_it_or_is_refused() {
+fn every_way_to_claim_a_row_locks_it() {
     on_three_nodes(async |cluster| {
         const FREE: &str = "SELECT cents FROM balance FOR UPDATE SKIP LOCKED";
         let (mut first, mut second) = (Client::new(cluster, 1).await, Client::new(cluster, 1).await);
@@ -183,6 +183,9 @@ fn every_way_to_claim_a_row_locks_it_or_is_refused() {
             "SELECT claim()",
             "DO $$ BEGIN EXECUTE '@'; END $$",
             "TABLE free",
+            "TABLE plain FOR UPDATE",
+            "TABLE plain FOR UPDATE SKIP LOCKED",
+            "SELECT FROM (TABLE plain) x, generate_series(1, 2) FOR KEY SHARE",
             "CREATE TEMP TABLE batch AS @",
             "DECLARE c CURSOR FOR @",
             "SELECT EXISTS (@)",
@@ -193,6 +196,76 @@ fn every_way_to_claim_a_row_locks_it_or_is_refused() {
             first.say("ROLLBACK").await;
             assert_eq!(second.say(FREE).await, "100");
         }
-        assert_eq!(first.say("TABLE plain FOR UPDATE SKIP LOCKED").await, "0A000");
+    });
+}
+
+#[test]
+fn a_worker_that_has_given_a_job_back_commits_its_next() {
+    on_three_nodes(async |cluster| {
+        let claim = |after| {
+            format!("SELECT id FROM jobs WHERE id > {after} ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+        };
+        let (mut first, mut second) = (Client::new(cluster, 1).await, Client::new(cluster, 2).await);
+        first.say("CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id").await;
+        assert_eq!(first.say(&format!("BEGIN; SAVEPOINT s; {}", claim(0))).await, "1");
+        assert_eq!(first.say(&format!("ROLLBACK TO s; {}", claim(1))).await, "2");
+        assert_eq!(second.say("SELECT id FROM jobs WHERE id = 1 FOR UPDATE NOWAIT").await, "1");
+        let work = format!("DELETE FROM jobs WHERE id = ({}) RETURNING id", claim(0));
+        assert_eq!(second.say(&work).await, "3");
+        assert_eq!(first.say("DELETE FROM jobs WHERE id = 2; COMMIT").await, "");
+        assert_eq!(second.say(&work).await, "1");
+    });
+}
+
+#[test]
+fn pg_locks_shows_what_is_held_and_wanted_on_all_nodes() {
+    on_three_nodes(async |cluster| {
+        let mut clients = join_all((0..3).map(|number| Client::new(cluster, number))).await;
+        let [watcher, holder, waiter] = &mut clients[..] else { unreachable!() };
+        for (lock, held, wanted) in [
+            (
+                "SELECT FROM balance FOR UPDATE",
+                "relation RowShareLock balance;transactionid ExclusiveLock;",
+                "transactionid ShareLock;",
+            ),
+            (
+                "LOCK balance",
+                "relation AccessExclusiveLock balance;",
+                "relation AccessExclusiveLock balance;",
+            ),
+            (
+                "SELECT pg_advisory_xact_lock(-2)",
+                "advisory ExclusiveLock 4294967295 4294967294 1;",
+                "advisory ExclusiveLock 4294967295 4294967294 1;",
+            ),
+        ] {
+            let process = holder.say(&format!("BEGIN; {lock}; SELECT pg_backend_pid()")).await;
+            let watch = async {
+                cluster.sleep(SECOND).await;
+                let list = "SELECT concat_ws(' ', locktype, mode, relation::regclass, classid, objid, objsubid) || ';' FROM pg_locks";
+                assert_eq!(
+                    watcher.say(&format!("{list} WHERE granted AND pid = {process} ORDER BY 1")).await,
+                    held
+                );
+                let here = "database = (SELECT oid FROM pg_database WHERE datname = current_database())";
+                let waiting = format!(
+                    "{list}, balance WHERE NOT granted AND waitstart IS NOT NULL AND coalesce({here}, true)"
+                );
+                assert_eq!(watcher.say(&waiting).await, wanted);
+                let blocker = "SELECT pid FROM pg_locks h JOIN pg_stat_activity USING (pid) WHERE granted AND EXISTS (SELECT FROM pg_locks w \
+                    WHERE NOT granted AND w.locktype = h.locktype AND w.transactionid IS NOT DISTINCT FROM h.transactionid)";
+                assert_eq!(ask(cluster, blocker).await, process);
+                holder.say("COMMIT").await
+            };
+            assert_eq!(
+                join!(async { waiter.say(&format!("BEGIN; {lock}; COMMIT")).await }, watch),
+                ("".into(), "".into())
+            );
+            cluster.sleep(SECOND).await;
+            assert_eq!(watcher.say("SELECT count(*) FROM pg_locks").await, "0");
+        }
+        holder.say("BEGIN; LOCK balance; SELECT pg_advisory_lock(20000)").await;
+        let found = "SELECT count(*) FROM pg_locks WHERE relation = 'shop.balance'::regclass OR objid::text = '20000'";
+        assert_eq!(ask(cluster, found).await, "2");
     });
 }

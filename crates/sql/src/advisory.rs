@@ -150,7 +150,7 @@ pub struct Calls {
 
 /// The body of every function, which its name tells apart.
 pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let Some(sessions) = &context.sessions else {
+    let Some(sessions) = context.sessions.as_ref().filter(|sessions| sessions.can_act) else {
         let hint = "Take or release the lock in a query that reads no table.";
         return Err(SqlError::unsupported(format_args!("{name} together with a table"), hint));
     };

@@ -74,7 +74,7 @@ pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
 pub use system::{
-    Activity, ListedRole, LockKind, SessionState, Sessions, Signal,
+    Activity, ListedLock, ListedRole, SessionState, Sessions, Signal,
     totals::DatabaseTotals,
     usage::{Totals, Usage},
 };

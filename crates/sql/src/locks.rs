@@ -16,6 +16,7 @@ const MOST_CHANGES: usize = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
+    /// On a row, FOR KEY SHARE.
     AccessShare,
     RowShare,
     /// On a row, it is for a change that has not been read back. Any number of those can be made one after the other.
@@ -24,12 +25,19 @@ pub enum Mode {
     /// On a row, FOR SHARE.
     Share,
     ShareRowExclusive,
-    /// On a row, FOR UPDATE.
+    /// On a row, FOR NO KEY UPDATE.
     Exclusive,
+    /// On a row, FOR UPDATE.
     AccessExclusive,
+    /// Like `RowExclusive`, for a row that is deleted or gets another key. No table is locked so.
+    KeyChange,
 }
 
 impl Mode {
+    /// For each strength of a locking clause, from the weakest.
+    pub(crate) const ON_ROWS: [Self; 4] =
+        [Self::AccessShare, Self::Share, Self::Exclusive, Self::AccessExclusive];
+
     /// As LOCK TABLE spells them. None comes after a beginning of itself.
     pub const NAMES: [(&str, Self); 8] = [
         ("access share", Self::AccessShare),
@@ -43,17 +51,23 @@ impl Mode {
     ];
 
     pub fn excludes(self, other: Self) -> bool {
-        const TABLE: [&[u8; 8]; 8] = [
-            b".......x",
-            b"......xx",
-            b"....xxxx",
-            b"...xxxxx",
-            b"..xx.xxx",
-            b"..xxxxxx",
-            b".xxxxxxx",
-            b"xxxxxxxx",
+        const TABLE: [&[u8; 9]; 9] = [
+            b".......xx",
+            b"......xx.",
+            b"....xxxx.",
+            b"...xxxxx.",
+            b"..xx.xxxx",
+            b"..xxxxxxx",
+            b".xxxxxxxx",
+            b"xxxxxxxxx",
+            b"x...xxxx.",
         ];
         TABLE[self as usize][other as usize] == b'x'
+    }
+
+    /// Whether it is for a change that has not been read back.
+    pub fn is_blind(self) -> bool {
+        matches!(self, Self::RowExclusive | Self::KeyChange)
     }
 
     /// Whether its holder counts on what it has locked to stay as it is.
@@ -180,10 +194,22 @@ impl Notes {
         }
     }
 
-    pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>) {
+    /// A foreign key has come to refer to this row.
+    pub fn note_reference<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>) {
+        let on_table = Wanted::on_table(table, Mode::RowShare, IfLocked::Wait);
+        self.want(on_table);
+        self.want(Wanted { target: Target::row(table, key), mode: Mode::AccessShare, ..on_table });
+    }
+
+    pub fn note_change<'a>(&mut self, table: Id, key: impl Iterator<Item = Cell<'a>>, keeps_keys: bool) {
         if self.heeds_changes() {
             let is_read_back = self.returns_rows && self.locking.listing == Listing::All;
-            let mode = if is_read_back { Mode::Exclusive } else { Mode::RowExclusive };
+            let mode = match (is_read_back, keeps_keys) {
+                (true, true) => Mode::Exclusive,
+                (true, false) => Mode::AccessExclusive,
+                (false, true) => Mode::RowExclusive,
+                (false, false) => Mode::KeyChange,
+            };
             self.want(Wanted { table, target: Target::row(table, key), mode, if_locked: IfLocked::Wait });
         }
     }

@@ -147,7 +147,7 @@ pub fn homeless(oid: Id) -> SqlError {
 }
 
 impl Naming {
-    fn moves_ids(&self) -> bool {
+    pub(crate) fn moves_ids(&self) -> bool {
         !self.sees_schemas && self.reached != Reached::Directly
     }
 }

@@ -365,6 +365,8 @@ pub struct Writer {
     pub types: Vec<Type>,
     /// The positions that identify a row.
     pub locator: Vec<usize>,
+    /// Those that a foreign key could refer to.
+    pub referable: Vec<usize>,
     pub not_null: Vec<usize>,
     pub generated: Vec<(usize, Scalar)>,
     /// By name, which is the order in which PostgreSQL checks them.
@@ -421,7 +423,9 @@ pub struct Link {
     pub key: ForeignKey,
     /// Whether a value must be cast to be compared with the parent's.
     pub is_cast: bool,
+    /// It gives the locator of the parent, which has these types.
     pub parent_exists: Sql,
+    pub parent_locator: Vec<Type>,
     pub sibling_exists: Sql,
 }
 

@@ -92,8 +92,7 @@ pub struct Statement {
     pub databases: Option<Arc<[(String, i32)]>>,
     /// For a query of `pg_roles`: those besides the administrator, whether each may log in, and its connection limit.
     pub roles: Option<Arc<[crate::ListedRole]>>,
-    /// For a query of `pg_stat_activity`, which never leaves the client's node.
-    #[serde(skip)]
+    /// For a query of `pg_stat_activity` or `pg_locks`.
     pub sessions: Option<Arc<crate::Sessions>>,
     pub(crate) grants: Option<Box<Grants>>,
     /// For a COPY FROM.
@@ -360,6 +359,7 @@ impl Statement {
             + self.naming.session.as_deref().map_or(0, of_session)
             + self.databases.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|(name, _)| name)))
             + self.roles.as_ref().map_or(0, |all| size_of_strings(all.iter().map(|role| &role.name)))
+            + self.sessions.as_deref().map_or(0, crate::Sessions::size_in_bytes)
     }
 
     /// Asks whether the database exists, and counts 1 if it does.

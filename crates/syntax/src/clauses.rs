@@ -25,7 +25,50 @@ pub struct Clauses<'e> {
     pub order: &'e [OrderByExpr],
     pub limit: Option<Limit<'e>>,
     pub offset: Option<&'e Expr>,
-    pub locks: Vec<&'e ast::LockClause>,
+    pub locks: Vec<RowLock>,
+}
+
+/// A locking clause, for one entry of FROM or for all.
+#[derive(Clone)]
+pub struct RowLock {
+    pub strength: Strength,
+    pub of: Option<String>,
+    pub nonblock: Option<ast::NonBlock>,
+    /// It is written in a query that has this one in its FROM.
+    pub is_inherited: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Strength {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+/// The parser knows two strengths, so a clause that has KEY is [respelt](crate::grammar::respell) with a mark before it.
+fn row_locks(clauses: &[ast::LockClause]) -> Result<Vec<RowLock>> {
+    let mut locks = Vec::<RowLock>::new();
+    for ast::LockClause { lock_type, of, nonblock } in clauses.iter().rev() {
+        let (schema, of) = of.as_ref().map(crate::qualified).transpose()?.unzip();
+        match (schema.flatten().as_deref(), of.as_deref(), locks.last_mut()) {
+            (None, ..) => {
+                let strength =
+                    if *lock_type == ast::LockType::Update { Strength::Update } else { Strength::Share };
+                locks.push(RowLock { strength, of, nonblock: *nonblock, is_inherited: false });
+            }
+            (Some("pg_catalog"), Some("weaker"), Some(next)) => {
+                next.strength = if next.strength == Strength::Update {
+                    Strength::NoKeyUpdate
+                } else {
+                    Strength::KeyShare
+                };
+            }
+
+            _ => fail!(SYNTAX_ERROR, "FOR UPDATE must specify unqualified relation names"),
+        }
+    }
+    Ok(locks)
 }
 
 #[derive(Clone, Copy)]
@@ -107,10 +150,10 @@ impl<'e> Clauses<'e> {
         if !pipe_operators.is_empty() {
             return foreign();
         }
-        Ok(Self { members, recursive, body, order, limit, offset, locks: locks.iter().collect() })
+        Ok(Self { members, recursive, body, order, limit, offset, locks: row_locks(locks)? })
     }
 
-    fn is_limited(&self) -> bool {
+    pub fn is_limited(&self) -> bool {
         self.limit.is_some() || self.offset.is_some()
     }
 

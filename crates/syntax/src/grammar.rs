@@ -25,12 +25,13 @@ const STEPS_PER_TOKEN: usize = 5;
 const STEPS_PER_CHECK: usize = 1500;
 const STEPS_PER_CHECKED_TOKEN: usize = 150;
 
-/// Phrases, and what the parser is given in their place. Locks mean nothing here, so one is as good as another.
+/// Phrases, and what the parser is given in their place.
 const SYNONYMS: [(&str, &str); 7] = [
     ("ISNULL", "IS NULL"),
     ("BETWEEN ASYMMETRIC", "BETWEEN"),
-    ("FOR NO KEY UPDATE", "FOR UPDATE"),
-    ("FOR KEY SHARE", "FOR SHARE"),
+    // See `clauses::row_locks`.
+    ("FOR NO KEY UPDATE", "FOR SHARE OF pg_catalog.weaker FOR UPDATE"),
+    ("FOR KEY SHARE", "FOR SHARE OF pg_catalog.weaker FOR SHARE"),
     ("GROUP BY ALL", "GROUP BY"),
     ("GROUP BY DISTINCT", "GROUP BY"),
     // The parser would forget it, but a view that has it cannot be written.
@@ -143,6 +144,7 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         {
             edits.push((at..at + 6, operator));
         }
+        edits.extend(one_clause_for_each_locked(&tokens, at));
         let is_label =
             at > 0 && (tokens[at - 1].token == Token::Period || starts_with(&tokens[at - 1..], "AS"));
         let synonym = SYNONYMS.iter().find(|(phrase, _)| !is_label && starts_with(&tokens[at..], phrase));
@@ -166,6 +168,28 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     }
     respelt.extend_from_slice(&tokens[copied..]);
     Ok(respelt)
+}
+
+/// The parser takes one name after `FOR UPDATE OF`, so each comma there becomes the start of another such clause.
+fn one_clause_for_each_locked(tokens: &[TokenWithSpan], at: usize) -> Vec<(std::ops::Range<usize>, String)> {
+    let strengths = ["FOR UPDATE", "FOR SHARE", "FOR NO KEY UPDATE", "FOR KEY SHARE"];
+    let Some(strength) = strengths.into_iter().find(|it| starts_with(&tokens[at..], it)) else {
+        return Vec::new();
+    };
+    let of = at + strength.split(' ').count();
+    let respelt =
+        SYNONYMS.iter().find(|(phrase, _)| *phrase == strength).map_or(strength, |(_, other)| other);
+    let is_comma = |&at: &usize| starts_with(&tokens[of..], "OF") && tokens[at].token == Token::Comma;
+    let commas = Vec::from_iter((of + 2..tokens.len()).step_by(2).take_while(is_comma));
+    let rest = tokens.get(of + 2 + 2 * commas.len()..).unwrap_or_default();
+    let option = ["NOWAIT", "SKIP LOCKED"].into_iter().find(|it| starts_with(rest, it)).unwrap_or_default();
+    commas.into_iter().map(|at| (at..at + 1, format!("{option} {respelt} OF"))).collect()
+}
+
+/// A tree's text, with its locking clauses in PostgreSQL's words again.
+pub fn unmarked(text: &str) -> String {
+    let marked = SYNONYMS.iter().filter(|(phrase, _)| phrase.starts_with("FOR "));
+    marked.fold(text.into(), |text: String, (phrase, other)| text.replace(other, phrase))
 }
 
 /// The quote of a name that stands for an expression. No client can write it.

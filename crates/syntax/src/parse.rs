@@ -147,7 +147,7 @@ fn longest_chain(tokens: &[TokenWithSpan]) -> usize {
 
 /// Text for the catalog, having checked that it reads back as the same tree.
 pub fn stored<T: std::fmt::Display + PartialEq>(tree: &T, read: fn(&str) -> Result<T>) -> Result<String> {
-    let text = tree.to_string();
+    let text = crate::grammar::unmarked(&tree.to_string());
     if read(&text).is_ok_and(|again| again == *tree) {
         Ok(text)
     } else {

@@ -15,7 +15,9 @@ use crate::{
 const SET_UP: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE u (id int, n int); \
     CREATE TABLE v (id int, n int, name text DEFAULT 'a', amount numeric DEFAULT 1.50, PRIMARY KEY (name, amount, id)); \
     INSERT INTO t SELECT generate_series(1, 5), 0; INSERT INTO u SELECT * FROM t; INSERT INTO v SELECT * FROM t; \
-    CREATE TABLE other (a int)";
+    CREATE TABLE other (a int); CREATE TABLE child (id int REFERENCES t); CREATE SEQUENCE q; \
+    CREATE VIEW w AS SELECT n, id FROM t WHERE id < 5; CREATE VIEW nested AS SELECT 1 AS one, id FROM w JOIN u USING (id); \
+    CREATE VIEW first_two AS SELECT id FROM v ORDER BY id LIMIT 2; CREATE VIEW shared AS SELECT id FROM t FOR KEY SHARE";
 /// `@` is a table, `#` a row, `%` a locking clause and `?` a mode. None changes a value, so snapshots make no difference.
 const LOCKING: &[&str] = &[
     "SELECT id FROM @ WHERE id = # %",
@@ -27,19 +29,33 @@ const LOCKING: &[&str] = &[
     "WITH next AS (SELECT id FROM @ ORDER BY id LIMIT 1 %) SELECT sum(id) FROM next",
     "UPDATE @ SET n = 0 WHERE id = (SELECT id FROM @ ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
     "UPDATE @ SET n = 0 WHERE id = # RETURNING n",
+    "SELECT id FROM nested WHERE id = # %",
+    "SELECT id FROM first_two ORDER BY id %",
+    "SELECT count(*) FROM shared",
+    "SELECT x FROM (SELECT id + 1 AS x FROM @ ORDER BY id) s LIMIT 2 %",
+    "SELECT id FROM @, unnest(ARRAY[#]) x, (VALUES (1)) one WHERE id = x %",
+    "WITH c AS (SELECT id FROM u WHERE id = #) SELECT id FROM c JOIN @ USING (id) %",
+    "SELECT s.id FROM u a, LATERAL (SELECT id FROM @ WHERE id = a.id) s WHERE a.id = # FOR NO KEY UPDATE OF s",
+    "SELECT id, nextval('q') > 0 FROM @ WHERE id = # ORDER BY id %",
+    "SELECT id FROM t JOIN u USING (id) JOIN v USING (id) WHERE id = # FOR KEY SHARE OF t, v NOWAIT",
 ];
 const IN_BLOCK: &[&str] =
     &["LOCK @ IN ? MODE", "LOCK @ IN ? MODE NOWAIT", "SAVEPOINT s", "ROLLBACK TO s", "COMMIT", "ROLLBACK"];
 /// Only one connection sends these, since here they do not wait for each other.
-const BLIND: &[&str] =
-    &["UPDATE @ SET n = 0 WHERE id = #", "DELETE FROM t WHERE id = #; INSERT INTO t VALUES (#, 0)"];
+const BLIND: &[&str] = &[
+    "UPDATE @ SET n = 0 WHERE id = #",
+    "UPDATE @ SET id = id WHERE id = #",
+    "UPDATE v SET id = 9 WHERE id = #; UPDATE v SET id = # WHERE id = 9",
+    "DELETE FROM t WHERE id = #; INSERT INTO t VALUES (#, 0)",
+    "INSERT INTO child VALUES (#); DELETE FROM child",
+];
 
 fn statement(random: &mut StdRng, forms: &[&str]) -> String {
     let mut pick = |choices: &[&str]| choices.choose(random).expect("there are choices").to_string();
-    let clause =
-        pick(&["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE"]) + &pick(&["", " NOWAIT", " SKIP LOCKED"]);
+    let clause = pick(&["FOR UPDATE", "FOR NO KEY UPDATE", "FOR SHARE", "FOR KEY SHARE"])
+        + &pick(&["", " NOWAIT", " SKIP LOCKED"]);
     pick(forms)
-        .replace('@', &pick(&["t", "t", "u", "v"]))
+        .replace('@', &pick(&["t", "t", "u", "v", "w"]))
         .replace('#', &pick(&["1", "2", "3", "4", "5"]))
         .replace('?', &pick(&sql::locks::Mode::NAMES.map(|(name, _)| name)))
         .replace('%', &clause)
@@ -56,16 +72,21 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
         sessions.push((pair, false));
     }
     let has_blind_writer = seed.is_multiple_of(3);
+    // What SKIP LOCKED has taken is skipped here until its transaction ends, even after ROLLBACK TO.
+    let (mut has_claimed, mut has_given_back) = ([false; 3], [false; 3]);
     for _ in 0..60 {
         let who = random.random_range(0..3);
         let (pair, is_open) = &mut sessions[who];
-        let sql = match random.random_range(0..6) {
+        let mut sql = match random.random_range(0..6) {
             kind if !*is_open && (kind < 4 || has_blind_writer) => "BEGIN; SAVEPOINT s".into(),
             0 | 1 => statement(random, IN_BLOCK),
             2 | 3 if has_blind_writer && who == 0 => statement(random, BLIND),
             _ => statement(random, LOCKING),
         };
         *is_open = sql.starts_with("BEGIN") || *is_open && !["COMMIT", "ROLLBACK"].contains(&&*sql);
+        if (0..3).any(|other| other != who && has_given_back[other]) {
+            sql = sql.replace("SKIP LOCKED", "NOWAIT");
+        }
         story += &format!("{who}: {sql}\n");
         let request = Request::parse(&sql);
         let has_waited = match pair.compare(&request).await? {
@@ -76,6 +97,9 @@ async fn round(servers: &Servers, seed: u64) -> Result<usize> {
             }
         };
         waits += usize::from(has_waited);
+        has_claimed[who] = *is_open && (has_claimed[who] || sql.contains("SKIP LOCKED"));
+        has_given_back[who] =
+            has_claimed[who] && (has_given_back[who] || has_waited || sql == "ROLLBACK TO s");
         // The read follows the release of any lock to the owner, so that no other connection can overtake that.
         let next = if has_waited && *is_open { "ROLLBACK TO s; TABLE other" } else { "TABLE other" };
         if has_waited || ["ROLLBACK", "COMMIT"].iter().any(|end| sql.starts_with(end)) {

@@ -244,7 +244,7 @@ async fn a_role_that_may_only_read_a_database_cannot_keep_its_writers_waiting() 
 
 /// Each would keep its turn for half a second, so in a queue the last would wait for five or more.
 #[tokio::test]
-async fn a_role_that_may_only_read_takes_no_turn_from_writers() -> Result<()> {
+async fn a_role_that_may_only_read_keeps_nobody_waiting_after_a_conflict() -> Result<()> {
     const READ: &str = "SELECT a FROM t";
     let dir = tempfile::tempdir()?;
     let (cluster, mut administrator) = platform(dir.path(), 1, &[]).await?;
@@ -253,7 +253,6 @@ async fn a_role_that_may_only_read_takes_no_turn_from_writers() -> Result<()> {
     let mut readers = try_join_all((0..30).map(|_| log_in(&cluster, 0, "m2", "m1"))).await?;
     try_join_all(readers.iter_mut().map(|reader| reader.query("BEGIN"))).await?;
 
-    // After this conflict, transactions that begin with the same statement take turns.
     let mut merchant = log_in(&cluster, 0, "m1", "m1").await?;
     for step in ["BEGIN", READ] {
         merchant.query(step).await?;

@@ -1,12 +1,13 @@
 //! What `pg_stat_activity` shows of this session, and this session's own queries of it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use sql::{
     Activity, SessionState, Sessions, Signal, Statement,
     scan::{Control, Query, Scanned},
 };
+use tokio::sync::MutexGuard;
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, pending::Reply, transaction::Status};
@@ -14,7 +15,8 @@ use crate::statistics::Sent;
 use crate::{
     Backend,
     limits::Limit,
-    registry::{Inquiry, shown},
+    registry::{Inquiry, Report, shown},
+    roles::{Role, RoleId},
     wire::Severity,
 };
 
@@ -108,52 +110,18 @@ impl<B: Backend> Session<'_, B> {
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
         let (front, role) = (self.front, self.access.only_role());
-        let seen = role.clone().filter(|_| !self.access.may_monitor());
-        // A list may be of megabytes, so each role has one at a time. It keeps nobody else waiting.
         let (own_role, mut turn) = (self.access.role.clone(), None);
-        if role.is_some()
-            && (query.names.lists_sessions || query.names.lists_usage || query.names.lists_totals)
-        {
-            let (limit, cancel) = (self.time_limit(), self.cancel.clone());
-            let waiting = std::pin::pin!(async {
-                tokio::select! {
-                    biased;
-                    turn = own_role.listing.lock() => Ok(turn),
-                    error = cancel.wait() => Err(error.clone()),
-                }
-            });
-            turn = Some(self.watch.limit(limit, &cancel, waiting).await?);
+        if query.names.lists_sessions || query.names.lists_usage || query.names.lists_totals {
+            turn = self.await_turn_to_list(&own_role).await?;
         }
-        let mut visible = Vec::new();
-        if query.names.lists_sessions {
-            let mut waits = Vec::new();
-            for report in front.inquire(&mut self.backend, Inquiry::List { role: seen.clone() }).await {
-                match report {
-                    Some(report) => {
-                        visible.extend(report.sessions);
-                        waits.extend(report.waits);
-                    }
-                    None => self.warn_of_silence(),
-                }
-            }
-            visible.sort_by_key(|session| session.process);
-            for wait in waits {
-                if let Ok(at) = visible.binary_search_by_key(&wait.process, |session| session.process) {
-                    visible[at].waits_for = Some((wait.kind, wait.blockers));
-                }
-            }
-        }
+        let visible = if query.names.lists_sessions { self.list_sessions(query).await } else { Vec::new() };
         let (mut usage, mut usage_losses) = (Vec::new(), 0);
         if query.names.lists_usage {
-            for report in front.inquire(&mut self.backend, Inquiry::Usage { role: seen, resets: false }).await
+            for report in
+                self.ask_all_nodes(Inquiry::Usage { role: self.only_role_seen(), resets: false }).await
             {
-                match report {
-                    Some(report) => {
-                        usage.extend(report.usage);
-                        usage_losses += report.usage_losses;
-                    }
-                    None => self.warn_of_silence(),
-                }
+                usage.extend(report.usage);
+                usage_losses += report.usage_losses;
             }
             sql::Usage::merge(&mut usage);
             if usage.is_empty() && !self.settings.current.tracks_statements {
@@ -167,17 +135,8 @@ impl<B: Backend> Session<'_, B> {
             if query.names.lists_totals { self.visible_totals().await } else { Default::default() };
         // A slow query of a short list must not keep the role from finding it and cancelling it.
         turn.take_if(|_| visible.len() + usage.len() + databases.len() < LONG_LIST);
-        let sessions = Arc::new(Sessions {
-            process: self.seat.process,
-            only_role: role.as_ref().map(|role| role.name.as_str().into()),
-            databases,
-            visible,
-            signals: Default::default(),
-            usage,
-            usage_losses,
-            resets_usage: Default::default(),
-            lock_calls: Default::default(),
-        });
+        let sessions =
+            Arc::new(Sessions { usage, usage_losses, databases, can_act: true, ..self.among(visible) });
         statement.sessions = Some(sessions.clone());
         let answer = loop {
             let evaluated = self.evaluate_locally(statement.clone()).await;
@@ -199,13 +158,79 @@ impl<B: Backend> Session<'_, B> {
             front.audit.signal(&self.seat.line, action, process).await?;
         }
         if !signals.is_empty() {
-            let reports = front.inquire(&mut self.backend, Inquiry::Signal { role, signals }).await;
-            reports.iter().filter(|report| report.is_none()).for_each(|_| self.warn_of_silence());
+            self.ask_all_nodes(Inquiry::Signal { role, signals }).await;
         }
         // It may have signalled itself.
         self.cancel.get().cloned().map_or(Ok(()), Err)?;
         self.answer(reply, answer);
         Ok(())
+    }
+
+    /// For a statement that reads `pg_locks` together with its database, and so takes the list to that one's owner.
+    pub(super) async fn supply_sessions(&mut self, query: &Query, statement: &mut Statement) -> Result<()> {
+        self.run_pending_in_passing().await?;
+        self.check_access(|_| Ok(()))?;
+        let role = self.access.role.clone();
+        let _turn = self.await_turn_to_list(&role).await?;
+        let visible = self.list_sessions(query).await;
+        statement.sessions = Some(Arc::new(self.among(visible)));
+        Ok(())
+    }
+
+    fn among(&self, visible: Vec<Activity>) -> Sessions {
+        Sessions {
+            process: self.seat.process,
+            only_role: self.access.only_role().map(|role| role.name.as_str().into()),
+            visible,
+            ..Sessions::default()
+        }
+    }
+
+    /// A list may be of megabytes, so each role has one at a time. It keeps nobody else waiting.
+    async fn await_turn_to_list<'r>(&mut self, role: &'r Role) -> Result<Option<MutexGuard<'r, ()>>> {
+        if self.access.only_role().is_none() {
+            return Ok(None);
+        }
+        let (limit, cancel) = (self.time_limit(), self.cancel.clone());
+        let waiting = std::pin::pin!(async {
+            tokio::select! {
+                biased;
+                turn = role.listing.lock() => Ok(Some(turn)),
+                error = cancel.wait() => Err(error.clone()),
+            }
+        });
+        self.watch.limit(limit, &cancel, waiting).await
+    }
+
+    /// Those that its role may see, in the order of their processes.
+    async fn list_sessions(&mut self, query: &Query) -> Vec<Activity> {
+        let (mut visible, mut waits) = (BTreeMap::new(), Vec::new());
+        for report in self.ask_all_nodes(Inquiry::List { role: self.only_role_seen() }).await {
+            visible.extend(report.sessions.into_iter().map(|session| (session.process, session)));
+            waits.extend(report.waits);
+        }
+        for wait in waits {
+            visible.entry(wait.waiter.process).and_modify(|it| {
+                it.waits_for = Some((wait.lock.clone(), wait.since, wait.blocking_processes()))
+            });
+        }
+        if query.names.lists_locks {
+            let reports = self.ask_all_nodes(Inquiry::HeldAtOwners(visible.keys().copied().collect())).await;
+            for (process, lock) in reports.into_iter().flat_map(|report| report.held) {
+                visible.entry(process).and_modify(|session| _ = session.locks.insert(lock));
+            }
+        }
+        visible.into_values().collect()
+    }
+
+    async fn ask_all_nodes(&mut self, inquiry: Inquiry) -> Vec<Report> {
+        let reports = self.front.inquire(&mut self.backend, inquiry).await;
+        reports.iter().filter(|report| report.is_none()).for_each(|_| self.warn_of_silence());
+        reports.into_iter().flatten().collect()
+    }
+
+    fn only_role_seen(&self) -> Option<RoleId> {
+        self.access.only_role().filter(|_| !self.access.may_monitor())
     }
 
     pub(super) fn warn_of_silence(&mut self) {

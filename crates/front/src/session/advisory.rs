@@ -22,7 +22,7 @@ use super::{Origin, Session, pending::Reply, transaction::not_committed};
 use crate::{
     Backend, Ending, Routed, Transaction,
     registry::{Inquiry, node_hash},
-    waits::{DEADLOCK_TIMEOUT, LockWait},
+    waits::{DEADLOCK_TIMEOUT, LockWait, Party},
 };
 
 /// Each commit checks them all.
@@ -257,7 +257,9 @@ impl<B: Backend> Session<'_, B> {
         let (node, token) = (node_hash(&self.front.node), self.front.host.random());
         let hold = Hold { lock, node, process: self.seat.process, token };
         // Others may meet its row before we hear that it is there.
-        self.seat.line.locks.lock().holds.insert(hold);
+        let mut shown = self.seat.line.locks.lock();
+        shown.holds.insert(hold);
+        shown.wanted = Some(hold);
         self.locks.holds.insert(lock, hold);
         hold
     }
@@ -270,13 +272,16 @@ impl<B: Backend> Session<'_, B> {
             fail!(OUT_OF_MEMORY, "a session may hold at most {MAX_LOCKS} advisory locks");
         }
         let hold = self.new_hold(lock);
+
         let taken = self.add_row(hold, waits).await;
         self.seat.line.locks.lock().waits_for.clear();
         self.begin_turn();
         if taken != Ok(true) {
             self.forget_holds(vec![hold]);
-        } else if let Some(transaction) =
-            self.block.interactive.as_mut().filter(|_| self.checkpoint.is_none())
+        }
+        self.seat.line.locks.lock().wanted = None;
+        if let Some(transaction) =
+            self.block.interactive.as_mut().filter(|_| taken == Ok(true) && self.checkpoint.is_none())
         {
             transaction.catch_up(&self.cancel).boxed().await;
         }
@@ -303,7 +308,7 @@ impl<B: Backend> Session<'_, B> {
                 }
                 Err(error) => return Err(error),
             };
-            let waiting = self.front.waits().begin(hold.token);
+            let (waiting, since) = (self.front.waits().begin(hold.token), self.front.host.wall_micros());
             loop {
                 let held = self.still_held(&in_the_way).await;
                 if held.is_empty() {
@@ -313,15 +318,10 @@ impl<B: Backend> Session<'_, B> {
                 }
                 self.forget_holds(self.locks.unused().filter(|unused| *unused != hold).collect());
                 self.seat.line.locks.lock().waits_for = held.keys().copied().collect();
-                let (blockers, waited) =
-                    (held.keys().map(|it| it.process).collect(), self.front.host.now() - began);
-                waiting.show(LockWait {
-                    process: hold.process,
-                    kind: sql::LockKind::Advisory,
-                    blockers,
-                    since: 0,
-                    waited,
-                });
+                let party = |hold: &Hold| Party { process: hold.process, transaction: None };
+                let (lock, blockers) =
+                    (sql::ListedLock::Advisory(hold.lock), held.keys().map(party).collect());
+                waiting.show(LockWait { waiter: party(&hold), lock, blockers, since });
                 if self.front.host.now() - began > DEADLOCK_TIMEOUT && self.is_deadlocked(held).await {
                     fail!(DEADLOCK, "deadlock detected");
                 }

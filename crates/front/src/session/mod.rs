@@ -607,6 +607,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
+                if query.names.lists_locks {
+                    self.supply_sessions(query, &mut statement).boxed().await?;
+                }
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
                 } else if query.may_change_schema && !statement.read_only {

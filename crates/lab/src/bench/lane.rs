@@ -153,7 +153,7 @@ impl Lane {
         let (clients, ledger) = (&self.stage.options.clients, &self.stage.ledger);
         let contender = (order.kind == Kind::Contended).then_some(Duration::from_millis(1));
         if let Some(think) = clients.think.or(contender) {
-            let result = Box::pin(self.converse(&order.job, connection, think)).await;
+            let result = Box::pin(self.converse(order, connection, think)).await;
             connection.roll_back().await;
             return result;
         }
@@ -171,7 +171,7 @@ impl Lane {
     /// An interactive transaction: what it writes depends on what it was told.
     async fn converse(
         &self,
-        job: &Job,
+        Order { job, kind, .. }: &Order,
         connection: &mut Connection,
         think: Duration,
     ) -> Result<Vec<Answer>, Failure> {
@@ -186,7 +186,11 @@ impl Lane {
         let lookups = if let Job::Write(write) = job { write.lookups(ledger) } else { Vec::new() };
         let mut totals = Vec::new();
         for mut lookup in lookups {
-            lookup.sql.push_str(if clients.interactive { " FOR UPDATE" } else { "" });
+            lookup.sql.push_str(if clients.interactive || *kind == Kind::Contended {
+                " FOR UPDATE"
+            } else {
+                ""
+            });
             let answers = say(lookup).await?;
             let Some(total) = answers.first().and_then(|answer| integer(only_row(answer).ok()?, 0).ok())
             else {

@@ -270,8 +270,13 @@ impl Client {
         self.ask_cancellably(first, Task::of(plan, Duration::ZERO), cancel).await
     }
 
-    /// Runs a transaction to its end.
-    pub async fn finish(&self, plan: Arc<Plan>, cancel: &Cancel) -> Result<Results, Refusal> {
+    /// Runs a transaction to its end, after its earlier statements have taken `spent`.
+    pub async fn finish(
+        &self,
+        plan: Arc<Plan>,
+        spent: Duration,
+        cancel: &Cancel,
+    ) -> Result<Results, Refusal> {
         let Shared { host, metrics, .. } = &*self.node.shared;
         let began = self.resumed.lock().as_ref().map_or_else(|| host.now(), |flight| flight.asked_at);
         let mut plan = self.writers.promoted(&plan).unwrap_or(plan);
@@ -282,7 +287,7 @@ impl Client {
             let Some(promoted) = self.writers.promoted(&plan) else { break result };
             plan = promoted;
         };
-        Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, host.now() - began));
+        Kind::of(&plan).inspect(|&kind| metrics.time(kind, &result, spent + (host.now() - began)));
         result
     }
 
@@ -458,10 +463,12 @@ impl Backend for Client {
         let goal = if ending == Ending::Commit { Goal::Commit } else { Goal::Rollback };
         let (plan, incarnation) = (draft.plan(goal), self.node.current());
         if incarnation.pacing.may_apply() && plan.parts.iter().all(|part| part.terms.tenant.is_none()) {
-            return outcome(Box::pin(incarnation.pacing.pace(self.finish(plan, cancel), cancel)).await);
+            return outcome(
+                Box::pin(incarnation.pacing.pace(self.finish(plan, Duration::ZERO, cancel), cancel)).await,
+            );
         }
         drop(incarnation);
-        outcome(self.finish(plan, cancel).await)
+        outcome(self.finish(plan, Duration::ZERO, cancel).await)
     }
 
     fn begin(&mut self) -> Interactive {
@@ -576,7 +583,11 @@ impl Backend for Client {
             Reply::Sessions(report) => Some(report),
             _ => None,
         };
-        futures::future::join_all(roster.live.keys().filter(|&&node| node != incarnation.me).map(ask)).await
+        let is_for_owners = matches!(inquiry, Inquiry::HeldAtOwners(_));
+        futures::future::join_all(
+            roster.live.keys().filter(|&&node| is_for_owners || node != incarnation.me).map(ask),
+        )
+        .await
     }
 }
 

@@ -87,6 +87,8 @@ pub struct Interactive {
     guard: Option<Routed>,
     ahead: Option<Ahead>,
     waited_to_go_first: Duration,
+    /// How long its client has waited for its statements, and for their locks.
+    spent: Duration,
     reservations: Reservations,
 }
 
@@ -106,6 +108,7 @@ impl Interactive {
             guard: None,
             ahead: None,
             waited_to_go_first: Duration::ZERO,
+            spent: Duration::ZERO,
             reservations,
         }
     }
@@ -274,7 +277,7 @@ impl Interactive {
     ) -> Result<Reply, Refusal> {
         let touched = &self.touched[index];
         // Until its first read the client has had only counts, so that read may as well be of the
-        // newest version. It is then less likely to conflict, and can wait its turn.
+        // newest version. It is then less likely to conflict.
         let is_first_read =
             !touched.revealed && reveal.when_settled && !statements.iter().all(Statement::may_write);
         let footing = if is_first_read { Footing::Tip } else { touched.footing };
@@ -525,7 +528,7 @@ impl Interactive {
         if let [only] = &draft.parts[..] {
             self.note_call(&only.shard);
         }
-        outcome(self.client.finish(draft.plan(Goal::Commit), cancel).await)
+        outcome(self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await)
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
@@ -564,7 +567,7 @@ impl Transaction for Interactive {
             while let Some(next) = statements.next_if(is_alike) {
                 group.push(next.statement);
             }
-            let shard = ShardId(first.database);
+            let (shard, began) = (ShardId(first.database), self.client.node.shared.host.now());
             let results = match moment_of(&first.terms) {
                 Some(moment) => Box::pin(self.client.read_past(moment, shard, group, first.terms, cancel))
                     .await
@@ -572,6 +575,7 @@ impl Transaction for Interactive {
                 None => self.run_group(shard, group, first.terms, early_counts, cancel).await,
             };
             self.guard = None;
+            self.spent += self.client.node.shared.host.now() - began;
             match results {
                 Ok(Results { answers, error, .. }) => {
                     all.answers.extend(answers);

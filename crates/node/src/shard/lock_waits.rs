@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use front::{
     Inquiry,
-    waits::{DEADLOCK_TIMEOUT, LockWait},
+    waits::{DEADLOCK_TIMEOUT, LockWait, Party},
 };
 use futures::future::{join, join_all};
 use host::{Host, Instant, TICK};
 use protocol::Members;
 use sql::{
-    LockKind,
+    ListedLock,
     locks::{IfLocked, Target, Wanted},
 };
 use tokio::sync::{Mutex, Notify};
@@ -59,9 +59,9 @@ impl LockWaits {
         wanted: &Wanted,
         granted: &Notify,
     ) -> Result<Result<(), SqlError>, Refusal> {
-        let (kind, noun) = match wanted.target {
-            Target::Row(_) => (LockKind::Row, "row"),
-            Target::Table(_) => (LockKind::Table, "relation"),
+        let (lock, noun) = match wanted.target {
+            Target::Row(_) => (ListedLock::Rows, "row"),
+            Target::Table(table) => (ListedLock::Table(shard.id.0.clone(), table, wanted.mode), "relation"),
         };
         let (patience, message) = match (wanted.if_locked, part.terms.lock_timeout) {
             (IfLocked::Wait, limit) => (
@@ -74,6 +74,9 @@ impl LockWaits {
         let timeout =
             part.statements.iter().map(|statement| statement.timeout.unwrap_or(Duration::MAX)).max();
         let waiting = self.shared.front.waits().begin(self.host.random());
+        let waiter = Party { process: part.terms.process, transaction: Some(holder.transaction.0) };
+        // A survey that showed a deadlock, which the next must confirm.
+        let mut suspicion: Option<Arc<[LockWait]>> = None;
         loop {
             let now = self.host.now();
             let (blockers, waited) = (holder.blockers(wanted.target, now), now - began);
@@ -93,22 +96,30 @@ impl LockWaits {
             }
             let foremost = blockers[0].0;
             let holding = blockers.iter().filter(|(other, _)| other.node.is_some());
-            let blockers = Vec::from_iter(std::collections::BTreeSet::from_iter(
-                holding.map(|(other, _)| other.process),
-            ));
-            let wait = LockWait { process: part.terms.process, kind, blockers, since, waited };
+            let party =
+                |(it, _): &(Claimant, _)| Party { process: it.process, transaction: Some(it.transaction.0) };
+            let wait = LockWait { waiter, lock: lock.clone(), blockers: holding.map(party).collect(), since };
             waiting.show(wait.clone());
-            if waited >= next_search {
+            if waited >= next_search || suspicion.is_some() {
                 next_search = waited + DEADLOCK_TIMEOUT;
-                tokio::select! {
+                let age = if suspicion.is_some() { Duration::ZERO } else { DEADLOCK_TIMEOUT / 4 };
+                let (has_ended, all) = tokio::select! {
                     biased;
                     () = granted.notified() => continue,
-                    (has_ended, all) = join(self.has_ended(foremost), self.on_all_nodes()) => if has_ended {
-                        holder.oust(foremost, wanted.target);
-                    } else if wait.closes_cycle(&all) {
-                        let error = SqlError::new(SqlState::DEADLOCK, "deadlock detected");
-                        return Ok(Err(error.with_detail(format!("Process {} waits for {:?}.", wait.process, wait.blockers))));
-                    }
+                    heard = join(self.has_ended(foremost), self.on_all_nodes(age)) => heard,
+                };
+                let earlier = suspicion.take();
+                if has_ended {
+                    holder.oust(foremost, wanted.target);
+                } else if earlier.is_some_and(|earlier| wait.closes_cycle(&earlier, &all)) {
+                    let detail =
+                        format!("Process {} waits for {:?}.", waiter.process, wait.blocking_processes());
+                    return Ok(Err(
+                        SqlError::new(SqlState::DEADLOCK, "deadlock detected").with_detail(detail)
+                    ));
+                } else if wait.closes_cycle(&all, &all) {
+                    suspicion = Some(all);
+                    continue;
                 }
             }
             self.host.timeout(TICK.min(patience - waited), granted.notified()).await;
@@ -122,10 +133,12 @@ impl LockWaits {
         matches!(reply, Some(Reply::Ended(ended)) if !ended.is_empty())
     }
 
-    async fn on_all_nodes(&self) -> Arc<[LockWait]> {
+    /// A survey that began at most `age` ago.
+    async fn on_all_nodes(&self, age: Duration) -> Arc<[LockWait]> {
+        let asked_at = self.host.now();
         let mut known = self.everywhere.lock().await;
         let now = self.host.now();
-        if now - known.0 >= DEADLOCK_TIMEOUT / 4 {
+        if known.0 + age <= asked_at {
             let ask =
                 async |&node| match self.peers.ask_promptly(node, Request::Sessions(Inquiry::Waits)).await {
                     Some(Reply::Sessions(report)) => report.waits,

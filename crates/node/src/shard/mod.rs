@@ -27,7 +27,6 @@ pub mod run;
 pub mod snapshots;
 pub mod state;
 pub mod storage;
-pub mod turns;
 pub mod unowned;
 pub mod uploads;
 pub mod write;

@@ -3,7 +3,11 @@
 //! A transaction that ends sends word, but that can be lost, or overtake the request that makes the pin. So each pin
 //! names its [`Claim`], and we ask about those that lie idle. Only a plain "no" ends one, never a slow link.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use host::{Host, Instant, Map, Set, TICK};
@@ -38,6 +42,7 @@ const IDLE_TICKS: u32 = 10;
 
 #[derive(Clone)]
 pub struct Pin {
+    database: Arc<str>,
     pub epoch: Epoch,
     /// The shard's when the pin was made.
     era: u64,
@@ -103,6 +108,7 @@ impl Pins {
         let (overlay, reader) = (Overlay::new(&base.state), self.readers.join(&shard.id, &base.state));
         let (epoch, era, used_at) = (shard.epoch, shard.era(), self.host.now());
         Pin {
+            database: shard.id.0.clone(),
             epoch,
             era,
             base,
@@ -127,7 +133,13 @@ impl Pins {
 
     pub fn unlock(&self, token: Token, steps: std::ops::Range<usize>) {
         let locks = self.table.lock().get(&token).and_then(|pin| pin.locks.clone());
-        locks.inspect(|locks| locks.release(steps, |_| false));
+        locks.inspect(|locks| locks.undo(steps));
+    }
+
+    pub fn list_locks(&self, processes: &BTreeSet<u32>) -> Vec<(u32, sql::ListedLock)> {
+        let holder = |pin: &Pin| Some((pin.database.clone(), pin.locks.clone()?));
+        let holders = Vec::from_iter(self.table.lock().values().filter_map(holder));
+        holders.iter().flat_map(|(database, holder)| holder.list(database, processes)).collect()
     }
 
     pub fn count(&self) -> usize {

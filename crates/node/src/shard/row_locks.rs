@@ -5,9 +5,12 @@
 //!
 //! A transaction that ends with the run at hand holds nothing. If it has to wait, it is given a *pass*, which keeps the
 //! next holder out while it runs again.
+//!
+//! A row that SKIP LOCKED has taken and ROLLBACK TO has *given back* keeps nobody waiting, but other workers go on skipping it.
+//! COMMIT compares that answer too, so if one of them did the job, the giver would fail after it had done its next one.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     ops::Range,
     sync::{
         Arc, Weak,
@@ -19,8 +22,8 @@ use host::{Instant, Map, Set};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Version};
 use sql::{
-    Reservation,
-    locks::{Mode, Target, Wanted},
+    ListedLock, Reservation,
+    locks::{IfLocked, Mode, Target, Wanted},
 };
 use tokio::sync::Notify;
 
@@ -49,33 +52,55 @@ struct Entry {
     waiter: Option<Arc<Notify>>,
     /// When somebody was first kept waiting by it.
     in_the_way_since: Option<Instant>,
+    /// It is for SKIP LOCKED.
+    skips: bool,
+    is_given_back: bool,
 }
 
-/// Those that `by` must wait for, if `place` entries of the queue are older than its own.
-fn obstacles(
-    queue: &[Entry],
+impl Entry {
+    fn new(by: Claimant, &Wanted { mode, if_locked, .. }: &Wanted, step: usize) -> Self {
+        let skips = if_locked == IfLocked::Skip;
+        Self { by, mode, step, waiter: None, in_the_way_since: None, skips, is_given_back: false }
+    }
+
+    fn is_held_by(&self, by: Claimant) -> bool {
+        self.by.transaction == by.transaction && self.waiter.is_none() && !self.is_given_back
+    }
+}
+
+/// Those that an entry must wait for, if `place` entries of the queue are older than itself.
+fn obstacles<'q>(
+    queue: &'q [Entry],
     place: usize,
-    by: Claimant,
+    &Entry { by, mode, skips, .. }: &Entry,
     target: Target,
-    mode: Mode,
-) -> impl Iterator<Item = usize> {
+) -> impl Iterator<Item = usize> + use<'q> {
     let is_row = matches!(target, Target::Row(_));
-    let has = move |wanted: fn(Mode) -> bool| {
-        queue.iter().any(|it| it.by.transaction == by.transaction && it.waiter.is_none() && wanted(it.mode))
-    };
+    let has = move |wanted: fn(Mode) -> bool| queue.iter().any(|it| it.is_held_by(by) && wanted(it.mode));
     let is_obstacle = move |&at: &usize| {
         let other = &queue[at];
         let is_rival = other.by.transaction != by.transaction && other.by.node.or(by.node).is_some();
         is_rival
             && other.mode.excludes(mode)
             && match other.waiter {
+                None if other.is_given_back => skips,
                 // Those who have all changed a row unseen would wait for each other, where PostgreSQL has them take turns.
-                None => !(is_row && other.mode == Mode::RowExclusive && has(|own| own == Mode::RowExclusive)),
-                // As in PostgreSQL, FOR SHARE passes those who wait, and so does whoever they may be waiting for.
-                Some(_) => at < place && !(is_row && mode == Mode::Share) && !has(|_| true),
+                None => !(is_row && other.mode.is_blind() && has(Mode::is_blind)),
+                // As in PostgreSQL, whoever gets on with a row's holders passes those who wait for it, and so does whoever
+                // they may be waiting for at a table.
+                Some(_) => at < place && !is_row && !has(|_| true),
             }
     };
     (0..queue.len()).filter(is_obstacle)
+}
+
+/// In the order in which they came.
+fn admit_waiters(queue: &mut [Entry], target: Target) {
+    for at in 0..queue.len() {
+        if queue[at].waiter.is_some() && obstacles(queue, at, &queue[at], target).next().is_none() {
+            queue[at].waiter.take().inspect(|waiter| waiter.notify_one());
+        }
+    }
 }
 
 /// What a transaction has asked for, and at which step, in order.
@@ -90,20 +115,15 @@ struct State {
 }
 
 impl State {
-    fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target) -> bool) {
+    fn release(&mut self, transaction: Token, steps: Range<usize>, is_kept: impl Fn(Target, usize) -> bool) {
         let Some((_, asked)) = self.holders.get_mut(&transaction) else { return };
         let first = asked.partition_point(|&(_, step)| step < steps.start);
         for (target, step) in
-            asked.extract_if(first.., |&mut (target, step)| step < steps.end && !is_kept(target))
+            asked.extract_if(first.., |&mut (target, step)| step < steps.end && !is_kept(target, step))
         {
             let Some(queue) = self.queues.get_mut(&target) else { continue };
             queue.retain(|entry| (entry.by.transaction, entry.step) != (transaction, step));
-            for at in 0..queue.len() {
-                let Entry { by, mode, .. } = queue[at];
-                if queue[at].waiter.is_some() && obstacles(queue, at, by, target, mode).next().is_none() {
-                    queue[at].waiter.take().inspect(|waiter| waiter.notify_one());
-                }
-            }
+            admit_waiters(queue, target);
             if queue.is_empty() {
                 self.queues.remove(&target);
             }
@@ -121,7 +141,7 @@ pub struct RowLocks {
 /// One transaction's locks on one shard. They end when this is dropped.
 pub struct Holder {
     locks: Arc<RowLocks>,
-    transaction: Token,
+    pub transaction: Token,
     pub reservation: Mutex<Option<Reservation>>,
     is_broken: AtomicBool,
 }
@@ -142,11 +162,12 @@ impl RowLocks {
             && self.state.lock().holders.keys().any(|&holder| Some(holder) != transaction)
     }
 
-    pub fn is_taken(&self, by: Claimant, &Wanted { target, mode, .. }: &Wanted) -> bool {
+    pub fn is_taken(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted) -> bool {
         self.state.lock().queues.get(&target).is_some_and(|queue| {
             // A transaction that is about to end keeps nobody waiting, so it need not queue behind those who wait.
             let place = if by.node.is_some() { queue.len() } else { 0 };
-            !is_held(queue, by, mode) && obstacles(queue, place, by, target, mode).next().is_some()
+            !is_held(queue, by, mode)
+                && obstacles(queue, place, &Entry::new(by, wanted, LAST_STEP), target).next().is_some()
         })
     }
 
@@ -173,7 +194,7 @@ impl RowLocks {
         let rows = asked.iter().filter(|(target, _)| matches!(target, Target::Row(_)));
         state.committed.extend(rows.take(REMEMBERED_COMMITS).map(|&(target, _)| (target, version)));
         state.committed.drain(..state.committed.len().saturating_sub(REMEMBERED_COMMITS));
-        state.release(transaction, ALL_STEPS, |_| false);
+        state.release(transaction, ALL_STEPS, |_, _| false);
     }
 
     /// Whether it was locked by a commit that is still on its way to the bucket.
@@ -192,18 +213,19 @@ impl RowLocks {
 }
 
 fn is_held(queue: &[Entry], by: Claimant, mode: Mode) -> bool {
-    queue.iter().any(|it| it.by.transaction == by.transaction && it.mode == mode && it.waiter.is_none())
+    queue.iter().any(|it| it.is_held_by(by) && it.mode == mode)
 }
 
 impl Holder {
-    pub fn ask(&self, by: Claimant, &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
+    pub fn ask(&self, by: Claimant, wanted @ &Wanted { target, mode, .. }: &Wanted, step: usize) -> Asked {
         let State { queues, holders, .. } = &mut *self.locks.state.lock();
         let queue = queues.entry(target).or_insert_with(|| Vec::with_capacity(1));
         if is_held(queue, by, mode) {
             return Asked::HeldAlready;
         }
-        let waiter = obstacles(queue, queue.len(), by, target, mode).next().map(|_| Arc::new(Notify::new()));
-        queue.push(Entry { by, mode, step, waiter: waiter.clone(), in_the_way_since: None });
+        let entry = Entry::new(by, wanted, step);
+        let waiter = obstacles(queue, queue.len(), &entry, target).next().map(|_| Arc::new(Notify::new()));
+        queue.push(Entry { waiter: waiter.clone(), ..entry });
         holders.entry(self.transaction).or_default().1.push((target, step));
         waiter.map_or(Asked::Granted, Asked::Queued)
     }
@@ -213,7 +235,7 @@ impl Holder {
         let mut state = self.locks.state.lock();
         let Some(queue) = state.queues.get_mut(&target) else { return Vec::new() };
         let own = queue.iter().position(|it| it.by.transaction == self.transaction && it.waiter.is_some());
-        let all = own.iter().flat_map(|&at| obstacles(queue, at, queue[at].by, target, queue[at].mode));
+        let all = own.iter().flat_map(|&at| obstacles(queue, at, &queue[at], target));
         let note = |at: usize, queue: &mut [Entry]| match &mut queue[at] {
             Entry { by, waiter: None, in_the_way_since, .. } => (*by, *in_the_way_since.get_or_insert(now)),
             waiting => (waiting.by, now),
@@ -228,10 +250,36 @@ impl Holder {
                 .locks
                 .state
                 .lock()
-                .release(other.transaction, LAST_STEP..usize::MAX, |it| it != target);
+                .release(other.transaction, LAST_STEP..usize::MAX, |it, _| it != target);
         }
         self.locks.holder(other.transaction).inspect(|holder| holder.is_broken.store(true, SeqCst));
-        self.locks.state.lock().release(other.transaction, ALL_STEPS, |_| false);
+        self.locks.state.lock().release(other.transaction, ALL_STEPS, |_, _| false);
+    }
+
+    /// What it has been granted, as `pg_locks` shows it, if it is one of `processes`.
+    pub fn list(&self, database: &Arc<str>, processes: &BTreeSet<u32>) -> BTreeSet<(u32, ListedLock)> {
+        let state = self.locks.state.lock();
+        let asked = state.holders.get(&self.transaction).into_iter().flat_map(|(_, asked)| asked);
+        let mut listed = BTreeSet::new();
+        for (target, _) in asked {
+            let Target::Table(table) = *target else { continue };
+            let own = state
+                .queues
+                .get(target)
+                .into_iter()
+                .flatten()
+                .filter(|it| it.by.transaction == self.transaction);
+            for &Entry { by, mode, .. } in
+                own.filter(|it| it.waiter.is_none() && processes.contains(&it.by.process))
+            {
+                listed.insert((by.process, ListedLock::Table(database.clone(), table, mode)));
+                listed.extend(
+                    matches!(mode, Mode::RowShare | Mode::RowExclusive)
+                        .then_some((by.process, ListedLock::Rows)),
+                );
+            }
+        }
+        listed
     }
 
     pub fn is_broken(&self) -> bool {
@@ -244,7 +292,24 @@ impl Holder {
 
     /// Gives up what it has asked for at these steps.
     pub fn release(&self, steps: Range<usize>, is_kept: impl Fn(Target) -> bool) {
-        self.locks.state.lock().release(self.transaction, steps, is_kept);
+        self.locks.state.lock().release(self.transaction, steps, |target, _| is_kept(target));
+    }
+
+    /// These steps have been rolled back.
+    pub fn undo(&self, steps: Range<usize>) {
+        let (state, mut given_back) = (&mut *self.locks.state.lock(), Set::default());
+        let Some((_, asked)) = state.holders.get(&self.transaction) else { return };
+        let first = asked.partition_point(|&(_, step)| step < steps.start);
+        for &(target, step) in asked[first..].iter().take_while(|(_, step)| *step < steps.end) {
+            let Some(queue) = state.queues.get_mut(&target) else { continue };
+            let is_undone = |entry: &Entry| (entry.by.transaction, entry.step) == (self.transaction, step);
+            if queue.iter().any(|entry| is_undone(entry) && entry.skips) {
+                queue.iter_mut().for_each(|entry| entry.is_given_back |= is_undone(entry));
+                admit_waiters(queue, target);
+                given_back.insert((target, step));
+            }
+        }
+        state.release(self.transaction, steps, |target, step| given_back.contains(&(target, step)));
     }
 }
 
@@ -253,7 +318,7 @@ impl Drop for Holder {
         let mut state = self.locks.state.lock();
         // Unless the transaction has just entered again.
         if state.holders.get(&self.transaction).is_some_and(|(known, _)| known.strong_count() == 0) {
-            state.release(self.transaction, ALL_STEPS, |_| false);
+            state.release(self.transaction, ALL_STEPS, |_, _| false);
             state.holders.remove(&self.transaction);
             self.locks.is_in_use.store(!state.holders.is_empty(), SeqCst);
         }

@@ -18,14 +18,13 @@ use super::{
     passing::{Passing, locking},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
-    turns::{Contest, Turns},
 };
 use crate::{
     health::Health,
     proof::Prover,
     rpc::{
         peers::Peers,
-        plan::{Goal, Part, Results, Step},
+        plan::{Goal, Part, Results},
         refusal::{Cause, Refusal, unreadable},
     },
     shared::{Context, Shared},
@@ -127,7 +126,7 @@ impl Effort {
 enum Halt {
     Stopped(Stop),
     /// A replayed statement gave another answer.
-    Conflict(Contest),
+    Conflict,
 }
 
 /// Runs statements, fetching the pages that they miss.
@@ -136,7 +135,6 @@ pub struct Runner {
     host: Host,
     health: Arc<Health>,
     prover: Arc<Prover>,
-    turns: Arc<Turns>,
     pins: Arc<Pins>,
     pub lock_waits: LockWaits,
 }
@@ -146,7 +144,6 @@ impl Runner {
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
-        turns: &Arc<Turns>,
         pins: &Arc<Pins>,
         peers: &Arc<Peers>,
     ) -> Arc<Self> {
@@ -155,7 +152,6 @@ impl Runner {
             host: cx.host.clone(),
             health: health.clone(),
             prover: prover.clone(),
-            turns: turns.clone(),
             pins: pins.clone(),
             lock_waits: LockWaits::new(cx, peers),
         })
@@ -361,10 +357,7 @@ impl Runner {
                     .map_err(|error| Refusal::Failed(Box::new(error)))?;
                 return Ok(ran);
             }
-            Err(Halt::Conflict(contest)) => {
-                self.turns.note_conflict(contest, self.host.now());
-                return Err(Cause::Conflict.into());
-            }
+            Err(Halt::Conflict) => return Err(Cause::Conflict.into()),
             Err(Halt::Stopped(stop)) => stop,
         };
         match stop {
@@ -542,14 +535,13 @@ fn perform(
 ) -> Result<Ran, Halt> {
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
-    let conflict = |step: &Step| Halt::Conflict(Contest::over(options.database, &step.statement));
     let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
     let Run { mut answers, result, mut drawn } =
         engine.run(image, &statements, &options).map_err(|stop| match stop {
-            Stop::Short(index, _) if index < earlier.len() => conflict(&earlier[index]),
+            Stop::Short(index, _) if index < earlier.len() => Halt::Conflict,
             Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
             // It only read when its client was answered.
-            Stop::Needs(index, _) if index < earlier.len() => conflict(&earlier[index]),
+            Stop::Needs(index, _) if index < earlier.len() => Halt::Conflict,
             other => Halt::Stopped(other),
         })?;
     let lock_of = |(at, answer): (usize, &sql::Answer)| {
@@ -558,10 +550,8 @@ fn perform(
     let stands = |(at, _): &(usize, _)| earlier.get(*at).is_none_or(|step| !step.is_undone);
     let first_lock = answers.iter().enumerate().filter(stands).find_map(lock_of);
     let mut again = answers.drain(..earlier.len().min(answers.len()));
-    if let Some(step) =
-        earlier.iter().find(|step| again.next().is_none_or(|answer| answer.digest() != step.digest))
-    {
-        return Err(conflict(step));
+    if earlier.iter().any(|step| again.next().is_none_or(|answer| answer.digest() != step.digest)) {
+        return Err(Halt::Conflict);
     }
     drop(again);
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));

@@ -19,7 +19,6 @@ use crate::{
         locker::{Executed, Job},
         precedence::Ahead,
         state::Shard,
-        turns::Turn,
     },
 };
 
@@ -29,7 +28,6 @@ pub struct Hold {
     pub shard: Arc<Shard>,
     pub bid: Bid,
     pub executed: Executed,
-    pub turn: Option<Turn>,
 }
 
 /// With the node that it is kept for.

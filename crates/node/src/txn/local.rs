@@ -29,7 +29,6 @@ use crate::{
         locker::{Executed, Job, Locker},
         run::{Change, Effort, Runner},
         state::Shard,
-        turns::Turns,
         write::Writer,
     },
     shared::{Context, Shared},
@@ -42,7 +41,6 @@ pub struct LocalTransactions {
     log: Arc<Log>,
     health: Arc<Health>,
     prover: Arc<Prover>,
-    turns: Arc<Turns>,
     runner: Arc<Runner>,
     locker: Arc<Locker>,
     backpressure: Arc<Backpressure>,
@@ -56,7 +54,6 @@ impl LocalTransactions {
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
-        turns: &Arc<Turns>,
         runner: &Arc<Runner>,
         locker: &Arc<Locker>,
         backpressure: &Arc<Backpressure>,
@@ -69,7 +66,6 @@ impl LocalTransactions {
             log: cx.log.clone(),
             health: health.clone(),
             prover: prover.clone(),
-            turns: turns.clone(),
             runner: runner.clone(),
             locker: locker.clone(),
             backpressure: backpressure.clone(),
@@ -118,7 +114,6 @@ impl LocalTransactions {
                 (tip, is_newest) = (shard.tip(self.host.now())?, true);
             }
         };
-        drop(self.turns.finish_turn(&part, goal));
         Ok((results, Awaited { ticket, may_write, appended_bytes }))
     }
 

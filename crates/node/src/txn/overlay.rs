@@ -8,7 +8,6 @@ mod locks;
 use std::sync::Arc;
 
 use front::{Cancel, Reads, Terms};
-use futures::FutureExt;
 use host::Host;
 use pages::Image;
 use protocol::Cut;
@@ -28,7 +27,6 @@ use crate::{
         pins::{Basis, Pin, Pins},
         run::{Effort, Ran, Runner},
         state::Shard,
-        turns::Turns,
     },
     shared::{Context, Shared},
 };
@@ -42,7 +40,6 @@ pub struct Overlays {
     host: Host,
     health: Arc<Health>,
     prover: Arc<Prover>,
-    turns: Arc<Turns>,
     pins: Arc<Pins>,
     runner: Arc<Runner>,
     joint_snapshots: Arc<JointSnapshots>,
@@ -53,7 +50,6 @@ impl Overlays {
         cx: &Context,
         health: &Arc<Health>,
         prover: &Arc<Prover>,
-        turns: &Arc<Turns>,
         pins: &Arc<Pins>,
         runner: &Arc<Runner>,
         joint_snapshots: &Arc<JointSnapshots>,
@@ -63,7 +59,6 @@ impl Overlays {
             host: cx.host.clone(),
             health: health.clone(),
             prover: prover.clone(),
-            turns: turns.clone(),
             pins: pins.clone(),
             runner: runner.clone(),
             joint_snapshots: joint_snapshots.clone(),
@@ -100,17 +95,8 @@ impl Overlays {
         reveal: Reveal,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let mut has_turn = false;
-        // A role that cannot write here would only keep the turn from those who can.
-        let may_contest = footing == Footing::Tip && reveal.when_settled && !part.terms.may_only_read;
-        if let Some(transaction) = part.interactive.filter(|&it| may_contest && !shard.precedence.is_with(it))
-        {
-            let turn = self.turns.await_turn(&shard.id, &part.statements, transaction);
-            has_turn = self.health.unless_canceled(cancel, turn.map(Ok)).await?;
-        }
-        // A count must hold on the tip when it commits, and a turn is for seeing the last holder's write.
-        let mut needs_tip =
-            has_turn || footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
+        // A count must hold on the tip when it commits.
+        let mut needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
         let mut runs = 0..MOST_RUNS;

@@ -31,7 +31,6 @@ use crate::{
         pins::{Basis, Pins},
         run::{Change, Effort, Runner},
         state::Shard,
-        turns::Turns,
         write::Writer,
     },
     shared::Context,
@@ -45,7 +44,6 @@ pub struct Participant {
     decisions: Arc<Decisions>,
     health: Arc<Health>,
     peers: Arc<Peers>,
-    turns: Arc<Turns>,
     pins: Arc<Pins>,
     runner: Arc<Runner>,
     locker: Arc<Locker>,
@@ -60,7 +58,6 @@ impl Participant {
         cx: &Context,
         health: &Arc<Health>,
         peers: &Arc<Peers>,
-        turns: &Arc<Turns>,
         pins: &Arc<Pins>,
         runner: &Arc<Runner>,
         locker: &Arc<Locker>,
@@ -74,7 +71,6 @@ impl Participant {
             decisions: cx.decisions.clone(),
             health: health.clone(),
             peers: peers.clone(),
-            turns: turns.clone(),
             pins: pins.clone(),
             runner: runner.clone(),
             locker: locker.clone(),
@@ -141,9 +137,7 @@ impl Participant {
         }
         let results = mem::take(&mut executed.ran.results);
         let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
-        let turn = self.turns.finish_turn(&bid.part, bid.goal);
-        self.holds
-            .keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed, turn }, self.host.now());
+        self.holds.keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed }, self.host.now());
         Ok(Reply::Locked(results, term))
     }
 
@@ -232,7 +226,7 @@ impl Participant {
         if newest.version < held.executed.tip.version {
             rerun = Some(Box::pin(self.run_again(&mut held, newest)).await?);
         }
-        let Hold { lock, shard, bid, executed: Executed { tip, ran, change }, turn } = held;
+        let Hold { lock, shard, bid, executed: Executed { tip, ran, change } } = held;
         let change = match goal {
             Goal::Commit => change,
             Goal::Rollback => {
@@ -249,7 +243,7 @@ impl Participant {
         if goal == Goal::Commit {
             shard.release_rows(&bid.part, tip.version);
         }
-        drop((lock, turn));
+        drop(lock);
         let pin = (goal == Goal::Pin).then_some(hold);
         if let Some(pin) = pin {
             let basis =

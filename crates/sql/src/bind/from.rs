@@ -8,12 +8,13 @@ use values::{Result, SqlError, Type, fail};
 use super::{
     Binder, Field, Place, QUERY_DEPTH, Typed,
     callee::{Callee, named_arguments},
-    clauses::{Named, foreign},
+    clauses::{Named, RowLock, foreign},
     coerce::call_arguments,
     constants::Behind,
     expression::{boolean, connect},
     join,
     joins::{self, Stands},
+    locking::{hide_keys, show_keys},
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, set_sources, table_fields},
     system::{counter, fields, handles},
@@ -47,6 +48,12 @@ struct Joining {
     keeps_order: bool,
     /// Set once an entry reads another.
     is_lateral: bool,
+    /// The locking clauses that apply to the entry at hand.
+    locks: Vec<RowLock>,
+}
+
+fn called(name: &str, alias: Option<&TableAlias>) -> String {
+    alias.map_or_else(|| name.into(), |alias| syntax::name(&alias.name))
 }
 
 impl Binder<'_> {
@@ -63,6 +70,7 @@ impl Binder<'_> {
             is_join: list.len() + names.relations.len() > 1,
             keeps_order: false,
             is_lateral: false,
+            locks: Vec::new(),
         };
         for entry in list {
             let (sql, added) = self.joins(entry, &lateral, &mut joining)?;
@@ -239,6 +247,7 @@ impl Binder<'_> {
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 super::precheck::check_alias(factor)?;
+                joining.locks = self.clauses_for(&called("", alias.as_ref()));
                 let names = if *lateral { before.clone() } else { Namespace::default() };
                 (String::new(), self.subquery_source(subquery, names, joining)?, alias.as_ref())
             }
@@ -246,6 +255,9 @@ impl Binder<'_> {
                 let (sql, names) =
                     self.nested(QUERY_DEPTH, |binder| binder.joins(table_with_joins, before, joining))?;
                 let Some(alias) = alias else { return Ok((format!("({sql})"), names)) };
+                if self.joins.clauses.iter().any(|clause| clause.of == Some(syntax::name(&alias.name))) {
+                    return Err(super::select::nothing_to_lock());
+                }
                 let kind = [Kind::Recursion, Kind::Merged].into_iter().find(|&kind| names.has(kind));
                 let kind = kind.or(names.has(Kind::Outer).then_some(Kind::Merged));
                 let source = Source {
@@ -258,6 +270,7 @@ impl Binder<'_> {
             other => match Named::of(other)? {
                 Named { name, alias, arguments: None, with_ordinality: _ } => {
                     let name = syntax::object_name(name)?;
+                    joining.locks = self.clauses_for(&called(&name.name, alias));
                     let (mut source, home) = self.named(&name, joining)?;
                     let hidden = source.fields.pop_if(|_| source.kind == Kind::System);
                     self.note_source(&source, &name.name, alias);
@@ -304,11 +317,10 @@ impl Binder<'_> {
             let first = source.fields.first().filter(|_| source.kind == Kind::Stored);
             let table = first.and_then(|field| self.catalog.find_id(field.origin?.relation));
             let table = table.filter(|relation| matches!(relation, Relation::Table(_))).map(Relation::id);
-            self.note_entry(
-                &source.sql,
-                table,
-                [name, &alias.map(|alias| syntax::name(&alias.name)).unwrap_or_default()],
-            );
+            self.note_entry(&source.sql, table, [name, &called("", alias)]);
+            if let Some(table) = table {
+                self.note_locked(&source.sql, table, &self.clauses_for(&called(name, alias)));
+            }
         }
     }
 
@@ -441,13 +453,18 @@ impl Binder<'_> {
         joining: &mut Joining,
     ) -> Result<Source> {
         let (body, is_one_select) = (&query.body, super::unread::is_one_select(&query.body)?);
-        let (query, scope) =
-            self.within(Scope::new(lateral, Clause::Plain("FROM")), |binder| binder.subquery(query))?;
+        let ((mut query, mut locked), scope) = self
+            .within(Scope::new(lateral, Clause::Plain("FROM")), |binder| {
+                binder.subquery_under(query, &joining.locks)
+            })?;
         let mut behind = Behind::constants_of(&query, body)?;
         if is_one_select {
             self.constants.take_outputs(&query, &mut behind);
         }
+        show_keys(&locked, &mut query.outputs);
         let mut source = self.marked_source(query, is_one_select, scope.references > 0, joining);
+        hide_keys(&mut locked, &mut source.fields);
+        self.joins.locked.extend(locked);
         source.fields.iter_mut().zip(behind).for_each(|(field, behind)| field.behind = behind);
         Ok(source)
     }

@@ -26,8 +26,9 @@ const MAX_GUARD_BYTES: usize = 500;
 /// The entries of one FROM, and the conditions on them.
 #[derive(Default)]
 pub struct Joins {
-    /// The conditions under which SKIP LOCKED leaves a row out.
-    pub skips: Vec<String>,
+    /// The query's locking clauses, and the tables that they have turned out to lock.
+    pub clauses: Vec<super::clauses::RowLock>,
+    pub locked: Vec<super::locking::Locked>,
     pub entries: Vec<Entry>,
     pub conditions: Vec<Condition>,
     /// The latest `=` that is SQLite's own, with its operands.

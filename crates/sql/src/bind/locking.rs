@@ -1,13 +1,16 @@
 //! FOR UPDATE, FOR SHARE and LOCK TABLE. A query that locks is read through another, which [notes](crate::locks) each row
-//! that has passed its order and limit.
+//! that has passed its order and limit. A view or a subquery in its FROM inherits its clauses, and hands the keys of its own
+//! tables up as hidden outputs.
 
-use sqlparser::ast::{LockClause, LockType, NonBlock};
-use values::{Result, SqlError, Type};
+use sqlparser::ast::{self, NonBlock, SetExpr};
+use values::{Result, Type};
 
 use super::{
-    Binder, Field, Typed, join, joins,
+    Binder, Field, Typed,
+    clauses::{Clauses, RowLock, Strength},
+    join, joins,
     query::Query,
-    scope::{Namespace, Place},
+    scope::Place,
     volatile::FENCE,
 };
 use crate::{
@@ -15,7 +18,6 @@ use crate::{
     define::tree::Upkeep,
     locks::{IfLocked, Mode, Wanted},
     sqlite::{layout, names},
-    syntax,
 };
 
 /// Within what SQLite lets a function take.
@@ -27,27 +29,35 @@ pub struct Locked {
     pub key: Vec<Typed>,
     /// It follows the key, and is usually NULL.
     contents: Typed,
-    is_exclusive: bool,
+    strength: Strength,
     if_locked: IfLocked,
 }
 
 impl Locked {
-    fn call(&self, function: &str) -> String {
-        let key = join(self.key.iter().map(|value| &value.sql), ", ");
-        format!(
-            "{function}({}, {}, {}, {key})",
-            self.table,
-            u8::from(self.is_exclusive),
-            self.if_locked as u8
-        )
+    fn call(&self, function: &str, contents: Option<&Typed>) -> String {
+        let key = join(self.key.iter().chain(contents).map(|value| &value.sql), ", ");
+        format!("{function}({}, {}, {}, {key})", self.table, self.strength as u8, self.if_locked as u8)
     }
 
     pub fn skip(&self) -> Option<String> {
-        (self.if_locked == IfLocked::Skip).then(|| self.call(names::SKIPS))
+        (self.if_locked == IfLocked::Skip).then(|| self.call(names::SKIPS, None))
     }
 }
 
-fn if_locked(clause: &LockClause) -> IfLocked {
+/// Adds their keys to a query's outputs, before that is read through another.
+pub fn show_keys(locked: &[Locked], outputs: &mut Vec<Field>) {
+    let values = locked.iter().flat_map(|it| it.key.iter().chain([&it.contents]));
+    outputs.extend(values.map(|value| Field::new("", value.clone())));
+}
+
+/// Takes them away again, as that other sees them.
+pub fn hide_keys(locked: &mut [Locked], outputs: &mut Vec<Field>) {
+    for value in locked.iter_mut().flat_map(|it| it.key.iter_mut().chain([&mut it.contents])).rev() {
+        *value = outputs.pop().expect("it has been shown").value;
+    }
+}
+
+fn if_locked(clause: &RowLock) -> IfLocked {
     match clause.nonblock {
         None => IfLocked::Wait,
         Some(NonBlock::SkipLocked) => IfLocked::Skip,
@@ -56,63 +66,69 @@ fn if_locked(clause: &LockClause) -> IfLocked {
 }
 
 impl Binder<'_> {
-    /// None, unless all that is locked of the FROM at hand are tables.
-    pub(super) fn keys_of_locked(&self, names: &Namespace, clauses: &[&LockClause]) -> Vec<Locked> {
-        let fields = |name| Some(&names.relation(&syntax::local(name).ok()?).ok()??.fields);
-        let mut all = Vec::new();
-        for entry in &self.joins.entries {
-            let is_its = |field: &Field| joins::is_of(&field.value.sql, joins::alias(&entry.sql));
-            let own = || {
-                clauses.iter().filter(|it| {
-                    it.of.as_ref().and_then(fields).and_then(|all| all.first()).is_none_or(is_its)
-                })
-            };
-            let Some(if_locked) = own().map(|clause| if_locked(clause)).max() else { continue };
-            let Some(table) = entry.table.map(|id| self.catalog.table(id)) else { return Vec::new() };
-            let place = Place::Source(joins::alias(&entry.sql));
-            let key = layout::locator(table).into_iter().map(|at| place.value(table, at)).collect();
-            let is_exclusive = own().any(|clause| clause.lock_type == LockType::Update);
-            let columns =
-                join(table.live_columns().take(MOST_COLUMNS).map(|(at, _)| place.value(table, at).sql), ", ");
-            let contents =
-                Typed::new(format!("CASE WHEN {0}() THEN {0}({columns}) END", names::CONTENTS), Type::Int8);
-            all.push(Locked { table: table.id, key, contents, is_exclusive, if_locked });
-        }
-        all
+    /// For a table that has just been added to the FROM at hand, with the clauses that apply to it.
+    pub(super) fn note_locked(&mut self, entry: &str, table: Id, clauses: &[RowLock]) {
+        let strongest = clauses.iter().map(|clause| clause.strength).max();
+        let Some((strength, if_locked)) = strongest.zip(clauses.iter().map(if_locked).max()) else { return };
+        let (table, place) = (self.catalog.table(table), Place::Source(joins::alias(entry)));
+        let key = layout::locator(table).into_iter().map(|at| place.value(table, at)).collect();
+        let columns =
+            join(table.live_columns().take(MOST_COLUMNS).map(|(at, _)| place.value(table, at).sql), ", ");
+        let contents =
+            Typed::new(format!("CASE WHEN {0}() THEN {0}({columns}) END", names::CONTENTS), Type::Int8);
+        self.joins.locked.push(Locked { table: table.id, key, contents, strength, if_locked });
     }
 
-    pub(super) fn locking(&mut self, mut query: Query, clauses: &[&LockClause]) -> Result<Query> {
+    /// The clauses of the query at hand that apply to the entry of this name.
+    pub(super) fn clauses_for(&self, name: &str) -> Vec<RowLock> {
+        let own = self.joins.clauses.iter().filter(|clause| clause.of.as_ref().is_none_or(|of| of == name));
+        own.map(|clause| RowLock { of: None, is_inherited: true, ..*clause }).collect()
+    }
+
+    /// A view or a subquery in FROM, and what it leaves for its reader to lock.
+    pub(super) fn subquery_under(
+        &mut self,
+        query: &ast::Query,
+        clauses: &[RowLock],
+    ) -> Result<(Query, Vec<Locked>)> {
+        let mut written = Clauses::of(query)?;
+        if matches!(written.body, SetExpr::Select(_) | SetExpr::Table(_)) {
+            written.locks.extend_from_slice(clauses);
+        }
+        let mut query = self.as_derived(|binder| binder.query_of(&written))?;
+        let locked = if query.locks { Vec::new() } else { std::mem::take(&mut query.locked) };
+        Ok((self.resolve_outputs(query)?, locked))
+    }
+
+    /// Does something to a query that may wrap it, and keeps the keys of what it locks in sight.
+    pub(super) fn keeping_keys(
+        &mut self,
+        mut query: Query,
+        change: impl FnOnce(&mut Self, Query) -> Result<Query>,
+    ) -> Result<Query> {
         let mut locked = std::mem::take(&mut query.locked);
-        if locked.is_empty() && self.locks_rows && clauses.iter().any(|clause| clause.nonblock.is_some()) {
-            let what = "SKIP LOCKED or NOWAIT on a view, on a subquery in FROM, or beside nextval";
-            return Err(SqlError::unsupported(
-                what,
-                "Put the clause in the query that names the table, or name the table after OF.",
-            ));
-        } else if locked.is_empty() {
+        show_keys(&locked, &mut query.outputs);
+        let mut changed = change(self, query)?;
+        hide_keys(&mut locked, &mut changed.outputs);
+        Ok(Query { locked, ..changed })
+    }
+
+    /// As in PostgreSQL, a subquery locks its rows itself if it has a limit or a clause of its own.
+    pub(super) fn locking(&mut self, mut query: Query, written: &Clauses) -> Result<Query> {
+        query.locks = written.locks.iter().any(|clause| !clause.is_inherited || written.is_limited());
+        if !query.locks || query.locked.is_empty() {
             return Ok(query);
         }
-        let width = query.outputs.len();
-        query.outputs.extend(
-            locked
-                .iter()
-                .flat_map(|it| it.key.iter().chain([&it.contents]))
-                .map(|value| Field::new("", value.clone())),
-        );
         if !std::mem::replace(&mut query.is_limited, true) {
             query.rest += FENCE;
         }
-        let mut outer = self.wrap(query);
-        let mut keys = outer.outputs.split_off(width).into_iter().map(|field| field.value);
-        for entry in &mut locked {
-            entry.key = keys.by_ref().take(entry.key.len() + 1).collect();
+        let outer = self.keeping_keys(query, |binder, query| Ok(binder.wrap(query)))?;
+        for entry in &outer.locked {
             self.table_locks.push(Wanted::on_table(entry.table, Mode::RowShare, IfLocked::Wait));
             self.probes_locks |= entry.if_locked != IfLocked::Wait;
         }
-        outer.rest +=
-            &format!(" WHERE {}", join(locked.iter().map(|entry| entry.call(names::LOCK)), " AND "));
-        locked.iter_mut().for_each(|entry| drop(entry.key.pop()));
-        Ok(Query { closed: true, locked, ..outer })
+        let calls = join(outer.locked.iter().map(|it| it.call(names::LOCK, Some(&it.contents))), " AND ");
+        Ok(Query { closed: true, locks: true, rest: format!("{} WHERE {calls}", outer.rest), ..outer })
     }
 
     pub(super) fn lock_tables(&mut self, upkeep: &Upkeep) {

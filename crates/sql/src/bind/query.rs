@@ -5,7 +5,7 @@ use values::{Result, Type, Value, Volatility, fail};
 
 use super::{
     Binder, Field, MAX_SQL_BYTES, QUERY_DEPTH, Typed,
-    clauses::{Clauses, Limit, foreign},
+    clauses::{Clauses, Limit, RowLock, foreign},
     constants::Behind,
     join,
     order::order_clause,
@@ -39,7 +39,7 @@ pub struct Query {
     pub locks: bool,
     /// Its condition, if SQLite may merge it into a parent and then test the parent's first, on an index of its one table.
     pub guard: Option<String>,
-    /// The key of each table that this locks, if it locks nothing else.
+    /// The key of each table that this locks, or leaves for its reader to lock.
     pub locked: Vec<super::locking::Locked>,
     /// That of the most volatile call in any of its clauses.
     pub volatility: Volatility,
@@ -146,7 +146,11 @@ impl Binder<'_> {
             }
             binder.common_tables.truncate(outer);
             if !members.is_empty() {
-                body = if body.with.is_empty() { body } else { binder.wrap(body) };
+                if !body.with.is_empty() {
+                    body = binder.keeping_keys(body, |binder, body| {
+                        Ok(Query { locks: body.locks, ..binder.wrap(body) })
+                    })?;
+                }
                 (body.with, body.closed) = (format!("WITH RECURSIVE {} ", members.join(", ")), true);
             }
             if body.with.len() + body.rest.len() > MAX_SQL_BYTES { Err(syntax::too_deep()) } else { Ok(body) }
@@ -188,8 +192,8 @@ impl Binder<'_> {
             body => self.sorted(body, query.order)?,
         };
         let is_sorted = sorted.is_sorted || !query.order.is_empty();
-        let (limited, locks) = (self.limited(sorted, query)?, !query.locks.is_empty());
-        Ok(Query { locks, is_sorted, ..if locks { self.locking(limited, &query.locks)? } else { limited } })
+        let limited = self.keeping_keys(sorted, |binder, sorted| binder.limited(sorted, query))?;
+        self.locking(Query { is_sorted, ..limited }, query)
     }
 
     /// VALUES or a set operation, with its ORDER BY.
@@ -265,7 +269,7 @@ impl Binder<'_> {
         &mut self,
         table: &ast::Table,
         order: &[ast::OrderByExpr],
-        locks: &[&ast::LockClause],
+        locks: &[RowLock],
     ) -> Result<Query> {
         let ast::Table { table_name, schema_name } = table;
         let name = join([schema_name, table_name].into_iter().flatten().map(ToString::to_string), ".");

@@ -1,11 +1,11 @@
 //! One SELECT: its sources, outputs and grouping.
 
-use sqlparser::ast::{self, BinaryOperator, Expr, ObjectName, OrderByExpr, SelectItem};
+use sqlparser::ast::{self, BinaryOperator, Expr, OrderByExpr, SelectItem};
 use values::{Result, SqlError, fail};
 
 use super::{
     Binder, Field, Typed,
-    clauses::{Select, check_star},
+    clauses::{RowLock, Select, check_star},
     expression::written_name,
     order::comparable_key,
     query::Query,
@@ -22,19 +22,16 @@ use crate::{
 pub fn nothing_to_lock() -> SqlError {
     SqlError::unsupported(
         "FOR UPDATE or FOR SHARE on rows that are not a table's own",
-        "Leave it out: every transaction is serializable.",
+        "Lock them in a subquery that only reads the table.",
     )
 }
 
-/// Nothing is ever locked, but what PostgreSQL could not lock is a mistake all the same.
-fn check_lock(names: &Namespace, relation: Option<&ObjectName>) -> Result<()> {
-    let Some(relation) = relation else {
+/// Refuses what PostgreSQL could not lock.
+fn check_lock(names: &Namespace, relation: Option<&str>) -> Result<()> {
+    let Some(name) = relation else {
         return if names.has(Kind::Merged) { Err(nothing_to_lock()) } else { Ok(()) };
     };
-    let (None, name) = syntax::qualified(relation)? else {
-        fail!(SYNTAX_ERROR, "FOR UPDATE must specify unqualified relation names");
-    };
-    match names.relation(&name)?.map(|entry| entry.kind) {
+    match names.relation(name)?.map(|entry| entry.kind) {
         Some(Kind::Stored | Kind::System) => Ok(()),
         Some(Kind::Merged | Kind::Outer | Kind::Computed | Kind::Recursion) => Err(nothing_to_lock()),
         None => fail!(UNDEFINED_TABLE, "relation \"{name}\" in FOR UPDATE clause not found in FROM clause"),
@@ -84,7 +81,7 @@ impl Binder<'_> {
         &mut self,
         select: &ast::Select,
         order: &[OrderByExpr],
-        locks: &[&ast::LockClause],
+        locks: &[RowLock],
     ) -> Result<Query> {
         let select = Select::of(select)?;
         if super::sets::has_sets(select.group_by) {
@@ -95,6 +92,7 @@ impl Binder<'_> {
             };
         }
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
+        self.joins.clauses = locks.to_vec();
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let is_materialized =
@@ -102,8 +100,6 @@ impl Binder<'_> {
         if locks.iter().any(|lock| lock.of.is_none()) && self.catalog.tables.iter().any(is_materialized) {
             return Err(nothing_to_lock());
         }
-        let locked = self.keys_of_locked(&names, locks);
-        self.joins.skips = locked.iter().filter_map(super::locking::Locked::skip).collect();
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
         self.joins = outer_joins;
@@ -122,11 +118,9 @@ impl Binder<'_> {
         } else if merges_rows && !locks.is_empty() {
             return Err(nothing_to_lock());
         }
-        locks.iter().try_for_each(|lock| check_lock(&scope.names, lock.of.as_ref()))?;
+        locks.iter().try_for_each(|lock| check_lock(&scope.names, lock.of.as_deref()))?;
         let kind = if merges_rows || scope.names.has(Kind::Merged) { Kind::Merged } else { Kind::Stored };
-        // A query that draws may have been wrapped, and then its tables are out of sight.
-        let locked = if query.volatility == values::Volatility::Effectful { Vec::new() } else { locked };
-        Ok(Query { kind, locked, ..query })
+        Ok(Query { kind, ..query })
     }
 
     pub(super) fn select_from(
@@ -167,13 +161,13 @@ impl Binder<'_> {
         self.scope().aggregated |= windows_aggregate;
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
-        let (guard, skips) = (self.guard(&filter), std::mem::take(&mut self.joins.skips));
+        let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
         let scope = self.scope();
         let (shows_order, generates) =
             (order.is_empty() || scope.aggregated || scope.windowed, scope.generators.is_some());
         let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
-        for skip in skips {
+        for skip in locked.iter().filter_map(super::locking::Locked::skip) {
             filter = match filter.strip_prefix(" WHERE ") {
                 Some(own) => format!(" WHERE ({own}) AND NOT {skip}"),
                 None => format!(" WHERE NOT {skip}"),
@@ -257,7 +251,9 @@ impl Binder<'_> {
             single.outputs.pop();
             return Ok(single);
         }
-        self.arrange(Query { distinct, ..query }, distinct_on, order)
+        self.keeping_keys(Query { distinct, locked, ..query }, |binder, query| {
+            binder.arrange(query, distinct_on, order)
+        })
     }
 
     pub(super) fn where_clause(&mut self, condition: Option<&Expr>) -> Result<String> {

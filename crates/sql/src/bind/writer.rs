@@ -107,6 +107,8 @@ impl Binder<'_> {
                 .extend(self.generated(column, table, AT_HAND)?.map(|value| (position, value.into_scalar())));
         }
         let uniques = table.indexes.iter().filter(|index| index.kind != IndexKind::Plain);
+        let is_referable =
+            |index: &&Index| index.predicate.is_none() && index.keys.iter().all(|key| key.operator.is_none());
         let mut children: Vec<_> = self
             .catalog
             .foreign_keys()
@@ -118,6 +120,7 @@ impl Binder<'_> {
             path: self.path.into(),
             types: layout::row_types(table),
             locator: layout::locator(table),
+            referable: uniques.clone().filter(is_referable).filter_map(Index::columns).flatten().collect(),
             not_null: table.live_columns().filter(|(_, column)| column.not_null).map(|(at, _)| at).collect(),
             generated,
             checks,
@@ -196,8 +199,10 @@ impl Binder<'_> {
     }
 
     fn link(&mut self, table: &Table, key: &ForeignKey) -> Result<Link> {
-        let exists = |table, condition: Typed| {
-            finish(&format!("SELECT 1 FROM {} t WHERE {}", layout::table(table), condition.sql))
+        let parent = self.catalog.table(key.parent);
+        let locator = values(parent, STORED, &layout::locator(parent));
+        let exists = |outputs: &str, table, condition: Typed| {
+            finish(&format!("SELECT {outputs} FROM {} t WHERE {}", layout::table(table), condition.sql))
         };
         let (stored, at_hand) = (self.referring(table, STORED, key)?, self.referring(table, AT_HAND, key)?);
         let is_cast = stored.iter().zip(&key.columns).any(|(value, &at)| value.ty != table.columns[at].ty);
@@ -205,11 +210,13 @@ impl Binder<'_> {
         Ok(Link {
             key: key.clone(),
             is_cast,
+            parent_locator: locator.iter().map(|value| value.ty).collect(),
             parent_exists: exists(
-                self.catalog.table(key.parent),
+                &join(locator.iter().map(|value| &value.sql), ", "),
+                parent,
                 self.refers((table, AT_HAND), key, STORED)?,
             ),
-            sibling_exists: exists(table, same),
+            sibling_exists: exists("1", table, same),
         })
     }
 

@@ -134,12 +134,24 @@ impl Changer<'_> {
             if old.is_none() || moved.is_some() {
                 self.note_pending(&link.key, Mark::Child)?;
             }
+            moved.map_or(Ok(()), |new| self.lock_parent(link, new))?;
             // If the parent goes later, this row is an orphan before the cascade can take it along.
             if let Some(new) = moved
                 && (self.may_lose_parents || !self.runner.exists(&link.parent_exists, new)?)
             {
                 self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
             }
+        }
+        Ok(())
+    }
+
+    /// FOR KEY SHARE, as in PostgreSQL.
+    fn lock_parent(&self, link: &Link, child: &Row) -> Result<()> {
+        let (connection, types) = (self.runner.connection, &link.parent_locator);
+        let is_heeded = connection.context().locks.heeds_changes();
+        if is_heeded && let Some(parent) = self.runner.first(&link.parent_exists, Inputs::of(child), types)? {
+            let key = types.iter().zip(&parent).map(|(ty, value)| ty.to_cell(value));
+            connection.context().locks.note_reference(link.key.parent, key);
         }
         Ok(())
     }

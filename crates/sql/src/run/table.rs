@@ -91,12 +91,20 @@ impl<'a> Changer<'a> {
         }
     }
 
-    /// Returns whether any more are of interest.
-    pub fn lock_row(&self, table: &Writer, row: &[Value]) -> bool {
+    /// For a row that becomes `new`, or is deleted. Returns whether any more are of interest.
+    pub fn lock_row(&self, table: &Writer, row: &[Value], new: Option<&Row>) -> bool {
         let locks = &mut self.runner.connection.context().locks;
+        if !locks.heeds_changes() {
+            return false;
+        }
+        let keeps_keys = new.is_some_and(|new| table.referable.iter().all(|&at| row[at] == new[at]));
         let rest = 0..if locks.locking.listing == crate::locks::Listing::Contents { table.width } else { 0 };
         let positions = table.locator.iter().copied().chain(rest);
-        locks.note_change(table.id, positions.map(|position| table.types[position].to_cell(&row[position])));
+        locks.note_change(
+            table.id,
+            positions.map(|position| table.types[position].to_cell(&row[position])),
+            keeps_keys,
+        );
         locks.heeds_changes()
     }
 
@@ -172,7 +180,7 @@ impl<'a> Changer<'a> {
         self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
-            self.lock_row(table, old);
+            self.lock_row(table, old, matches!(change, Change::Update { .. }).then(|| change.row()));
         }
         match change {
             Change::Insert(new) => {

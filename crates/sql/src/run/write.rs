@@ -203,7 +203,7 @@ impl Changer<'_> {
             return Ok(false);
         }
         self.runner.each(rows, Inputs::default(), types, |row| {
-            Ok(if self.lock_row(&write.table, row) {
+            Ok(if self.lock_row(&write.table, row, None) {
                 ControlFlow::Continue(())
             } else {
                 ControlFlow::Break(())

@@ -45,6 +45,8 @@ pub struct Names {
     pub lists_search_path: bool,
     /// It reads `pg_stat_activity`, or signals a session.
     pub lists_sessions: bool,
+    /// It reads `pg_locks`.
+    pub lists_locks: bool,
     /// It reads `pg_stat_statements`.
     pub lists_usage: bool,
     /// It reads `pg_stat_database`, and so also counts as asking for its own process.
@@ -364,13 +366,15 @@ impl Walk {
         self.names.lists_databases |= table == "pg_database";
         self.names.lists_roles |= matches!(table, "pg_roles" | "pg_user" | "pg_auth_members");
         self.names.reads_settings |= table == "pg_settings";
-        self.names.lists_sessions |= table == "pg_stat_activity";
+        let is_of_sessions = matches!(table, "pg_stat_activity" | "pg_locks");
+        self.names.lists_sessions |= is_of_sessions;
+        self.names.lists_locks |= table == "pg_locks";
         let is_usage = matches!(table, "pg_stat_statements" | "pg_stat_statements_info");
         self.names.lists_usage |= is_usage;
         let is_totals = table == "pg_stat_database";
         self.names.lists_totals |= is_totals;
         self.names.asks_own_process |= is_totals;
-        self.names.other_tables |= table != "pg_stat_activity" && !is_usage && !is_totals && !shadowed;
+        self.names.other_tables |= !is_of_sessions && !is_usage && !is_totals && !shadowed;
         match schema {
             Some(schema) => self.names.system_tables |= matches!(schema, "pg_catalog" | "information_schema"),
             None if shadowed => {}

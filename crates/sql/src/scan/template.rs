@@ -131,6 +131,9 @@ pub fn query(
     writer.skip(end, end);
 
     let mut names = std::mem::take(&mut walk.names);
+    // Only its database can tell a locked table's name.
+    names.other_tables |= names.lists_locks
+        && tokens.iter().any(|token| token.text(text).to_ascii_lowercase().ends_with("regclass"));
     if names.qualifier.is_none() && !names.public && !names.unqualified {
         names.unqualified = !names.concern_only_sessions() && !names.catalog && names_stranger(text, tokens);
     }

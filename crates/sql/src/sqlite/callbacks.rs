@@ -156,12 +156,12 @@ fn cells<'a>(call: &'a Call, first: usize) -> Result<Vec<values::Cell<'a>>> {
 }
 
 fn row_lock(call: &Call) -> Result<Wanted> {
-    let [table, is_exclusive, if_locked] =
+    let [table, strength, if_locked] =
         [0, 1, 2].map(|at| call.get_raw(at).as_i64().unwrap_or_default() as u32);
     Ok(Wanted {
         table,
         target: Target::row(table, cells(call, 3)?.into_iter()),
-        mode: if is_exclusive == 1 { Mode::Exclusive } else { Mode::Share },
+        mode: Mode::ON_ROWS[strength as usize],
         if_locked: [IfLocked::Wait, IfLocked::Skip, IfLocked::Fail][if_locked as usize],
     })
 }

@@ -3,13 +3,13 @@
 //! The engine reaches no session. The client's node hands it a list of those that the client may
 //! see, runs the statement, and then sends whatever signals the statement left with the list.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, Value, fail};
 
-use super::{Row, Table, row};
+use super::{ListedLock, Row, Table, row};
 use crate::sqlite::context::Context;
 
 /// What one session is doing. Times are in microseconds since 1970, on its own node's clock.
@@ -27,15 +27,9 @@ pub struct Activity {
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub query: String,
-    /// With the processes that are in its way.
-    pub waits_for: Option<(LockKind, Vec<u32>)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LockKind {
-    Row,
-    Table,
-    Advisory,
+    /// With the time since which it waits, and the processes that are in its way.
+    pub waits_for: Option<(ListedLock, i64, Vec<u32>)>,
+    pub locks: BTreeSet<ListedLock>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +48,7 @@ pub enum Signal {
 }
 
 /// The sessions that a statement may see and signal.
-#[derive(Debug)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
     /// The client's own.
     pub process: u32,
@@ -62,14 +56,32 @@ pub struct Sessions {
     pub only_role: Option<Arc<str>>,
     /// In the order of their processes.
     pub visible: Vec<Activity>,
+    #[serde(skip)]
     pub databases: std::collections::BTreeMap<Arc<str>, super::totals::DatabaseTotals>,
     pub usage: Vec<super::usage::Usage>,
     /// How often calls have had no row of their own.
     pub usage_losses: u64,
+    /// Whether the statement runs in the session itself, which will do what it leaves below.
+    pub can_act: bool,
     /// It has called `pg_stat_statements_reset`.
+    #[serde(skip)]
     pub resets_usage: Mutex<bool>,
-    pub signals: Mutex<std::collections::BTreeSet<(u32, Signal)>>,
+    #[serde(skip)]
+    pub signals: Mutex<BTreeSet<(u32, Signal)>>,
+    #[serde(skip)]
     pub lock_calls: Mutex<crate::advisory::Calls>,
+}
+
+impl Sessions {
+    pub(crate) fn size_in_bytes(&self) -> usize {
+        let of = |it: &Activity| {
+            size_of::<Activity>()
+                + it.query.len()
+                + it.application.len()
+                + it.locks.len() * size_of::<ListedLock>()
+        };
+        self.visible.iter().map(of).sum()
+    }
 }
 
 pub const TABLE: Table = Table {
@@ -78,9 +90,12 @@ pub const TABLE: Table = Table {
     rows: |context| context.sessions.iter().flat_map(|sessions| &sessions.visible).map(describe).collect(),
 };
 
-fn describe(session: &Activity) -> Row {
+pub(super) fn moment(since_1970: i64) -> i64 {
     const MICROSECONDS_FROM_1970_TO_2000: i64 = 946_684_800_000_000;
-    let moment = |since_1970: i64| since_1970 - MICROSECONDS_FROM_1970_TO_2000;
+    since_1970 - MICROSECONDS_FROM_1970_TO_2000
+}
+
+fn describe(session: &Activity) -> Row {
     let state = match session.state {
         SessionState::Idle => "idle",
         SessionState::Active => "active",
@@ -89,9 +104,9 @@ fn describe(session: &Activity) -> Row {
     };
     let (wait_type, wait) = match &session.waits_for {
         _ if session.state != SessionState::Active => Some(("Client", "ClientRead")),
-        Some((LockKind::Row, _)) => Some(("Lock", "transactionid")),
-        Some((LockKind::Table, _)) => Some(("Lock", "relation")),
-        Some((LockKind::Advisory, _)) => Some(("Lock", "advisory")),
+        Some((ListedLock::Rows, ..)) => Some(("Lock", "transactionid")),
+        Some((ListedLock::Table(..), ..)) => Some(("Lock", "relation")),
+        Some((ListedLock::Advisory(_), ..)) => Some(("Lock", "advisory")),
         None => None,
     }
     .unzip();
@@ -104,26 +119,33 @@ fn describe(session: &Activity) -> Row {
          backend_type: "client backend", node: session.node.as_deref()]
 }
 
-/// Only a query that reads no other table is given any.
+/// Only a query that reads `pg_locks`, or no other table, is given any.
 pub fn sessions(context: &Context) -> Result<&Sessions> {
-    context.sessions.as_deref().ok_or_else(|| {
-        SqlError::unsupported(
-            "using pg_stat_activity, pg_stat_database, pg_stat_statements or their functions together with another table",
-            "Use them in a query of their own.",
-        )
-    })
+    context.sessions.as_deref().ok_or_else(beside_a_table)
+}
+
+/// For what only a query that reads no other table can do.
+pub fn sessions_at_hand(context: &Context) -> Result<&Sessions> {
+    context.sessions.as_deref().filter(|sessions| sessions.can_act).ok_or_else(beside_a_table)
+}
+
+fn beside_a_table() -> SqlError {
+    SqlError::unsupported(
+        "using pg_stat_activity, pg_locks, pg_stat_database, pg_stat_statements or their functions in a view, in a function or with another table",
+        "Use them in a query of their own.",
+    )
 }
 
 pub fn blockers(context: &Context, process: &Value) -> Result<Value> {
     let visible = &sessions(context)?.visible;
     let found = visible.binary_search_by_key(&(process.int() as u32), |session| session.process).ok();
-    let blockers = found.iter().flat_map(|&at| &visible[at].waits_for).flat_map(|(_, blockers)| blockers);
+    let blockers = found.iter().flat_map(|&at| &visible[at].waits_for).flat_map(|(.., blockers)| blockers);
     Ok(Value::Array(blockers.map(|&process| Value::Int(process.into())).collect()))
 }
 
 /// A role is told the same of another role's session as of one that does not exist.
 pub fn signal(context: &Context, process: &Value, signal: Signal) -> Result<Value> {
-    let (sessions, process) = (sessions(context)?, process.int() as u32);
+    let (sessions, process) = (sessions_at_hand(context)?, process.int() as u32);
     let found = sessions.visible.binary_search_by_key(&process, |session| session.process);
     let exists =
         found.is_ok_and(|at| sessions.only_role.iter().all(|role| *role == sessions.visible[at].role));

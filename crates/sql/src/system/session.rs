@@ -95,6 +95,7 @@ pub const TABLES: &[Table] = &[
     },
     activity::TABLE,
     super::totals::TABLE,
+    super::locks::TABLE,
     super::usage::TABLE,
     super::usage::INFO,
 ];
@@ -122,7 +123,7 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .has_effects(),
     define("pg_stat_statements_reset", &[], Type::Void, |context, _| {
-        *activity::sessions(context)?.resets_usage.lock() = true;
+        *activity::sessions_at_hand(context)?.resets_usage.lock() = true;
         Ok("".into())
     })
     .has_effects(),

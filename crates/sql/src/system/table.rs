@@ -42,6 +42,8 @@ pub struct SystemColumn {
     pub ty: Type,
     pub typmod: Typmod,
     pub alias: Option<Alias>,
+    /// Whether its oids, if it has any, are of the database at hand.
+    is_local: bool,
     default: Value,
 }
 
@@ -62,7 +64,7 @@ impl SystemColumn {
             other => (other, Typmod::NONE, None),
         };
         let ty = Type::from_name(held).expect("a type that we know");
-        let mut column = Self { name, ty, typmod, alias, default: Value::Null };
+        let mut column = Self { name, ty, typmod, alias, is_local: true, default: Value::Null };
         if written.ends_with('!') {
             column.set_default(match ty {
                 Type::Array(_) => "{}",
@@ -96,6 +98,7 @@ impl SystemTable {
             default.into_iter().for_each(|text| column.set_default(text));
         }
         columns.push(SystemColumn { default: i64::from(oid).into(), ..SystemColumn::new("tableoid:oid") });
+        columns.iter_mut().for_each(|column| column.is_local = name != super::locks::TABLE.name);
         let is_empty = EMPTY.split(' ').any(|own| own == name);
         let rows = ours.map(|table| table.rows).or(is_empty.then_some(|_| Vec::new()));
         Self { schema, name, oid, is_view: true, columns, rows }
@@ -180,8 +183,9 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
         "pg_database" => context.databases.is_none(),
         "pg_roles" | "pg_user" | "pg_auth_members" => context.roles.is_none(),
         "pg_settings" => session::settings(context).is_err(),
-        "pg_stat_activity" | "pg_stat_database" | "pg_stat_statements" | "pg_stat_statements_info" => {
-            activity::sessions(context).map(|_| false)?
+        "pg_stat_activity" | "pg_locks" => activity::sessions(context).map(|_| false)?,
+        "pg_stat_database" | "pg_stat_statements" | "pg_stat_statements_info" => {
+            activity::sessions_at_hand(context).map(|_| false)?
         }
         _ => false,
     };
@@ -209,7 +213,7 @@ pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Conte
                 }
                 value => value,
             };
-            if types[at].element().unwrap_or(types[at]) == Type::Oid {
+            if columns[at].is_local && types[at].element().unwrap_or(types[at]) == Type::Oid {
                 context.show_oids(&mut row[at]);
             }
         }

@@ -9,7 +9,7 @@ SELECT tableoid::regclass, c.tableoid, relname, relkind, relnamespace::regnamesp
 SELECT n.tableoid FROM pg_class c LEFT JOIN pg_namespace n ON false WHERE relname = 't'
 SELECT nosuch FROM pg_class
 TABLE pg_nosuch
-!TABLE pg_locks
+!TABLE pg_shmem_allocations
 !CREATE TABLE pg_class (a int)
 SELECT * FROM pg_enum, pg_inherits, pg_event_trigger, information_schema.foreign_tables
 SELECT oid, typname, typlen, typbyval, typtype, typcategory, typelem, typarray, typinput, typreceive, typalign, typstorage, typcollation
