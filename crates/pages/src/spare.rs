@@ -31,6 +31,10 @@ pub fn pages(header: &Header) -> Range<PageNumber> {
 }
 
 impl Image {
+    pub fn spare_pages(&self) -> u32 {
+        pages(&self.0.header).len() as u32
+    }
+
     /// The descendant of this image that is longer by `count` spare root pages. A file gets them once.
     pub fn with_spare_roots(&self, count: u32) -> Image {
         let mut version = self.0.successor();

@@ -13,6 +13,9 @@ use host::Instant;
 /// The batch window applies in full to a bucket whose PUTs take this long, or longer.
 const ORDINARY_PUT: Duration = Duration::from_millis(25);
 
+/// The longest gap, in batch windows, before a batch that a holder of row locks waits for.
+const HURRIED: f64 = 2.0;
+
 /// `journal/paying-for-the-right-puts.md` has the settings that we tried.
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -38,6 +41,7 @@ pub(crate) struct Pacer {
     /// Whether the last batch had one item, and a PUT has ended since. Its client may be the only one, and have no
     /// company to wait for.
     is_lone: bool,
+    is_hurried: bool,
     /// A moving average of the items that arrive per window.
     load: f64,
     /// A moving average of the time that a PUT takes, as a share of [`ORDINARY_PUT`] and at most 1.
@@ -57,10 +61,16 @@ impl Pacer {
     /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
         let Pace { worthwhile, narrowest, widest } = self.pace;
+        let widest = if self.is_hurried { widest.min(HURRIED) } else { widest };
         let windows =
             if self.is_lone { narrowest } else { (worthwhile / self.load).clamp(narrowest, widest) };
         let gap = self.window().mul_f64(windows);
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
+    }
+
+    /// Returns whether that is news.
+    pub fn hurry(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_hurried, true)
     }
 
     pub fn stored(&mut self, after: Duration) {
@@ -69,7 +79,7 @@ impl Pacer {
     }
 
     pub fn sent(&mut self, now: Instant, items: usize) {
-        (self.last_items, self.is_lone) = (items, false);
+        (self.last_items, self.is_lone, self.is_hurried) = (items, false, false);
         if let Some(last) = self.last.replace(now) {
             let windows = (now - last).as_secs_f64() / self.window.as_secs_f64().max(1e-6);
             self.load += (items as f64 / windows.max(self.pace.narrowest) - self.load) / 8.0;

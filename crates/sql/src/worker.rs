@@ -122,6 +122,7 @@ impl Worker {
         let mut context = pooled.connection.context();
         context.notifications = notifications;
         options.database.clone_into(&mut context.database);
+        context.spare_pages = image.spare_pages();
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
         context.locks.locking = options.locking.clone();
         drop(context);

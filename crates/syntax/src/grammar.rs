@@ -144,11 +144,11 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         {
             edits.push((at..at + 6, operator));
         }
-        edits.extend(one_clause_for_each_locked(&tokens, at));
         let is_label =
             at > 0 && (tokens[at - 1].token == Token::Period || starts_with(&tokens[at - 1..], "AS"));
         let synonym = SYNONYMS.iter().find(|(phrase, _)| !is_label && starts_with(&tokens[at..], phrase));
         edits.extend(synonym.map(|(phrase, other)| (at..at + phrase.split(' ').count(), other.to_string())));
+        edits.extend(one_clause_for_each_locked(&tokens, at));
     }
     if edits.is_empty() {
         return Ok(tokens);

@@ -445,6 +445,18 @@ impl Typmod {
         bits.iter().find(|(name, _)| *name == unit).map(|(_, bit)| Self(1 << (16 + bit) | 0xffff))
     }
 
+    /// Whether every value of `ty` that fits `other` also fits this, as it is.
+    pub fn admits(self, other: Self, ty: Type) -> bool {
+        match ty.element().unwrap_or(ty) {
+            _ if self == Self::NONE || self == other => true,
+            Type::Time | Type::Timestamp | Type::Timestamptz => self.second_digits() >= other.second_digits(),
+            _ if other == Self::NONE => false,
+            Type::Varchar => self.length() >= other.length(),
+            Type::Numeric => self.scale() == other.scale() && self.precision() >= other.precision(),
+            _ => false,
+        }
+    }
+
     /// Of `varchar(n)` or `char(n)`.
     pub fn length(self) -> usize {
         (self.0 - 4).max(0) as usize

@@ -34,10 +34,10 @@ const LOCKING: &[&str] = &[
     "SELECT count(*) FROM shared",
     "SELECT x FROM (SELECT id + 1 AS x FROM @ ORDER BY id) s LIMIT 2 %",
     "SELECT id FROM @, unnest(ARRAY[#]) x, (VALUES (1)) one WHERE id = x %",
-    "WITH c AS (SELECT id FROM u WHERE id = #) SELECT id FROM c JOIN @ USING (id) %",
-    "SELECT s.id FROM u a, LATERAL (SELECT id FROM @ WHERE id = a.id) s WHERE a.id = # FOR NO KEY UPDATE OF s",
+    "WITH c AS (SELECT id FROM @ WHERE id = #) SELECT id FROM c JOIN @ USING (id) %",
+    "SELECT s.id FROM @ a, LATERAL (SELECT id FROM @ WHERE id = a.id) s WHERE a.id = # FOR NO KEY UPDATE OF s",
     "SELECT id, nextval('q') > 0 FROM @ WHERE id = # ORDER BY id %",
-    "SELECT id FROM t JOIN u USING (id) JOIN v USING (id) WHERE id = # FOR KEY SHARE OF t, v NOWAIT",
+    "SELECT id FROM t JOIN v USING (id) WHERE id = # FOR KEY SHARE OF t, v NOWAIT",
 ];
 const IN_BLOCK: &[&str] =
     &["LOCK @ IN ? MODE", "LOCK @ IN ? MODE NOWAIT", "SAVEPOINT s", "ROLLBACK TO s", "COMMIT", "ROLLBACK"];

@@ -66,6 +66,9 @@ impl Writer {
         if sql::is_condemned(&image) {
             return Ok(base.read(&self.log));
         }
+        if part.course.stops_writers {
+            self.log.hurry();
+        }
         // A prepare was checked when it took the lock. To refuse it now would abort what stands on its other parts.
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;

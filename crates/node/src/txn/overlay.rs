@@ -10,7 +10,7 @@ use std::sync::Arc;
 use front::{Cancel, Reads, Terms};
 use host::Host;
 use pages::Image;
-use protocol::Cut;
+use protocol::{Cut, Log};
 use sql::{Drawn, Statement, schema_fingerprint};
 
 use self::locks::Taken;
@@ -38,6 +38,7 @@ const MOST_RUNS: usize = 256;
 pub struct Overlays {
     shared: Arc<Shared>,
     host: Host,
+    log: Arc<Log>,
     health: Arc<Health>,
     prover: Arc<Prover>,
     pins: Arc<Pins>,
@@ -57,6 +58,7 @@ impl Overlays {
         Arc::new(Self {
             shared: cx.shared.clone(),
             host: cx.host.clone(),
+            log: cx.log.clone(),
             health: health.clone(),
             prover: prover.clone(),
             pins: pins.clone(),
@@ -148,6 +150,7 @@ impl Overlays {
             locks = pin.locks;
         };
         ran.results.answers.iter_mut().for_each(locks::abridge);
+        let has_locked = ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
         if let Some(after) = &ran.image {
             pin.overlay.advance(part, [&pin.base.state, &image, after], self.shared.engine.pool())?;
         }
@@ -163,6 +166,9 @@ impl Overlays {
                 let proof = match proof {
                     Some(proof) => proof,
                     None => {
+                        if has_locked {
+                            self.log.hurry();
+                        }
                         let ticket = self.prover.ticket(&pin.base, part.terms.reads);
                         self.health.unless_canceled(cancel, self.prover.settle(ticket, false)).await?
                     }

@@ -320,6 +320,13 @@ impl Log {
         self.demand(|state| state.open.waiting.reads.get_or_insert_default().gate())
     }
 
+    /// Sends the next batch sooner, since whoever waits for it keeps others from rows or jobs meanwhile.
+    pub fn hurry(&self) {
+        if self.state.lock().pacer.hurry() {
+            self.work.notify_one();
+        }
+    }
+
     /// Like [`Log::confirm`], but also waits for the entry whose gate is `entry`.
     pub(crate) fn confirm_after(&self, entry: &Gate) -> Gate {
         if entry.is_durable() { self.confirm() } else { self.demand(|state| state.gate_after(entry)) }

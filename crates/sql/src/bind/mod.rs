@@ -65,6 +65,7 @@ pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;
 pub use trigger::trigger_condition;
 pub use variable::{Taking, conversion};
+pub use volatile::conjuncts;
 pub use write::targets;
 pub use writer::is_one_family;
 

@@ -96,7 +96,12 @@ impl Binder<'_> {
             }
             ("pg_database_size", [database]) => {
                 let own = self.own_database(database)?.sql;
-                let size = "SELECT sum(pgsize) FROM dbstat WHERE aggregate = 1";
+                // These are in the file's header.
+                let size = format!(
+                    "SELECT (page_count - freelist_count - {}()) * {} FROM pragma_page_count(), pragma_freelist_count()",
+                    names::SPARE_PAGES,
+                    pages::PAGE_SIZE
+                );
                 self.stable(format!("iif({own} IS NULL, NULL, ({size}))"), Type::Int8)
             }
             ("pg_sequence_last_value", [sequence]) => {

@@ -217,6 +217,10 @@ impl Definer<'_> {
                 }
             }
             Operation::AddConstraint(constraint) => groups.push(std::slice::from_ref(constraint)),
+            Operation::ValidateConstraint(name)
+                if table.checks.iter().any(|it| it.name == *name && it.validated) => {}
+            Operation::ValidateConstraint(name)
+                if table.foreign_keys.iter().any(|it| it.name == *name && it.validated) => {}
             Operation::ValidateConstraint(name) => self.validate(id, name)?,
             Operation::DropConstraint { name, if_exists, cascade } => match table.has_constraint(name) {
                 true => self.drop_constraint(id, name, *cascade)?,
@@ -303,7 +307,12 @@ impl Definer<'_> {
         let mut binder = self.binder();
         let generated = binder.generated(column, table, STORED)?;
         let (varies, value) = (
-            generated.is_some() || column.domain.is_some(),
+            generated.is_some()
+                || self
+                    .catalog
+                    .domains(column.domain)
+                    .iter()
+                    .any(|(_, it)| it.not_null || !it.checks.is_empty()),
             generated.map_or_else(|| binder.fill(column), Ok)?,
         );
 
@@ -312,12 +321,19 @@ impl Definer<'_> {
         if !varies && !value.volatility.is_volatile() {
             let value = self.runner.value(&value.clone().into_scalar(), Inputs::default())?;
             let cell = column.ty.to_cell(&value);
-            shared =
-                layout::literal(&cell).filter(|_| !matches!(&cell, Cell::Text(text) if text.contains('$')));
+            shared = match cell {
+                // So few digits that SQLite is sure to read it back exactly.
+                Cell::Real(number)
+                    if (number * 64.0).fract() == 0.0 && number.abs() < 1e9 && number.is_sign_positive() =>
+                {
+                    Some(format!("{number:?}"))
+                }
+                cell => layout::literal(&cell),
+            };
         }
         let default = shared.as_deref().unwrap_or("NULL");
         self.sqlite(&format!(
-            "ALTER TABLE {name} ADD COLUMN {} DEFAULT {default}",
+            "ALTER TABLE {name} ADD COLUMN {} DEFAULT ({default})",
             layout::column_definition(table, position)
         ))?;
         if shared.is_none() {

@@ -256,11 +256,28 @@ impl Definer<'_> {
     }
 
     pub(super) fn validate_not_null(&self, table: &Table, position: usize) -> Result<()> {
-        if self.any_row(table, &format!("{} IS NULL", STORED.value(table, position).sql))? {
+        if !is_checked_for_nulls(table, position)
+            && self.any_row(table, &format!("{} IS NULL", STORED.value(table, position).sql))?
+        {
             return Err(contains_nulls(table, position));
         }
         Ok(())
     }
+}
+
+/// Migrations add such a check first, so that SET NOT NULL need not read the table.
+fn is_checked_for_nulls(table: &Table, position: usize) -> bool {
+    use sqlparser::ast::Expr;
+    let says_so = |part: &Expr| {
+        matches!(syntax::unparenthesized(part), Expr::IsNotNull(operand)
+            if matches!(&**operand, Expr::Identifier(name) if syntax::name(name) == table.columns[position].name))
+    };
+    let mut conditions = table
+        .checks
+        .iter()
+        .filter(|check| check.validated)
+        .filter_map(|check| syntax::expression(&check.condition.text).ok());
+    conditions.any(|condition| crate::bind::conjuncts(&condition).into_iter().any(says_so))
 }
 
 pub fn contains_nulls(table: &Table, position: usize) -> SqlError {

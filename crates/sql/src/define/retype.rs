@@ -17,7 +17,7 @@ use crate::{
     catalog::{Column, Expression, Fill, Id, Index, IndexKind, Part, Table},
     objects::Declared,
     sqlite::layout::DEFERRED,
-    syntax::refuse,
+    syntax::{self, refuse},
     system::spell::{self, Style},
 };
 
@@ -26,7 +26,7 @@ impl Definer<'_> {
     /// the constraints see only the finished rows.
     pub(super) fn retype(&mut self, id: Id, operations: &[&Operation]) -> Result<()> {
         let (old, mut binder) = (self.catalog.table(id), self.binder());
-        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        let (mut columns, mut values, mut keeps_values) = (Vec::new(), Vec::new(), true);
         for operation in operations {
             let Operation::AlterColumn(name, ColumnChange::Retype { data_type, collation: written, using }) =
                 operation
@@ -50,6 +50,7 @@ impl Definer<'_> {
             (column.collation, column.storage) = (collation(written.as_ref(), column.ty)?, None);
             check_column_type(&column)?;
             let value = self.converted(&mut binder, old, position, &column, using.as_deref())?;
+            keeps_values &= value.is_none() && is_alike(&old.columns[position], &column);
             values.extend(value.map(|value| (position, value)));
             columns.push((position, column));
         }
@@ -66,7 +67,7 @@ impl Definer<'_> {
         }
         let mut due = Vec::new();
         for (position, _) in &columns {
-            let own = self.remake_constraints(id, *position)?;
+            let own = self.remake_constraints(id, *position, keeps_values)?;
             due.extend(Vec::from_iter(own.into_iter().filter(|constraint| !due.contains(constraint))));
         }
         if !values.is_empty() {
@@ -93,11 +94,17 @@ impl Definer<'_> {
         }
         let old = STORED.value(table, position);
         using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
-        let (value, constants) = binder.with_constants(|binder| match using {
+        // Frameworks spell out the cast that would be made anyway.
+        let is_wider = column.ty == old.ty && column.typmod.admits(old.typmod, old.ty);
+        let using = using.filter(|using| !is_wider || !self.is_cast_of(using, column));
+        let (mut value, constants) = binder.with_constants(|binder| match using {
             Some(using) => binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions"),
             None => Ok(old.clone()),
         })?;
         self.runner.fold(&constants, true)?.map_or(Ok(()), Err)?;
+        if is_wider && using.is_none() {
+            value.typmod = column.typmod;
+        }
         let value = binder.assign(value, column).map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH => SqlError::new(
                 error.state,
@@ -112,9 +119,22 @@ impl Definer<'_> {
                     || index.columns().is_none()
                     || index.kind == IndexKind::Exclusion)
         };
+        let mut retyped = table.clone();
+        retyped.columns[position] = column.clone();
+        let entries = |table: &Table, index: &Index| {
+            let keys = self.binder().index_keys(table, index, STORED).ok()?;
+            Some((
+                Vec::from_iter(keys.iter().map(|key| key.collated())),
+                self.binder().index_filter(table, index, STORED).ok()?,
+            ))
+        };
+        let keeps_entries = |index: &Index| {
+            is_alike(&table.columns[position], column)
+                && entries(table, index).is_some_and(|before| Some(before) == entries(&retyped, index))
+        };
         let same_cells = value.sql == old.sql
             && value.ty.collation() == old.ty.collation()
-            && !table.indexes.iter().any(in_expression);
+            && table.indexes.iter().all(|index| !in_expression(index) || keeps_entries(index));
         Ok(match (same_cells, column.not_null) {
             (true, _) => None,
             (false, false) => Some(value.sql),
@@ -126,9 +146,21 @@ impl Definer<'_> {
         })
     }
 
+    /// Whether it only casts the column of that name to this one's type.
+    fn is_cast_of(&self, using: &Expr, column: &Column) -> bool {
+        matches!(using, Expr::Cast { expr, data_type, kind: _, format: None }
+            if matches!(&**expr, Expr::Identifier(name) if syntax::name(name) == column.name)
+                && self.data_type(data_type) == Ok(column.declared()))
+    }
+
     /// Sees that the constraints on a column still make sense, and returns those that the rows must be
     /// checked against. PostgreSQL makes each again, so they are now the last to be checked in a write.
-    fn remake_constraints(&mut self, id: Id, position: usize) -> Result<Vec<(Id, String)>> {
+    fn remake_constraints(
+        &mut self,
+        id: Id,
+        position: usize,
+        keeps_values: bool,
+    ) -> Result<Vec<(Id, String)>> {
         let (table, mut due, mut remade) = (self.catalog.table(id), Vec::new(), Vec::new());
         for check in table.checks.iter().filter(|check| check.condition.columns.contains(&position)) {
             self.binder().stored_condition(&check.condition, table, STORED)?;
@@ -145,7 +177,7 @@ impl Definer<'_> {
                     return refuse("changing the type of a key that is broken for now");
                 }
                 self.sqlite(&format!("DELETE {notes}"))?;
-                due.extend(key.validated.then(|| (child.id, key.name.clone())));
+                due.extend((key.validated && !keeps_values).then(|| (child.id, key.name.clone())));
                 remade.push((key.id, child.id));
             }
         }
@@ -205,4 +237,10 @@ impl Definer<'_> {
         *self.catalog.table_mut(id) = table;
         Ok(())
     }
+}
+
+/// Whether the same cells mean the same in both, and compare alike.
+fn is_alike(old: &Column, new: &Column) -> bool {
+    let is_text = |column: &Column| matches!(column.ty, Type::Text | Type::Varchar);
+    (old.ty == new.ty || is_text(old) && is_text(new)) && old.collation == new.collation
 }

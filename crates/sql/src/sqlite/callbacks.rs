@@ -66,6 +66,7 @@ pub mod names {
     pub const LOCK: &str = "pg_lock";
     /// Says of the same arguments whether SKIP LOCKED leaves the row out.
     pub const SKIPS: &str = "pg_skips";
+    pub const SPARE_PAGES: &str = "pg_spare_pages";
     /// A hash of its arguments. With none, it says whether locked rows are to be named by their contents.
     pub const CONTENTS: &str = "pg_contents";
 }
@@ -189,6 +190,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
         0 => i64::from(context.locks.locking.listing == Listing::Contents),
         _ => locks::hash(0, cells(call, 0)?.into_iter()) as i64,
     }));
+    scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| Ok(context.locks.skips(&row_lock(call)?)));
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
         let functions = Resolved::new(Function::from_symbol);

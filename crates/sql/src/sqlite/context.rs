@@ -38,6 +38,8 @@ pub struct Context {
     pub counters: Counters,
     pub(crate) locks: crate::locks::Notes,
     pub notifications: Option<crate::Notifications>,
+    /// Holes in the file, which SQLite counts among its pages.
+    pub spare_pages: u32,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
     /// Set while a statement runs that could call stored code.

@@ -135,3 +135,46 @@ fn a_partial_index_still_serves_after_its_drop_is_undone() {
         assert_eq!(database.run("DROP INDEX fresh; SELECT 1 / 0"), "DROP INDEX\nERROR 22012");
     }
 }
+
+#[test]
+fn what_postgres_does_in_its_catalog_alone_visits_no_rows() {
+    let mut database = Database::new();
+    let loaded = database.run(
+        "CREATE TABLE t (code varchar(9) PRIMARY KEY, price numeric(8, 2), at timestamp(0), parent varchar(9) REFERENCES t);
+         CREATE INDEX ON t (lower(code)); CREATE INDEX ON t (at) WHERE price > 0; CREATE DOMAIN label AS text;
+         ALTER TABLE t ADD CONSTRAINT priced CHECK (price IS NOT NULL AND true) NOT VALID, ADD CONSTRAINT has CHECK (parent IS NOT NULL);
+         INSERT INTO t SELECT 'C' || n, n, '2027-01-01', 'C1' FROM generate_series(1, 50000) n",
+    );
+    assert!(loaded.ends_with("INSERT 0 50000"), "{loaded}");
+    let mut is_brief = |text: &str| {
+        let run = within(50_000, &database, &statements(text, 0).unwrap());
+        run.map(|run| database.image = run.result.unwrap()).is_ok()
+    };
+    for change in
+        ["code TYPE varchar(8)", "price TYPE numeric(9, 3)", "price TYPE numeric(7, 2)", "price SET NOT NULL"]
+    {
+        assert!(!is_brief(&format!("ALTER TABLE t ALTER {change}")), "{change}");
+    }
+    for change in [
+        "ALTER code TYPE varchar(20)",
+        "ALTER code TYPE varchar(30) USING code::varchar(30)",
+        "ALTER code TYPE text",
+        "ALTER price TYPE numeric(16, 2)",
+        "ALTER at TYPE timestamp(3)",
+        "ALTER parent SET NOT NULL",
+        "VALIDATE CONSTRAINT has",
+        "ADD rate float8 NOT NULL DEFAULT 0.25, ADD sign text NOT NULL DEFAULT 'US$', ADD kind label DEFAULT 'x'",
+    ] {
+        assert!(is_brief(&format!("ALTER TABLE t {change}")), "{change}");
+    }
+    assert_quick(&database, &["SELECT * FROM t WHERE lower(code) = 'c7'"]);
+    database.run(
+        "INSERT INTO t VALUES ('a much longer code', 123456789012.345, '2027-01-01 00:00:00.1234', 'C1')",
+    );
+    assert_eq!(
+        database.run("SELECT price, at, rate, sign, kind FROM t WHERE lower(code) IN ('c7', 'a much longer code') ORDER BY 1"),
+        "price|at|rate|sign|kind\n7.00|2027-01-01 00:00:00|0.25|US$|x\n123456789012.35|2027-01-01 00:00:00.123|0.25|US$|x"
+    );
+    let size = database.run("DELETE FROM t WHERE price > 49900; SELECT pg_database_size('shop')");
+    assert_eq!(size.lines().last().unwrap(), database.image.bytes_in_use().to_string());
+}
