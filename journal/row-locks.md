@@ -30,7 +30,7 @@ Three nodes on the simulator's clock, with a bucket of 20-80 ms (`sim/tests/row_
 | 16 workers with SKIP LOCKED, jobs a second | 12 | 91 | 120 |
 | The same with leased reads | | 160 | 180 |
 
-Both goals for workers are missed. A job takes two writes of the log with confirmed reads, and one with leased reads. The figures were 104 and 194 on a build from before logs were paced by their load.
+Both goals for workers were missed, until [the log was hurried for them](hurrying-the-log-for-lock-holders.md). A job takes two writes of the log with confirmed reads, and one with leased reads. The figures were 104 and 194 on a build from before logs were paced by their load.
  Also skipping rows whose commit has not settled lets a worker stay on a settled version.
 By itself, on that earlier build, that took leased reads from 131 to 194, and confirmed ones from 107 to 104.
 
@@ -50,6 +50,6 @@ Retries fell from 49 to none, and the payments' p99 from 547 to 483 ms. That sho
 
 ## What is left
 
-- Turns remain, for code that reads and writes back without locking. Precedence remains for whole transactions that run step by step. Those take no implicit locks, or they could deadlock.
-- A handover loses the locks of its databases. `pg_locks` is still refused, and the latency metric still times only COMMIT.
+- Precedence remains for whole transactions that run step by step. Those take no implicit locks, or they could deadlock.
+- A handover loses the locks of its databases.
 - `bench --interactive` has not been run at 30,000 a second.

@@ -36,7 +36,7 @@ Not run: `--mass-death`, `past.py`, `restore.py`, `succession.py`, `isolation.py
 | A function's `SET search_path` reached another session's temporary tables | Probe | Fixed within b059fdd2 |
 | An `UPDATE` changed rows that its own statement trigger had inserted | PostgreSQL | Refused since b059fdd2 |
 | A role that could only insert could lock out every writer | Probe | Fixed in 1de2403a |
-| A job that is claimed after another was given back by `ROLLBACK TO` can be worked twice: 1 to 21 of 60 were. Only one commits | Probe | Open |
+| A job that is claimed after another was given back by `ROLLBACK TO` can be worked twice: 1 to 21 of 60 were. Only one commits | Probe | [Fixed](bug-a-job-that-was-given-back-cost-the-next.md) |
 | A writing function is called more or less often than in PostgreSQL, under `WITH` and `LIMIT`, or before `ALL (SELECT ...)` | PostgreSQL | Open |
 | Four uses of a `BEFORE` trigger that changes its statement's own rows fail on only one of the two | PostgreSQL | Open |
 

@@ -1,6 +1,8 @@
 # Transactions that fight over a row take turns, and the owner remembers the fight
 
-Kind: decision. Area: committing. Status: current.
+Kind: decision. Area: committing. Status: replaced.
+
+[Row locks](row-locks.md) took their place: a client that wants its turn says `FOR UPDATE`, as `bench --contenders` now does.
 
 ## The problem
 

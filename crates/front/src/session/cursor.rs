@@ -58,7 +58,7 @@ impl Cursor {
             && self.all.listed_rows.is_empty()
             && !write.listed_rows.is_empty()
         {
-            let hint = "Leave out FOR UPDATE: every transaction is serializable.";
+            let hint = "Lock the rows with a query of its own.";
             self.overtaken = Some(overtaken("with FOR UPDATE that reads more than plain tables", hint));
         }
         for row in &write.listed_rows {

@@ -123,7 +123,10 @@ async fn count_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Out
                 return Err(Halt::Wrong(format!("a client read {read:?}")));
             }
             Ok(_) => tallies[kind].update(|(least, most)| (least + 1, most)),
-            Err(failure) if is_calm => return Err(Halt::Wrong(format!("a client got {failure}"))),
+            // All lock in one order, so not even a fault makes a deadlock.
+            Err(failure) if is_calm || failure.code() == Some("40P01") => {
+                return Err(Halt::Wrong(format!("a client got {failure}")));
+            }
             Err(Failure::Unknown(_)) => {}
             Err(_) => tallies[kind].update(|(least, most)| (least, most - 1)),
         }

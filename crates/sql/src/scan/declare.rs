@@ -61,7 +61,7 @@ pub fn declare(mut cursor: Cursor, query: impl FnOnce(&[Token]) -> Result<Query>
             "Run the query by itself.",
         ));
     } else if locks_rows && (outlasts_transaction || scrolls == Some(true)) {
-        let hint = "Leave out FOR UPDATE: every transaction is serializable.";
+        let hint = "Lock the rows with a query of its own.";
         return Err(SqlError::unsupported("FOR UPDATE in a cursor that scrolls or is held", hint));
     }
     query.cursor = Some(Box::new(Declaration { name, scrolls, outlasts_transaction, locks_rows }));

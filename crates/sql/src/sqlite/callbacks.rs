@@ -62,10 +62,11 @@ pub mod names {
     /// `(position, old values...)`, for an [UPDATE in place](crate::plan::InPlace).
     pub const NEW_VALUE: &str = "pg_new_value";
 
-    /// `(table, is exclusive, what to do if it is locked, key...)` notes a lock on a row, and is true.
+    /// `(table, strength, what to do if it is locked, key...)` notes a lock on a row, and is true.
     pub const LOCK: &str = "pg_lock";
     /// Says of the same arguments whether SKIP LOCKED leaves the row out.
     pub const SKIPS: &str = "pg_skips";
+    /// How many of the pages that SQLite counts are holes.
     pub const SPARE_PAGES: &str = "pg_spare_pages";
     /// A hash of its arguments. With none, it says whether locked rows are to be named by their contents.
     pub const CONTENTS: &str = "pg_contents";

@@ -1,0 +1,12 @@
+# A deadlock was found where there was none
+
+Kind: bug. Area: sessions. Status: fixed.
+
+**How it showed.** Once, under faults, a transaction got 40P01 although all locked in one order. That run cannot be replayed, so we closed both ways that we found by reading.
+
+- **The graph was of sessions.** A lock, or a wait, outlasts its transaction if the notice is lost. It then stood for that session's next transaction.
+  Asking whether the holder had ended covered only the foremost one, and only if its node answered. The graph is now of transactions. Only advisory locks still go by session.
+- **A survey of the nodes is not of one moment,** and takes a second if one of them is silent. Waits younger than half a second were left out, which is a guess.
+  Now a second survey must show the same waits. That costs a real deadlock one more round trip between nodes.
+
+**The tests.** Those in `front/src/waits.rs`. `storm_with_locks` locks in one order under faults, and fails on any 40P01.
