@@ -2,7 +2,13 @@
 
 Kind: bug. Area: sessions. Status: fixed.
 
-**How it showed.** Once, under faults, a transaction got 40P01 although all locked in one order. That run cannot be replayed, so we closed both ways that we found by reading.
+**How it showed.** Once, under faults, a transaction got 40P01 although all locked in one order. `storm_with_locks` took any error for the storm's doing. Once it refused 40P01, 6 seeds of 200 failed.
+
+**The cause.** The cycle was real, but ours. A transaction lost its lock in the first database to a takeover, and locked the second. Its COMMIT then waited in the first for the new holder, which wanted the second.
+
+**The fix.** A replay that meets a lock, where its transaction has lost its own, gets 40001 at once.
+
+**Our wrong guesses.** Before we had those seeds, we blamed the search, and closed two ways in which it could err. Neither was this failure.
 
 - **The graph was of sessions.** A lock, or a wait, outlasts its transaction if the notice is lost. It then stood for that session's next transaction.
   Asking whether the holder had ended covered only the foremost one, and only if its node answered. The graph is now of transactions. Only advisory locks still go by session.

@@ -14,7 +14,7 @@ use host::Instant;
 const ORDINARY_PUT: Duration = Duration::from_millis(25);
 
 /// The longest gap, in batch windows, before a batch that a holder of row locks waits for.
-const HURRIED: f64 = 2.0;
+const HURRIED: f64 = 1.5;
 
 /// `journal/paying-for-the-right-puts.md` has the settings that we tried.
 #[derive(Default)]

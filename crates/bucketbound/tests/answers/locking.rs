@@ -25,11 +25,11 @@ const LOCKING: &[&str] = &[
     "SELECT id FROM @ ORDER BY id DESC LIMIT 2 %",
     // Not with SKIP LOCKED, where PostgreSQL keeps its lock on one half of a row that it skips for the other.
     "SELECT a.id FROM @ a JOIN t b USING (id) WHERE id = # FOR SHARE FOR UPDATE OF b NOWAIT",
+    "SELECT id FROM nested WHERE id = # FOR UPDATE",
     "SELECT a.id FROM @ a JOIN @ b ON a.id + 1 = b.id WHERE a.id = # FOR UPDATE OF b",
     "WITH next AS (SELECT id FROM @ ORDER BY id LIMIT 1 %) SELECT sum(id) FROM next",
     "UPDATE @ SET n = 0 WHERE id = (SELECT id FROM @ ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id",
     "UPDATE @ SET n = 0 WHERE id = # RETURNING n",
-    "SELECT id FROM nested WHERE id = # %",
     "SELECT id FROM first_two ORDER BY id %",
     "SELECT count(*) FROM shared",
     "SELECT x FROM (SELECT id + 1 AS x FROM @ ORDER BY id) s LIMIT 2 %",

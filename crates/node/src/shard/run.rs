@@ -344,6 +344,11 @@ impl Runner {
         let stop = match performed {
             Ok(mut ran) => {
                 if let Some(first) = ran.first_lock.take().filter(|_| !part.keeps_locks(goal)) {
+                    // It has lost what it held here. To wait for that again would be out of its order, and could deadlock.
+                    let holds_nothing = || shard.row_locks_of(part).is_none_or(|holder| holder.count() == 0);
+                    if first.0.is_none() && part.course.stops_writers && holds_nothing() {
+                        return Err(Cause::Conflict.into());
+                    }
                     let passing =
                         effort.passing.get_or_insert_with(|| Box::new(Passing::new(&self.host, shard, part)));
                     match (passing.meet(first.1), first.0) {
