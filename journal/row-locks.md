@@ -51,5 +51,4 @@ Retries fell from 49 to none, and the payments' p99 from 547 to 483 ms. That sho
 ## What is left
 
 - Precedence remains for whole transactions that run step by step. Those take no implicit locks, or they could deadlock.
-- A handover loses the locks of its databases.
 - `bench --interactive` has not been run at 30,000 a second.

@@ -239,4 +239,10 @@ impl Front {
         self.turn_away();
         self.host.timeout(2 * DRAIN_GRACE, self.registry.emptied()).await;
     }
+
+    /// The same, but an open transaction has until `deadline`, and this returns only when all are gone.
+    pub async fn drain_until(&self, deadline: host::Instant) {
+        self.registry.drain(deadline);
+        self.registry.emptied().await;
+    }
 }

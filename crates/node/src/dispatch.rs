@@ -15,7 +15,7 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
-    txn::past::Question,
+    txn::{past::Question, repin::Repinning},
 };
 
 impl Handler for Incarnation {
@@ -78,6 +78,10 @@ impl Handler for Incarnation {
                 groups.into_iter().for_each(|group| self.router.set_holder(group, Some(holder)));
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
             }
+            Request::Inherit(shard, epoch, bequests) => {
+                self.pins.bequests.accept(&shard, epoch, bequests);
+                Box::pin(std::future::ready(plain(Ok(Reply::Done))))
+            }
             Request::Ended(tokens) => {
                 Box::pin(async move { plain(Ok(Reply::Ended(self.shared.claims.ended_among(tokens)))) })
             }
@@ -113,13 +117,20 @@ impl Handler for Incarnation {
             }
             Notice::AtWork(transaction) => self.shared.claims.note_work(transaction),
             Notice::Release(hold) => self.participant.holds.release(hold),
-            Notice::Unlock(pin, steps) => self.pins.unlock(pin, steps),
-            Notice::Unpin(pin, _) => self.pins.remove(pin),
+            Notice::Unlock { pin, transaction, shard, steps } => {
+                self.pins.unlock(pin, steps.clone());
+                self.pins.bequests.unlock(transaction, &shard, steps);
+            }
+            Notice::Unpin(pin, ended) => {
+                self.pins.remove(pin);
+                ended.inspect(|&transaction| self.pins.bequests.forget(transaction, None));
+            }
             Notice::Decided(txn, decision, stored_below) => {
                 self.decisions.hear(txn.term, stored_below);
                 self.decisions.learn(txn, decision);
             }
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
+            Notice::HandedOver(group, holder) => self.router.set_holder(group, Some(holder)),
             Notice::Testimony(testimony) => self.court.hear(&testimony),
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
             Notice::RetentionChanged => {
@@ -259,6 +270,11 @@ impl Incarnation {
             Task::Run(..) | Task::Coordinate(..) => unreachable!("it is served elsewhere"),
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
+            }
+            Task::Repin { part, pin, anchor, has_written } => {
+                let repinning = Repinning { host: &self.host, pins: &self.pins, past: &self.past };
+                let repin = repinning.repin(&shard, part, pin, anchor, has_written);
+                Box::pin(self.health.unless_canceled(cancel, repin)).await
             }
             Task::Reserve(part, shortage) => {
                 Box::pin(self.sequences.reserve(&shard, &part, &shortage, cancel)).await

@@ -167,7 +167,7 @@ impl Incarnation {
         let notifier = Notifier::new(cx);
         let writer = Writer::new(cx, &snapshotter, &uploads, &notifier);
         let purger = Purger::new(cx, &prover, &snapshotter, &writer);
-        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups);
+        let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.bequests);
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
         let placement = Placement::new(cx, &health, &peers, handovers, &shards);

@@ -25,11 +25,11 @@ mod shard;
 mod shared;
 mod txn;
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use front::Front;
-use host::{Host, Network, Stream};
+use host::{Host, Network, Stream, TICK};
 use pages::{CacheConfig, PageStore};
 use protocol::{Clock, Retention};
 use sql::{Engine, Pool};
@@ -154,7 +154,18 @@ impl Node {
     /// their waiting time. The three limits add up to the 30 s that operators are told to allow.
     pub async fn shut_down(&self) {
         let (host, incarnation) = (&self.shared.host, self.incarnations.current());
-        host.timeout(Duration::from_secs(25), incarnation.placement.hand_everything_over()).await;
+        let deadline = host.now() + Duration::from_secs(25);
+        let leave = async {
+            incarnation.placement.hand_everything_over().await;
+            // Our clients' open transactions go on at the new owners, unless the whole cluster is stopping.
+            let is_of_use = || {
+                incarnation.health.check().is_ok()
+                    && incarnation.members.roster().live.values().any(|member| !member.cordoned)
+            };
+            let mut drained = pin!(self.shared.front.drain_until(deadline));
+            while is_of_use() && host.timeout(TICK, &mut drained).await.is_none() {}
+        };
+        host.timeout(deadline - host.now(), leave).await;
         incarnation.notifier.close();
         host.timeout(Duration::from_secs(3), self.shared.front.drain()).await;
         host.stop();

@@ -55,12 +55,10 @@ async fn starved<T>(cluster: &Cluster, nodes: &[usize], wait: Duration, work: im
     }
 }
 
-/// The gateway has not heard of the handover. It sends the write to the last owner, and waits until that is replaced.
-/// Few seeds take that long.
+/// A gateway that had not heard of the handover would send the write to the last owner, and wait until that is replaced.
 #[test]
-#[should_panic(expected = "a write to a healthy owner took over 2s")]
-fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
-    holds(prepare, 600, |cluster| {
+fn no_stall_follows_a_cut_of_the_last_owner() {
+    holds(prepare, 30, |cluster| {
         Box::pin(async move {
             let home = cluster.owner(0).ok_or(Halt::Astray)?;
             let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
@@ -75,7 +73,7 @@ fn known_bug_a_stall_follows_a_cut_of_the_last_owner() {
             is_home.then_some(()).ok_or(Halt::Astray)?;
             cluster.sleep(SECOND).await;
             cluster.set_isolated(stand_in, true);
-            within(cluster, 2 * SECOND, "a write to a healthy owner", write(cluster, gateway, 0)).await
+            within(cluster, SECOND / 2, "a write to a healthy owner", write(cluster, gateway, 0)).await
         })
     });
 }

@@ -92,7 +92,7 @@ impl Visitor {
             match self.borrow_from(&running, shard).await {
                 Ok(loan) => return Ok(loan),
                 // One try may be lost on an owner that has failed, and the next on the takeover.
-                Err(Refusal::Retry(_)) if self.host.now() - began < 3 * TASK_PATIENCE => {
+                Err(Refusal::Retry(..)) if self.host.now() - began < 3 * TASK_PATIENCE => {
                     self.host.sleep(TICK).await
                 }
                 Err(refusal) => return Err(refusal.into_error()),

@@ -177,19 +177,10 @@ impl Court {
             };
             let every = if testimony.complaints.iter().any(is_urgent) { Duration::ZERO } else { FRESH / 5 };
             if gist != told || !gist.is_empty() && now - told_at > every {
-                self.tell_peers(&Notice::Testimony(Arc::new(testimony)));
+                self.peers.tell_all(&Notice::Testimony(Arc::new(testimony)));
                 (told, told_at) = (gist, now);
             }
         }
-    }
-
-    fn tell_peers(&self, notice: &Notice) {
-        let roster = self.members.roster();
-        roster
-            .live
-            .keys()
-            .filter(|&&it| it != self.me)
-            .for_each(|&peer| self.peers.tell(peer, notice.clone()));
     }
 
     pub fn hear(self: &Arc<Self>, testimony: &Testimony) {
@@ -287,7 +278,7 @@ impl Court {
                         if self.members.roster().is_cordoned(node)
                             && !self.peers.last_load(node).holds_shards => {}
                     Action::Replace(node, symptom) => {
-                        self.tell_peers(&Notice::Replaced(node, symptom));
+                        self.peers.tell_all(&Notice::Replaced(node, symptom));
                         self.note_replaced(node, symptom);
                     }
                     Action::BearWithSlowVoters => self.decisions.allow_for_overload(FRESH),

@@ -130,6 +130,7 @@ impl Router {
             self.hear(shard, task, response)
         })
         .await
+        .map_err(|refusal| refusal.at(shard))
     }
 
     /// Asks a group's owner which of its names hold a database.
@@ -196,15 +197,16 @@ impl Router {
     fn refusal(&self, error: CallError, task: &Task) -> Refusal {
         match error {
             CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
-            CallError::Lost => Refusal::Retry(Cause::Lost),
+            CallError::Lost => Cause::Lost.into(),
             CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
             CallError::NoRoom
                 if matches!(task, Task::Run(..) | Task::Coordinate(..) | Task::ReadPast(..)) =>
             {
                 Refusal::Failed(Box::new(no_room(&self.shared.front.transit)))
             }
-            CallError::NoRoom => Refusal::Retry(Cause::Overloaded),
-            CallError::NotSent => Refusal::Retry(Cause::Unreachable),
+            CallError::NoRoom => Cause::Overloaded.into(),
+            CallError::NotSent => Cause::Unreachable.into(),
+            CallError::Silent => Cause::Silent.into(),
         }
     }
 }

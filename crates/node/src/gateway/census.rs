@@ -81,7 +81,7 @@ impl Client {
             let cause = match self.node.current().router.ask_for_catalog(group, survey, cancel).await {
                 Ok(Reply::Catalog(found)) => return Ok(found.into_inner()),
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
-                Err(Refusal::Retry(cause)) => cause,
+                Err(Refusal::Retry(cause, _)) => cause,
                 Err(refusal) => return Err(refusal),
             };
             let limit = if cause == Cause::Moving { MOVES_WITHIN } else { PASSES_WITHIN };

@@ -18,7 +18,9 @@ use protocol::{ShardId, Timestamp};
 use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
-use super::{flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations};
+use super::{
+    flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations, tries::Tries,
+};
 use crate::{
     admin::views::is_for_views,
     health::ANSWER_DEADLINE,
@@ -26,24 +28,16 @@ use crate::{
     metrics::Kind,
     proof::Proven,
     rpc::{
-        message::{Footing, Notice, Reply, Request, Task},
-        place::LOCK_PATIENCE,
+        link::HANG_UP_AFTER,
+        message::{Notice, Reply, Request, Task},
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
     shared::Shared,
 };
 
-/// How long a merchant's transaction waits behind its others. It is part of its [`LOCK_PATIENCE`].
+/// How long a merchant's transaction waits behind its others. That counts towards its deadline.
 const WAIT_BEHIND_OWN: Duration = Duration::from_secs(2);
-/// We retry for this long before we leave it to the client. It outlasts a handover.
-const RETRY_FOR: Duration = Duration::from_millis(1000);
-/// A transaction across shards is aborted as soon as one log is late, to spare the other shards. Its client need not
-/// hear of a stall that is over by now, and one more try still ends within 5 s.
-const RETRY_LATE_VOTES_FOR: Duration = Duration::from_secs(2);
-
-/// Many times what a listing of the nodes takes.
-const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Client {
@@ -134,13 +128,16 @@ impl Client {
             biased;
             reply = self.retry(shard, task, creates, cancel) => {
                 self.calls.fetch_add(1, Relaxed);
-                return reply;
-            }
+                return reply.map_err(|refusal| refusal.at(shard)); }
             () = overdue => {}
         }
         tracing::warn!(database = %shard, "gave up a request that is overdue");
         self.node.shared.metrics.overdue_requests.inc();
-        Err(if may_commit { Refusal::Unknown(Cause::Overdue) } else { Refusal::Retry(Cause::Overdue) })
+        Err(if may_commit {
+            Refusal::Unknown(Cause::Overdue)
+        } else {
+            Refusal::from(Cause::Overdue).at(shard)
+        })
     }
 
     async fn count_under_way(&self, merchant: &Arc<str>, cancel: &Cancel) -> Result<host::Counted, Refusal> {
@@ -189,8 +186,7 @@ impl Client {
             Some(flight) => (flight.counted.take(), asked_at),
             None => (self.admit(&task, cancel).await?, host.now()),
         };
-        let mut pause = Duration::from_millis(2);
-        let (mut losses, mut last_cause) = (0, None);
+        let mut tries = Tries::new(asked_at, began);
         loop {
             let asked = if let Some(flight) = flight.take()
                 && let Some(heard) = Box::pin(flight.land(&task, cancel)).await
@@ -200,7 +196,7 @@ impl Client {
                 let incarnation =
                     if task.may_commit() { self.sender_of_changes()? } else { self.node.current() };
                 if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
-                    *waited = host.now() - asked_at;
+                    *waited = tries.spent(host.now());
                 }
                 let (shard, creates) = match &task {
                     // The last attempt may have shown another of its shards to be the busiest.
@@ -216,47 +212,15 @@ impl Client {
                     .await
                     .map(|(_, reply)| reply)
             };
-            let (cause, is_handed_back) = match asked {
-                Err(Refusal::Retry(cause)) => (cause, false),
-                Err(Refusal::Busier(..)) => (Cause::LockBusy, true),
+            let pause = match asked {
+                Ok(reply) => return Ok(reply),
                 Err(Refusal::Canceled) => break,
-                result => return result,
+                Err(refusal) => tries.pause_after(&refusal, &task, host.now()).ok_or(refusal)?,
             };
-            tracing::trace!(database = %shard, ?cause, waited = ?host.now() - began, "a try was refused");
-            losses += u32::from(cause == Cause::Lost);
-            let limit = match cause {
-                Cause::Rewound
-                    if matches!(task, Task::Step { footing: Footing::Pinned | Footing::Overlay, .. }) =>
-                {
-                    Duration::ZERO
-                }
-                Cause::LockBusy => LOCK_PATIENCE,
-                Cause::Rewound | Cause::Moving | Cause::Outrun | Cause::Superseded => RETRY_FOR,
-                Cause::BucketSlow if matches!(task, Task::Coordinate(..)) => RETRY_LATE_VOTES_FOR,
-                // A step whose reply was lost may have changed its overlay, or may yet.
-                Cause::Unreachable | Cause::Lost if matches!(task, Task::Step { .. }) => Duration::ZERO,
-                Cause::Lost if !task.is_repeatable() => Duration::ZERO,
-                // It may be the request that kills them, and it must not be taken to every node in turn.
-                Cause::Lost if losses > 1 => Duration::ZERO,
-                // Long enough to find that a process has died, and not to wait out one that is paused.
-                Cause::Unreachable | Cause::Lost | Cause::Fenced => Duration::from_millis(20),
-                Cause::Conflict | Cause::BucketSlow | Cause::PinLost | Cause::Overloaded | Cause::Overdue => {
-                    Duration::ZERO
-                }
-            };
-            // A coordinator hands a plan back only before the deadline, but we may hear of it after.
-            let is_late = host.now() - began >= limit || host.now() - asked_at >= LOCK_PATIENCE;
-            if is_late && !is_handed_back {
-                return Err(cause.into());
-            } else if cancel.initialized() {
+            if cancel.initialized() {
                 break;
             }
-            // The abort that ends a stall of the bucket is no reason to back off.
-            if last_cause.replace(cause) == Some(Cause::BucketSlow) && cause == Cause::Rewound {
-                pause = Duration::from_millis(2);
-            }
             host.sleep(host.jitter(pause)).await;
-            pause = (pause * 2).min(Duration::from_millis(50));
         }
         Err(why_canceled(cancel))
     }
@@ -391,7 +355,7 @@ impl Client {
         pin: Option<Token>,
         early: bool,
         cancel: &Cancel,
-    ) -> Result<Description, SqlError> {
+    ) -> Result<Description, Refusal> {
         let (shard, statement) = (ShardId(routed.database), Arc::new(routed.statement));
         let (moment, creates) = (moment_of(&routed.terms), *shard.0 == *ALWAYS_THERE);
         let task = Task::Describe { statement: statement.clone(), terms: routed.terms, pin, early };
@@ -404,18 +368,18 @@ impl Client {
         match reply {
             Ok(Reply::Described(described)) => {
                 let may_be_outdated = pin.is_some() || moment.is_some();
-                described.into_inner().map(|it| Description { may_be_outdated, ..it })
+                Ok(Description { may_be_outdated, ..described.into_inner()? })
             }
             Ok(Reply::Forecast(description)) if early => {
                 Ok(Description { may_be_outdated: true, ..description })
             }
-            Ok(reply) => Err(Refusal::unexpected(reply).into_error()),
+            Ok(reply) => Err(Refusal::unexpected(reply)),
             Err(Refusal::NoSuchShard(shard)) => {
                 let options = on_nothing(&shard);
                 let described = self.node.shared.engine.describe(&Image::empty(), &statement, &options);
-                described.unwrap_or_else(|_| Err(Refusal::NoSuchShard(shard.clone()).into_error()))
+                Ok(described.map_err(|_| Refusal::NoSuchShard(shard.clone()))??)
             }
-            Err(refusal) => Err(refusal.into_error()),
+            Err(refusal) => Err(refusal),
         }
     }
 }
@@ -485,7 +449,7 @@ impl Backend for Client {
         early: bool,
         cancel: &Cancel,
     ) -> Result<Description, SqlError> {
-        self.describe_on(statement, None, early, cancel).await
+        self.describe_on(statement, None, early, cancel).await.map_err(Refusal::into_error)
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {
@@ -545,7 +509,7 @@ impl Backend for Client {
         incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(
             |refusal| match refusal {
                 // The new record may yet land.
-                Refusal::Retry(cause) => Refusal::Unknown(cause).into_error(),
+                Refusal::Retry(cause, _) => Refusal::Unknown(cause).into_error(),
                 refusal => refusal.into_error(),
             },
         )?;
@@ -570,7 +534,7 @@ impl Backend for Client {
         let incarnation = &self.node.current();
         // A node that we do not know may have just joined, and its sessions' locks are not free.
         if inquiry.goes_beyond(incarnation.members.roster().live.values().map(|member| &*member.address))
-            && self.node.shared.host.timeout(LISTING_PATIENCE, incarnation.members.refresh()).await.is_none()
+            && self.node.shared.host.timeout(HANG_UP_AFTER, incarnation.members.refresh()).await.is_none()
         {
             return vec![None];
         }

@@ -8,6 +8,7 @@
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
+mod following;
 mod listing;
 mod moving;
 mod steps;
@@ -34,7 +35,7 @@ use super::{
 use crate::rpc::{
     claims::OpenClaim,
     message::{Footing, Notice, Reply, Reveal, Task},
-    plan::{Goal, Part, Results, Step, Token},
+    plan::{Anchor, Goal, Part, Results, Step, Token},
     refusal::{Cause, Refusal},
 };
 
@@ -53,6 +54,7 @@ struct Touched {
     step_bytes: usize,
     reservation: Option<Reservation>,
     pin: Token,
+    anchor: Option<Anchor>,
     footing: Footing,
     /// Whether the client has seen more of it than counts.
     revealed: bool,
@@ -121,6 +123,7 @@ impl Interactive {
                 step_bytes: 0,
                 reservation: None,
                 pin: self.client.token(),
+                anchor: None,
                 footing: Footing::Tip,
                 revealed: false,
                 creates: false,
@@ -225,12 +228,13 @@ impl Interactive {
     }
 
     fn fail(&mut self, index: usize, refusal: Refusal) -> Refusal {
-        if let Refusal::Retry(Cause::Conflict) = refusal {
+        if let Refusal::Retry(Cause::Conflict, _) = refusal {
             *self.client.failed_on.lock() =
                 self.touched.iter().map(|touched| touched.shard.clone()).collect();
         }
         // The step may still run, so after ROLLBACK TO its pin could not be trusted.
-        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue) = refusal
+        if let Refusal::Retry(Cause::Unreachable | Cause::Lost | Cause::Overloaded | Cause::Overdue, _) =
+            refusal
         {
             self.unpin(&self.touched[index], None);
             self.touched[index].pin = self.client.token();
@@ -251,7 +255,7 @@ impl Interactive {
         let reveal = Reveal { early_counts, when_settled: touched.revealed || alone };
         if reveal.when_settled || (early_counts && statements.iter().all(Statement::may_write)) {
             match self.step(index, statements, reveal, cancel).await? {
-                Reply::Early(counts) => return Ok(perhaps_outdated(counts.into_inner())),
+                Reply::Early(counts, _) => return Ok(perhaps_outdated(counts.into_inner())),
                 Reply::Results(results) => {
                     let (touched, results) = (&mut self.touched[index], results.into_inner());
                     touched.revealed = true;
@@ -292,7 +296,7 @@ impl Interactive {
     }
 
     async fn step_from(
-        &self,
+        &mut self,
         footing: Footing,
         index: usize,
         statements: &[Statement],
@@ -311,7 +315,7 @@ impl Interactive {
         let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
         self.note_call(&part.shard);
-        self.client.ask_cancellably(&part, task, cancel).await
+        self.send_step(index, &part, task, cancel).await
     }
 
     fn part(&self, index: usize, statements: &[Statement]) -> Part {
@@ -370,11 +374,12 @@ impl Interactive {
         let mut draft = self.draft(indexes.iter().copied());
         draft.add(statements);
         match self.client.submit(&draft.plan(Goal::Pin), cancel).await? {
-            Reply::Pinned(results, pins) if pins.len() == indexes.len() => {
-                for (index, pin) in indexes.into_iter().zip(pins) {
+            Reply::Anchored(results, pins) if pins.len() == indexes.len() => {
+                for (index, (pin, anchor)) in indexes.into_iter().zip(pins) {
                     self.unpin(&self.touched[index], None);
                     let touched = &mut self.touched[index];
                     (touched.pin, touched.footing, touched.revealed) = (pin, Footing::Overlay, true);
+                    touched.anchor = Some(anchor);
                     touched.steps.note_replay();
                 }
                 Ok(results.into_inner())
@@ -572,7 +577,10 @@ impl Transaction for Interactive {
                 Some(moment) => Box::pin(self.client.read_past(moment, shard, group, first.terms, cancel))
                     .await
                     .map(perhaps_outdated),
-                None => self.run_group(shard, group, first.terms, early_counts, cancel).await,
+                None => self
+                    .run_group(shard.clone(), group, first.terms, early_counts, cancel)
+                    .await
+                    .map_err(|it| it.at(&shard)),
             };
             self.guard = None;
             self.spent += self.client.node.shared.host.now() - began;
@@ -590,16 +598,15 @@ impl Transaction for Interactive {
 
     async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {
         if routed.terms.as_of.is_some() {
-            return self.client.describe_on(routed, None, false, cancel).await;
+            return self.client.describe_on(routed, None, false, cancel).await.map_err(Refusal::into_error);
         }
         let written =
             self.touched.iter().position(|it| it.shard.0 == routed.database && it.steps.may_write());
-        if let Some(index) = written.filter(|&index| self.touched[index].steps.has_gone_back()) {
-            let stepped = self.step(index, &[], UNSEEN, cancel).await;
-            stepped.map_err(|refusal| self.fail(index, refusal).into_error())?;
-            self.touched[index].steps.record(Vec::new(), &Results::default(), self.savepoints);
+        match written {
+            Some(index) => self.describe_on_pin(index, routed, cancel).await,
+            None => self.client.describe_on(routed, None, true, cancel).await,
         }
-        self.client.describe_on(routed, written.map(|index| self.touched[index].pin), true, cancel).await
+        .map_err(Refusal::into_error)
     }
 
     async fn databases(
@@ -649,7 +656,9 @@ impl Transaction for Interactive {
         for index in 0..self.touched.len() {
             if let Some(undone) = self.touched[index].steps.roll_back_to(savepoint) {
                 self.touched[index].step_bytes += size_of::<Step>();
-                self.tell_owner(&self.touched[index], Notice::Unlock(self.touched[index].pin, undone));
+                let touched = &self.touched[index];
+                let (pin, transaction, shard) = (touched.pin, self.token, touched.shard.clone());
+                self.tell_owner(touched, Notice::Unlock { pin, transaction, shard, steps: undone });
             }
         }
     }

@@ -89,7 +89,7 @@ impl Follower {
                         break (Some((id, found.into_inner().epoch)), vec![owner]);
                     }
                     Ok((_, reply)) => return Err(Refusal::unexpected(reply)),
-                    Err(Refusal::Retry(_)) => node.shared.host.sleep(TICK).await,
+                    Err(Refusal::Retry(..)) => node.shared.host.sleep(TICK).await,
                     Err(refusal) => return Err(refusal),
                 }
             },

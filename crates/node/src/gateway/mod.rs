@@ -11,3 +11,4 @@ pub mod pacing;
 pub mod past;
 mod promotion;
 mod reservations;
+mod tries;

@@ -23,6 +23,8 @@ use super::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CallError {
     NotSent,
+    /// It was not sent, because the peer has stopped answering.
+    Silent,
     /// The peer may have acted on it.
     Lost,
     /// The peer has acted on it, and its tenant had no room here for the reply.

@@ -215,7 +215,10 @@ impl Link {
             let connected = self.connected.notified();
             match self.open_call(peers) {
                 Ok(opened) => break opened,
-                Err(Duration::ZERO) => return Err(CallError::NotSent),
+                Err(Duration::ZERO) if peers.host.is_stopped() || self.patience().is_zero() => {
+                    return Err(CallError::NotSent);
+                }
+                Err(Duration::ZERO) => return Err(CallError::Silent),
                 Err(patience) => peers.host.timeout(patience, connected).await,
             };
         };

@@ -15,7 +15,7 @@ use values::SqlError;
 use super::{
     news::{News, Poll},
     place::{Place, Wait},
-    plan::{Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
+    plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
     testimony::{Symptom, Testimony},
@@ -97,6 +97,13 @@ pub enum Task {
         footing: Footing,
         reveal: Reveal,
     },
+    /// Make a pin again that an earlier owner had.
+    Repin {
+        part: Arc<Part>,
+        pin: Token,
+        anchor: Anchor,
+        has_written: bool,
+    },
     Describe {
         statement: Arc<Statement>,
         terms: Terms,
@@ -173,6 +180,8 @@ impl Task {
     pub fn is_repeatable(&self) -> bool {
         match self {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) | Self::Precede(..) => false,
+            // The transaction may have moved on by the time that the first arrives.
+            Self::Repin { .. } => false,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
@@ -195,7 +204,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Step { .. } | Self::Precede(..) => false,
+            Self::Step { .. } | Self::Repin { .. } | Self::Precede(..) => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -255,6 +264,8 @@ pub enum Request {
     Confirm,
     /// These groups hash to you, and this node holds them. Not a notice, as a new link would drop that.
     Holding(IncarnationId, Vec<GroupId>),
+    /// These locks hold on a shard, if you are its owner in this epoch.
+    Inherit(ShardId, Epoch, Vec<Bequest>),
     /// Which of this group's names hold a database?
     Catalog {
         group: GroupId,
@@ -279,7 +290,7 @@ impl Request {
                 Some(part.tenant())
             }
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
-            Task::Copy(part) | Task::Lend(part) => Some(part.tenant()),
+            Task::Copy(part) | Task::Lend(part) | Task::Repin { part, .. } => Some(part.tenant()),
             Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,
@@ -295,11 +306,18 @@ pub enum Notice {
     /// With the transaction, if that has ended.
     Unpin(Token, Option<Token>),
     /// These steps on a pin have been rolled back, so their locks end.
-    Unlock(Token, std::ops::Range<usize>),
+    Unlock {
+        pin: Token,
+        transaction: Token,
+        shard: ShardId,
+        steps: std::ops::Range<usize>,
+    },
     /// With the position after the last that its term is known to have stored.
     Decided(TxnId, Decision, Position),
     Propose(Proposal),
     Testimony(Arc<Testimony>),
+    /// The group's next lease names this node.
+    HandedOver(GroupId, IncarnationId),
     /// The judge has given this node up.
     Replaced(IncarnationId, Symptom),
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
@@ -354,6 +372,8 @@ pub enum Reply {
     Packed(Proven<Packed>),
     /// With the pin of each part.
     Pinned(Proven<Results>, Vec<Token>),
+    /// The same, for an interactive transaction.
+    Anchored(Proven<Results>, Vec<(Token, Anchor)>),
     Described(Proven<Result<Description, SqlError>>),
     Exists(Proven<Existence>),
     Catalog(Proven<Listed>),
@@ -365,7 +385,7 @@ pub enum Reply {
 
     // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.
-    Early(Counts),
+    Early(Counts, Anchor),
     /// The types of a statement that an interactive transaction is about to run. Running it checks them.
     Forecast(Description),
     /// Values of a sequence that nobody else will get, whatever becomes of this version.
@@ -420,7 +440,9 @@ impl Reply {
     /// Keeps `reservation` for as long as its answers are in memory.
     pub fn tie(&mut self, reservation: Reservation) {
         match self {
-            Self::Results(results) | Self::Pinned(results, _) => results.tie(reservation),
+            Self::Results(results) | Self::Pinned(results, _) | Self::Anchored(results, _) => {
+                results.tie(reservation)
+            }
             Self::Locked(results, _) => tie_answers(&mut results.answers, reservation),
             _ => {}
         }

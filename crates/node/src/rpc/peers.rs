@@ -113,6 +113,11 @@ impl Peers {
         self.links.read().get(&node).inspect(|link| link.send(&Frame::Notice(notice)));
     }
 
+    pub fn tell_all(&self, notice: &Notice) {
+        let roster = self.members.roster();
+        roster.live.keys().filter(|&&it| it != self.me).for_each(|&peer| self.tell(peer, notice.clone()));
+    }
+
     /// Tells a notice that may be heard twice. The result repeats it whenever the connection has been replaced.
     pub fn keep_telling(
         &self,

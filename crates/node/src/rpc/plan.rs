@@ -5,9 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use front::Terms;
 use host::Host;
-use protocol::{IncarnationId, ShardId};
+use protocol::{Epoch, IncarnationId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Copying, Statement};
+use sql::{
+    Answer, Copying, Statement,
+    locks::{Mode, Target},
+};
 use values::SqlError;
 
 /// Names a held lock, a pinned version or a running transaction. Drawn at random.
@@ -25,6 +28,32 @@ impl Token {
 pub struct Claim {
     pub node: IncarnationId,
     pub token: Token,
+}
+
+/// What a transaction's node keeps of a pin, so that the shard's next owner can make it again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Anchor {
+    pub epoch: Epoch,
+    /// The pinned version's stamp. `None` while the client has had only counts, for which any version will do.
+    pub moment: Option<Timestamp>,
+}
+
+/// One transaction's locks on a shard that is being handed over.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    pub claim: Claim,
+    pub process: u32,
+    /// In the order of their steps.
+    pub granted: Vec<Granted>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Granted {
+    pub target: Target,
+    pub mode: Mode,
+    pub step: usize,
+    pub skips: bool,
+    pub is_given_back: bool,
 }
 
 /// How busy a shard's lock is, in powers of two, as its owner sees it.

@@ -26,7 +26,8 @@ pub enum Refusal {
     /// Its caller gave up, or its time ran out, before anything was appended.
     Canceled,
     Failed(Box<SqlError>),
-    Retry(Cause),
+    /// With the shard at which it arose, unless it concerns none.
+    Retry(Cause, Option<ShardId>),
     Unknown(Cause),
 }
 
@@ -36,14 +37,19 @@ pub enum Cause {
     Conflict,
     #[error("it depended on a transaction that was aborted")]
     Rewound,
-    #[error("a database's lock was not to be had in time")]
+    #[error("the lock was not to be had in time")]
     LockBusy,
     #[error("it was slow to read a database that its role may not write, and that database kept changing")]
     Outrun,
-    #[error("a database is between owners")]
+    #[error("a change of owner is under way")]
     Moving,
-    #[error("a database's owner cannot be reached")]
+    #[error("the owner changed while it waited for a lock")]
+    QueueMoved,
+    #[error("a node cannot be reached")]
     Unreachable,
+    /// We knew that beforehand, so nothing was sent.
+    #[error("its owner has stopped answering")]
+    Silent,
     #[error("a node was lost while it had the request")]
     Lost,
     #[error("a node lost its lease")]
@@ -62,7 +68,7 @@ pub enum Cause {
 
 impl From<Cause> for Refusal {
     fn from(cause: Cause) -> Self {
-        Self::Retry(cause)
+        Self::Retry(cause, None)
     }
 }
 
@@ -83,6 +89,14 @@ impl Refusal {
         Self::Unknown(Cause::Unreachable)
     }
 
+    /// Names the shard at which it arose, unless one that is nearer to the cause has been named.
+    pub fn at(self, shard: &ShardId) -> Self {
+        match self {
+            Self::Retry(cause, None) => Self::Retry(cause, Some(shard.clone())),
+            other => other,
+        }
+    }
+
     /// Whether an object that the request needs is damaged or lost.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Failed(error) if error.state == SqlState::CORRUPT)
@@ -91,8 +105,9 @@ impl Refusal {
     /// What the client hears.
     pub fn into_error(self) -> SqlError {
         match self {
-            Self::Retry(cause) => {
-                SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {cause}"))
+            Self::Retry(cause, shard) => {
+                let place = shard.map(|shard| format!("at database \"{shard}\", ")).unwrap_or_default();
+                SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {place}{cause}"))
                     .with_hint("Run it again.")
             }
             Self::Unknown(cause) => SqlError::new(
@@ -105,9 +120,9 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
-            Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::Retry(Cause::Moving).into_error(),
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::from(Cause::Moving).into_error(),
             // A replay that wants more values than it drew has gone another way.
-            Self::Short(..) | Self::Needs(_) | Self::Outdated => Self::Retry(Cause::Conflict).into_error(),
+            Self::Short(..) | Self::Needs(_) | Self::Outdated => Self::from(Cause::Conflict).into_error(),
         }
     }
 }

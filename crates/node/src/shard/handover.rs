@@ -21,7 +21,7 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
-        message::{Request, Task},
+        message::{Notice, Request, Task},
         peers::Peers,
         place::{Rank, Wait, Waiter},
         refusal::{Cause, Refusal},
@@ -107,6 +107,8 @@ impl Handovers {
             group.state.lock().is_leaving = false;
         })?;
 
+        join_all(shards.iter().map(|shard| self.bequeath(shard, to))).await;
+
         // Once the create is sent, it may land at any time, so there is no going back.
         for shard in &shards {
             let _not_publishing = shard.archive.lock().await;
@@ -124,6 +126,8 @@ impl Handovers {
         tracing::debug!(group = %group.id, shards = shards.len(), %to, ?reason, "handed a group over");
         self.router.set_holder(group.id, Some(to));
         self.notifier.pass_on(group.id, group.epoch, to, next.epoch);
+        // Otherwise they would go on asking us first, and so depend on us.
+        self.peers.tell_all(&Notice::HandedOver(group.id, to));
         self.shards.release(group, &shards).await;
 
         // What they owe, such as an expiry or a purge, is done only while they are open.
@@ -196,6 +200,16 @@ impl Handovers {
         let state = shard.state.lock();
         let is_complete = state.covered == Some(state.history.newest());
         if is_complete { Ok(()) } else { Err(Cause::Moving.into()) }
+    }
+
+    /// No lock is granted once we have stopped serving. One that does not arrive costs its holder a 40001.
+    async fn bequeath(&self, shard: &Shard, to: IncarnationId) {
+        let bequests = shard.row_locks.get().map(|locks| locks.bequests()).unwrap_or_default();
+        if !bequests.is_empty() {
+            self.peers
+                .ask_promptly(to, Request::Inherit(shard.id.clone(), shard.epoch.next(), bequests))
+                .await;
+        }
     }
 
     /// A peer that has just stopped answering stalls other shards' payments too, and a handover would add to that.

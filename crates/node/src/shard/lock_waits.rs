@@ -25,7 +25,7 @@ use crate::{
         message::{Reply, Request},
         peers::Peers,
         plan::Part,
-        refusal::Refusal,
+        refusal::{Cause, Refusal},
     },
     shared::{Context, Shared},
 };
@@ -87,7 +87,7 @@ impl LockWaits {
             } else if timeout.is_some_and(|timeout| waited >= timeout) {
                 return Err(sql::timed_out().into());
             }
-            shard.tip(now)?;
+            shard.tip(now).map_err(|_| Cause::QueueMoved)?;
             for &(other, since) in &blockers {
                 // A merchant's rows must not be out for as long as it takes to replace some other node.
                 if other.node.map_or(now - since >= PASS_TERM, |node| self.peers.is_silent(node)) {

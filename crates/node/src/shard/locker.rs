@@ -208,7 +208,7 @@ impl Locker {
         match ran {
             Ok(ran) => job.rehearsal = Some(Box::new((self.upload(shard, job, tip, ran).await?, era))),
             // There was no room for the version that we ran on, so this race is lost.
-            Err(Refusal::Retry(Cause::PinLost)) => {}
+            Err(Refusal::Retry(Cause::PinLost, _)) => {}
             Err(refusal) => return Err(refusal),
         }
         // One that has waited for a row must not be refused for being late, as a brief one would be.
@@ -244,7 +244,7 @@ impl Locker {
         };
         match ran {
             // A snapshot needed the memory. The tip now stands on that snapshot, so this does not happen twice.
-            Err(Refusal::Retry(Cause::PinLost)) => Err(Refusal::Unready),
+            Err(Refusal::Retry(Cause::PinLost, _)) => Err(Refusal::Unready),
             ran => Ok((lock, self.upload(shard, job, tip, ran?).await?)),
         }
     }

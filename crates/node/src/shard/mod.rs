@@ -4,6 +4,7 @@
 //! Start at [`state`], which is one shard in memory, and then read [`locker`], [`run`] and [`write`].
 
 pub mod backpressure;
+pub mod bequests;
 pub mod claims;
 pub mod closing;
 pub mod expiry;

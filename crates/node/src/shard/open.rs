@@ -14,6 +14,7 @@ use protocol::{
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
+    bequests::Bequests,
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
     group::Group,
     snapshots::Snapshotter,
@@ -68,6 +69,7 @@ pub struct Shards {
     router: Arc<Router>,
     recovery: Arc<Recovery>,
     snapshotter: Arc<Snapshotter>,
+    bequests: Arc<Bequests>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
 }
@@ -80,6 +82,7 @@ impl Shards {
         recovery: &Arc<Recovery>,
         snapshotter: &Arc<Snapshotter>,
         groups: &Arc<Groups>,
+        bequests: &Arc<Bequests>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared: cx.shared.clone(),
@@ -92,6 +95,7 @@ impl Shards {
             router: router.clone(),
             recovery: recovery.clone(),
             snapshotter: snapshotter.clone(),
+            bequests: bequests.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
         })
@@ -348,6 +352,9 @@ impl Shards {
         (state.covered, state.dropped_by) = (covered, has_dropped.then_some(version));
         if let Some(chores) = record.chores.filter(|_| logs == 0) {
             state.expires = Expires::from_chores(chores, (now, self.shared.clock.bucket_time()));
+        }
+        if let Some(locks) = self.bequests.locks_on(id, group.epoch) {
+            shard.row_locks = locks.into();
         }
         let shard = Arc::new(shard);
         {

@@ -41,6 +41,11 @@ impl Overlay {
         }
     }
 
+    /// As it would be after so many steps that only read.
+    pub fn after_reads(base: &Image, steps: usize) -> Self {
+        Self { steps, ..Self::new(base) }
+    }
+
     /// What so many steps made of `base`.
     pub fn after<'a>(&'a self, steps: usize, base: &'a Image) -> Option<&'a Image> {
         let saved = self.saved.iter().map(|saved| (saved.steps, &saved.image));

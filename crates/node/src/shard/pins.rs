@@ -17,6 +17,7 @@ use protocol::{Epoch, IncarnationId, Members, Ticket, Tip};
 use sql::{Reclaim, Reservation};
 
 use super::{
+    bequests::Bequests,
     overlay::Overlay,
     readers::{Reader, Readers},
     row_locks::Holder,
@@ -27,7 +28,7 @@ use crate::{
     rpc::{
         message::{Reply, Request},
         peers::Peers,
-        plan::{Claim, Part, Token},
+        plan::{Anchor, Claim, Part, Token},
         refusal::Cause,
     },
     shared::Context,
@@ -51,6 +52,8 @@ pub struct Pin {
     /// All of a transaction's pins on a shard share them, so they end with the last.
     pub locks: Option<Arc<Holder>>,
     pub basis: Basis,
+    /// Its version was rebuilt from history, so nothing keeps its pages beyond the retention.
+    pub is_rebuilt: bool,
     pub used_at: Instant,
     pub reader: Arc<Reader>,
     claim: Option<Claim>,
@@ -67,6 +70,10 @@ pub enum Basis {
 }
 
 impl Pin {
+    pub fn anchor(&self) -> Anchor {
+        Anchor { epoch: self.epoch, moment: matches!(self.basis, Basis::Proof(_)).then_some(self.base.stamp) }
+    }
+
     /// A step that is running has a clone of its pin.
     fn is_idle_for(&self, time: Duration, now: Instant) -> bool {
         now - self.used_at > time && Arc::strong_count(&self.overlay.written.reservation) == 1
@@ -93,12 +100,14 @@ pub struct Pins {
     members: Arc<Members>,
     table: Mutex<Map<Token, Pin>>,
     pub readers: Readers,
+    pub bequests: Arc<Bequests>,
 }
 
 impl Pins {
     pub fn new(cx: &Context) -> Arc<Self> {
-        let (table, readers) = Default::default();
-        let pins = Arc::new(Self { host: cx.host.clone(), members: cx.members.clone(), table, readers });
+        let (table, readers, bequests) = Default::default();
+        let pins =
+            Arc::new(Self { host: cx.host.clone(), members: cx.members.clone(), table, readers, bequests });
         cx.shared.engine.pool().reclaim_from(Arc::<Self>::downgrade(&pins));
         pins
     }
@@ -115,6 +124,7 @@ impl Pins {
             overlay,
             locks: None,
             basis,
+            is_rebuilt: false,
             used_at,
             reader,
             claim,
@@ -189,6 +199,9 @@ impl Pins {
             for pin in self.table.lock().values().filter(|pin| pin.is_idle_for(ASK_AFTER, now)) {
                 pin.claim.inspect(|claim| idle.entry(claim.node).or_default().push(claim.token));
             }
+            for claim in self.bequests.claims() {
+                idle.entry(claim.node).or_default().push(claim.token);
+            }
             join_all(idle.into_iter().map(|(node, tokens)| self.ask_about(&peers, node, tokens))).await;
         }
     }
@@ -199,6 +212,7 @@ impl Pins {
             _ if self.members.is_gone(node).await => tokens,
             _ => return,
         });
+        ended.iter().for_each(|&transaction| self.bequests.forget(transaction, None));
         let has_ended = |pin: &Pin| pin.claim.is_some_and(|claim| ended.contains(&claim.token));
         let _ended: Vec<_> = self.table.lock().extract_if(|_, pin| has_ended(pin)).collect();
     }

@@ -191,8 +191,9 @@ impl Placement {
     fn active_groups(&self, now: Instant) -> Vec<Active> {
         let mut active = BTreeMap::new();
         for shard in self.shards.all() {
+            let has_locks = shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None));
             let traffic = &shard.state.lock().traffic;
-            if traffic.idle_for(now) < IDLE {
+            if traffic.idle_for(now) < IDLE || has_locks {
                 let group = shard.group.clone();
                 let active = active.entry(group.id).or_insert(Active { group, rate: 0.0, shards: 0 });
                 (active.rate, active.shards) = (active.rate + traffic.rate(now), active.shards + 1);

@@ -27,7 +27,7 @@ use sql::{
 };
 use tokio::sync::Notify;
 
-use crate::rpc::plan::Token;
+use crate::rpc::plan::{Bequest, Claim, Granted, Token};
 
 /// Of a busy shard, a few bucket round trips' worth.
 const REMEMBERED_COMMITS: usize = 256;
@@ -197,6 +197,24 @@ impl RowLocks {
         state.release(transaction, ALL_STEPS, |_, _| false);
     }
 
+    /// What the open transactions hold, for the shard's next owner.
+    pub fn bequests(&self) -> Vec<Bequest> {
+        let mut all = std::collections::BTreeMap::new();
+        for (&target, queue) in &self.state.lock().queues {
+            for &Entry { by, mode, step, skips, is_given_back, .. } in
+                queue.iter().filter(|it| it.waiter.is_none())
+            {
+                let Some(node) = by.node else { continue };
+                let (claim, process) = (Claim { node, token: by.transaction }, by.process);
+                let bequest =
+                    all.entry(claim.token.0).or_insert(Bequest { claim, process, granted: Vec::new() });
+                bequest.granted.push(Granted { target, mode, step, skips, is_given_back });
+            }
+        }
+        all.values_mut().for_each(|it| it.granted.sort_by_key(|it| it.step));
+        all.into_values().collect()
+    }
+
     /// Whether it was locked by a commit that is still on its way to the bucket.
     pub fn is_unsettled(&self, target: Target, settled_to_tip: &Range<Version>) -> bool {
         self.state
@@ -228,6 +246,23 @@ impl Holder {
         queue.push(Entry { waiter: waiter.clone(), ..entry });
         holders.entry(self.transaction).or_default().1.push((target, step));
         waiter.map_or(Asked::Granted, Asked::Queued)
+    }
+
+    /// Takes what the shard's last owner had granted.
+    pub fn inherit(&self, by: Claimant, granted: Vec<Granted>) {
+        let State { queues, holders, .. } = &mut *self.locks.state.lock();
+        for Granted { target, mode, step, skips, is_given_back } in granted {
+            queues.entry(target).or_default().push(Entry {
+                by,
+                mode,
+                step,
+                waiter: None,
+                in_the_way_since: None,
+                skips,
+                is_given_back,
+            });
+            holders.entry(self.transaction).or_default().1.push((target, step));
+        }
     }
 
     /// Those that it waits for, each with the time since which it has kept somebody waiting while it held the lock.

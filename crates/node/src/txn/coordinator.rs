@@ -103,9 +103,10 @@ impl Coordinator {
                 Ok(locks) => (self.decide(plan, locks).await, true),
                 Err(refusal) => (Err(refusal), false),
             };
-            let Err(Refusal::Retry(cause)) = decided else { return decided };
+            let Err(Refusal::Retry(cause, _)) = decided else { return decided };
             // A lock that we had has lapsed only if its owner took us for silent.
-            let was_silence = cause == Cause::Unreachable || cause == Cause::LockBusy && had_locks;
+            let was_silence =
+                matches!(cause, Cause::Unreachable | Cause::Silent) || cause == Cause::LockBusy && had_locks;
             let pause = match cause {
                 Cause::Rewound => Duration::ZERO,
                 // While a refusal can still be prompt, it is better than another try.
@@ -165,7 +166,7 @@ impl Coordinator {
         self.sequencing.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
         decision.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
-            if may_commit || plan.sets_sequence() { Refusal::Unknown(cause) } else { Refusal::Retry(cause) }
+            if may_commit || plan.sets_sequence() { Refusal::Unknown(cause) } else { cause.into() }
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
@@ -225,7 +226,7 @@ impl Coordinator {
                     self.sequencing.hear_of_seal(term);
                     Err(Cause::Rewound)
                 }
-                Err(Refusal::Retry(cause)) => {
+                Err(Refusal::Retry(cause, _)) => {
                     if cause == Cause::BucketSlow {
                         self.slow_at.lock().insert(node, self.host.now());
                     }

@@ -35,7 +35,7 @@ use crate::{
         claims::Claims,
         message::{Footing, Notice, Reply, Request, Reveal, Task},
         peers::Peers,
-        plan::{Claim, Goal, Part, Plan, Results, Token},
+        plan::{Anchor, Claim, Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
@@ -85,22 +85,22 @@ impl JointSnapshots {
         let claim = plan.parts.first().and_then(|part| part.claim).unwrap_or(ours.of(self.me));
         let results = async {
             if self.pin_without_locks(plan, &pins, claim, cancel).await? {
-                let parts = self.run_parts(plan, &pins, cancel).await?;
+                let (parts, anchors) = self.run_parts(plan, &pins, cancel).await?;
                 // A sequence's values are given out before their reservation is durable, so only a tip shows them all.
                 if plan.goal == Goal::Pin || !parts.iter().any(Proven::has_read_sequence) {
-                    return Ok(Proven::jointly(parts, |parts| merge(plan, parts)));
+                    return Ok((Proven::jointly(parts, |parts| merge(plan, parts)), anchors));
                 }
             }
             self.unpin(plan, &pins);
             pins = self.pin_under_locks(plan, claim, cancel).await?;
-            let parts = self.run_parts(plan, &pins, cancel).await?;
-            Ok(Proven::jointly(parts, |parts| merge(plan, parts)))
+            let (parts, anchors) = self.run_parts(plan, &pins, cancel).await?;
+            Ok((Proven::jointly(parts, |parts| merge(plan, parts)), anchors))
         };
         match (results.await, plan.goal) {
-            (Ok(results), Goal::Pin) => Ok(Reply::Pinned(results, pins)),
+            (Ok((results, anchors)), Goal::Pin) => Ok(Reply::Anchored(results, anchors)),
             (results, _) => {
                 self.unpin(plan, &pins);
-                results.map(Reply::Results)
+                results.map(|(results, _)| Reply::Results(results))
             }
         }
     }
@@ -189,11 +189,11 @@ impl JointSnapshots {
         plan: &Plan,
         pins: &[Token],
         cancel: &Cancel,
-    ) -> Result<Vec<Proven<Results>>, Refusal> {
+    ) -> Result<(Vec<Proven<Results>>, Vec<(Token, Anchor)>), Refusal> {
         let step = |index: usize| self.step(&plan.parts[index], pins[index], cancel);
         let first_try = |index| async move {
             match step(index).await {
-                Err(Refusal::Retry(Cause::Overloaded)) => Ok(None),
+                Err(Refusal::Retry(Cause::Overloaded, _)) => Ok(None),
                 results => results.map(Some),
             }
         };
@@ -203,19 +203,24 @@ impl JointSnapshots {
         for (index, results) in tried.into_iter().enumerate() {
             parts.push(if let Some(results) = results { results } else { step(index).await? });
         }
-        Ok(parts)
+        Ok(parts.into_iter().unzip())
     }
 
-    async fn step(&self, part: &Arc<Part>, pin: Token, cancel: &Cancel) -> Result<Proven<Results>, Refusal> {
+    async fn step(
+        &self,
+        part: &Arc<Part>,
+        pin: Token,
+        cancel: &Cancel,
+    ) -> Result<(Proven<Results>, (Token, Anchor)), Refusal> {
         let reveal = Reveal { early_counts: false, when_settled: true };
         match self
             .ask(part, Task::Step { part: part.clone(), pin, footing: Footing::Pinned, reveal }, cancel)
             .await
         {
-            Ok(Reply::Results(results)) => Ok(results),
+            Ok(Reply::Anchored(results, anchors)) if anchors.len() == 1 => Ok((results, anchors[0])),
             Ok(reply) => Err(Refusal::unexpected(reply)),
             // The client has seen nothing of this pin, so its node may simply try again.
-            Err(Refusal::Retry(Cause::PinLost)) => Err(Cause::Moving.into()),
+            Err(Refusal::Retry(Cause::PinLost, _)) => Err(Cause::Moving.into()),
             Err(refusal) => Err(refusal),
         }
     }

@@ -151,8 +151,8 @@ impl Locking {
     ) -> Result<Locks<'_>, Refusal> {
         let mut has_rehearsed = false;
         for attempt in 1..=ATTEMPTS {
-            if plan.parts.iter().any(|part| self.is_unreachable(&part.shard)) {
-                return Err(Cause::Unreachable.into());
+            if let Some(part) = plan.parts.iter().find(|part| self.is_unreachable(&part.shard)) {
+                return Err(Refusal::from(Cause::Silent).at(&part.shard));
             }
             let (first_token, renewed_at) = (self.host.random(), self.host.now());
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
@@ -179,11 +179,11 @@ impl Locking {
                 }
                 Err((_, Refusal::Unready)) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err((_, Refusal::Retry(Cause::LockBusy))) if !self.is_out_of_time(began, progress) => {
+                Err((_, Refusal::Retry(Cause::LockBusy, _))) if !self.is_out_of_time(began, progress) => {
                     self.hand_on_to_busiest(plan, progress)?;
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
                 }
-                Err((_, refusal)) => return Err(refusal),
+                Err((part, refusal)) => return Err(refusal.at(&plan.parts[part].shard)),
             }
             if cancel.initialized() {
                 return Err(Refusal::Canceled);
@@ -277,7 +277,7 @@ impl Locking {
                 Ok((node, Reply::Locked(results, term))) => (node, results, term),
                 Ok((_, reply)) => return Err((index, Refusal::unexpected(reply))),
                 // The shard has become busier, so it comes later. The locks that we hold are still in order.
-                Err(Refusal::Retry(Cause::LockBusy))
+                Err(Refusal::Retry(Cause::LockBusy, _))
                     if !locks.held.is_empty() && self.router.heat(&part.shard) > heat =>
                 {
                     continue;

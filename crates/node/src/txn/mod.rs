@@ -21,5 +21,6 @@ pub mod overlay;
 pub mod parking;
 pub mod participant;
 pub mod past;
+pub mod repin;
 pub mod sequences;
 pub mod sequencing;

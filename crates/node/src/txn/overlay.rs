@@ -158,7 +158,7 @@ impl Overlays {
 
         let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
         let reply = match (proof, Counts::of(ran.results)) {
-            (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts),
+            (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts, pin.anchor()),
             // The pin is wanted for its locks.
             (None, _) if !reveal.when_settled && footing == Footing::Newest => Reply::Withheld,
             (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
@@ -174,7 +174,8 @@ impl Overlays {
                     }
                 };
                 pin.basis = Basis::Proof(proof);
-                Reply::Results(proof.covers(results.map_or_else(|results| *results, Counts::into_inner)))
+                let results = results.map_or_else(|results| *results, Counts::into_inner);
+                Reply::Anchored(proof.covers(results), vec![(token, pin.anchor())])
             }
         };
         pin.used_at = self.host.now();
@@ -202,7 +203,7 @@ impl Overlays {
                 Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
             image = restored.map_or(image, |change| change.image);
         }
-        let mut effort = Effort::default();
+        let mut effort = if pin.is_rebuilt { Effort::on_the_past() } else { Effort::default() };
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
         let run = self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort);

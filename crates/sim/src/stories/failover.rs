@@ -6,7 +6,7 @@ use std::time::Duration;
 use lab::history::{Action, Outcome, outages};
 
 use super::{LONGEST_STALL, Step};
-use crate::{Cluster, Halt, cluster::list, secs};
+use crate::{Cluster, Halt, cluster::list, millis, secs};
 
 const AFTER_ONE_FAILURE: Duration = secs(3);
 const DETOUR_WITHIN: Duration = secs(20);
@@ -37,6 +37,28 @@ pub async fn a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered(cl
         _ = cluster.serves(gateway, 0) => Ok(()),
         () = cluster.sleep(secs(5)) => Err(Halt::Wrong("a write had no answer after 5 s".into())),
     }
+}
+
+/// Slow refusals would fill the client's pool, which healthy databases share.
+pub async fn a_refusal_is_prompt_and_names_its_database(cluster: &Cluster) -> Step {
+    let [owner, gateway, _] = cluster.cast()?;
+    let healthy = cluster.databases().find(|&it| cluster.owner(it) != Some(owner)).ok_or(Halt::Astray)?;
+    let mut client = cluster.log_in(gateway).await.map_err(|_| Halt::Astray)?;
+    let write = |database| format!("CREATE TABLE d{database}.refused (n int);");
+    cluster.executor.make_work_free();
+    cluster.pause(owner);
+    cluster.sleep(millis(1100)).await;
+    let payment = write(healthy) + &write(0);
+    // Its coordinator may first have to find another sequencer.
+    client.query(&payment).await.ok();
+    for sql in [write(0), payment] {
+        let heard = cluster.world.timeout(millis(5), client.query(&sql)).await;
+        if !matches!(&heard, Some(Err(failure)) if failure.to_string().contains("\"d0\", its owner has stopped"))
+        {
+            return Err(Halt::Wrong(format!("after 5 ms, {sql} had {heard:?}")));
+        }
+    }
+    Ok(())
 }
 
 /// Both still reach the third node, so neither is replaced. Once the cut has healed, the third is not needed.

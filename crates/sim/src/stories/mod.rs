@@ -21,6 +21,7 @@ mod draws;
 mod errands;
 mod expiry;
 mod failover;
+mod following;
 mod functions;
 mod gray;
 pub mod groups;
@@ -107,6 +108,9 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
     failover::a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered in watched_trio,
     failover::two_nodes_are_cut_from_each_other in watched_trio,
+    failover::a_refusal_is_prompt_and_names_its_database in trio_of_owners,
+    following::open_transactions_outlast_their_owner in following::prepare,
+    following::row_locks_are_handed_over in following::prepare,
     sleepers::a_woken_node_runs_no_abandoned_write in trio,
     sleepers::a_healed_link_delivers_no_abandoned_write in trio,
     gray::one_nodes_bucket_is_slow in gray::prepare,

@@ -105,7 +105,7 @@ impl Source {
                 Err(Refusal::Failed(error)) if error.state == SqlState::INVALID_PARAMETER => {
                     return Err(BackupError::Expired(error.message));
                 }
-                Err(refusal @ (Refusal::Retry(_) | Refusal::Elsewhere(_)))
+                Err(refusal @ (Refusal::Retry(..) | Refusal::Elsewhere(_)))
                     if self.host.now() - began < PATIENCE =>
                 {
                     refusal
@@ -117,7 +117,9 @@ impl Source {
             };
             match refusal {
                 Refusal::Elsewhere(holder) => sent_to = Some(holder),
-                Refusal::Retry(Cause::Unreachable) => self.nodes.lock().await.retain(|other| *other != node),
+                Refusal::Retry(Cause::Unreachable, _) => {
+                    self.nodes.lock().await.retain(|other| *other != node)
+                }
                 _ => {}
             }
             // The first redirect is no sign of trouble.

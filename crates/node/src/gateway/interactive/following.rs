@@ -1,0 +1,68 @@
+//! Following a shard to its next owner. That one knows nothing of the transaction's pin, and is asked to
+//! [make it again](crate::txn::repin).
+
+use std::sync::Arc;
+
+use front::{Cancel, Routed};
+use sql::Description;
+
+use super::Interactive;
+use crate::rpc::{
+    message::{Reply, Task},
+    plan::Part,
+    refusal::{Cause, Refusal},
+};
+
+impl Interactive {
+    /// Keeps the anchor that comes with the reply.
+    pub(super) async fn send_step(
+        &mut self,
+        index: usize,
+        part: &Part,
+        step: Task,
+        cancel: &Cancel,
+    ) -> Result<Reply, Refusal> {
+        let mut reply = self.client.ask_cancellably(part, step.clone(), cancel).await;
+        if let Err(Refusal::Retry(Cause::PinLost, _)) = reply {
+            Box::pin(self.repin(index, cancel)).await?;
+            reply = self.client.ask_cancellably(part, step, cancel).await;
+        }
+        let (reply, anchor) = match reply? {
+            Reply::Anchored(results, anchors) if anchors.len() == 1 => {
+                (Reply::Results(results), anchors[0].1)
+            }
+            Reply::Early(counts, anchor) => (Reply::Early(counts, anchor), anchor),
+            other => return Ok(other),
+        };
+        self.touched[index].anchor = Some(anchor);
+        Ok(reply)
+    }
+
+    pub(super) async fn describe_on_pin(
+        &mut self,
+        index: usize,
+        routed: Routed,
+        cancel: &Cancel,
+    ) -> Result<Description, Refusal> {
+        let pin = Some(self.touched[index].pin);
+        if !self.touched[index].steps.has_gone_back() {
+            match self.client.describe_on(routed.clone(), pin, true, cancel).await {
+                Err(Refusal::Retry(Cause::PinLost, _)) => {}
+                described => return described,
+            }
+        }
+        // A step with no statements brings the overlay to where the transaction stands.
+        let stepped = self.step(index, &[], super::UNSEEN, cancel).await;
+        stepped.map_err(|refusal| self.fail(index, refusal))?;
+        self.touched[index].steps.record(Vec::new(), &Default::default(), self.savepoints);
+        self.client.describe_on(routed, pin, true, cancel).await
+    }
+
+    async fn repin(&self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
+        let touched = &self.touched[index];
+        let (anchor, has_written) = (touched.anchor.ok_or(Cause::PinLost)?, touched.steps.may_write());
+        let part = Arc::new(Part { course: touched.steps.course(), ..self.part(index, &[]) });
+        let task = Task::Repin { part: part.clone(), pin: touched.pin, anchor, has_written };
+        self.client.ask_cancellably(&part, task, cancel).await.map(drop)
+    }
+}
