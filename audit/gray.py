@@ -42,7 +42,8 @@ class Watch(Director):
         deadline, before = time.monotonic() + PATIENCE, None
         while time.monotonic() < deadline:
             statuses, owners = await asyncio.to_thread(self.cluster.statuses), await self.owners()
-            owners = {db: owners.get(db) for db in DATABASES}
+            # The roles go home a few seconds after their node is back, like any database.
+            owners = {db: owners.get(db) for db in [*DATABASES, *({"pg_access"} & owners.keys())]}
             well = [node for node, status in statuses.items() if not status["trouble"]]
             if well == self.cluster.nodes and owners == before and all(owners.values()):
                 return

@@ -226,7 +226,8 @@ async fn roster_at_rest(rig: &Rig) -> Result<Option<Roster>> {
     let well = "SELECT incarnation, node FROM pg_cluster.nodes WHERE trouble IS NULL";
     let member = |row: &Row| {
         let (node, address) = (node::NodeId::of_address(row.text(1)?), row.text(1)?.into());
-        let member = Member { node, address, cordoned: false, beat_at: Default::default() };
+        let member =
+            Member { node, address, cordoned: false, is_on_standby: false, beat_at: Default::default() };
         Some((IncarnationId::parse(row.text(0)?)?, member))
     };
     let answers = insist(&mut connect(&rig.cluster, 0).await?, well).await?;

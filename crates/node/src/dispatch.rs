@@ -147,7 +147,6 @@ impl Handler for Incarnation {
             takeover_wait: millis(self.bucket.takeover_wait()),
             decision_lag: millis(self.sequencing.sequencer.lag()),
             is_sequencer: self.sequencing.is_sequencer(),
-            holds_shards: !self.shards.is_empty(),
         }
     }
 }

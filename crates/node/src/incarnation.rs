@@ -393,7 +393,8 @@ impl Incarnations {
             tracing::warn!(incarnation = %old.me, cause, "fenced; starting a new incarnation");
             self.shared.metrics.fences.get_or_create(&[("cause", cause)]).inc();
             self.shared.metrics.all_fences.inc();
-            probation = Probation::after(&old.context(), &old.peers, &old.court, cause, probation.as_ref());
+            probation =
+                Some(Probation::after(&old.context(), &old.peers, &old.court, cause, probation.as_ref()));
             old.stop();
             if probation.as_ref().is_some_and(|it| it.is_cut_off) {
                 self.shared.front.turn_away();

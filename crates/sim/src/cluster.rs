@@ -193,6 +193,7 @@ impl Cluster {
     /// Makes a node's peers take it for dead at once, as they would once its lease had run out.
     pub fn denounce(&self, node: usize) {
         tracing::info!(node, "denounced");
+        self.note_aimed_at(node);
         self.wires.set_refusing(node, true);
         self.machines().for_each(|peer| self.wires.reset(node, peer));
         // One of a pair would see it call again.

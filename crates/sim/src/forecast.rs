@@ -11,14 +11,19 @@ use std::{
 
 use bucket::{DOLLARS_PER_GET, DOLLARS_PER_PUT_OR_LIST};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use host::Stream;
+use host::{Instant, Stream};
 use lab::{
     bucket::Capacity,
     client::{Answer, Connection, Failure},
 };
 use stores::Latency;
 
-use crate::{Census, Cluster, Executor, Setup, Verb, millis, secs, stories::watched_trio};
+use crate::{
+    Census, Cluster, Executor, Setup, Verb,
+    drill::{Drill, Toll},
+    millis, secs,
+    stories::watched_trio,
+};
 
 const KINDS: [&str; 3] = ["read", "write", "payment"];
 const ZIPF: f64 = 0.8;
@@ -49,6 +54,8 @@ pub struct Forecast {
     #[arg(long)]
     restart: bool,
     #[command(flatten)]
+    drill: Drill,
+    #[command(flatten)]
     capacity: Capacity,
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -58,6 +65,7 @@ pub struct Figures {
     /// Of reads, writes and payments, each in order.
     waits: [Vec<Duration>; 3],
     refused: usize,
+    toll: Option<Toll>,
     /// Empty unless the nodes were restarted.
     commits_by_second: Vec<usize>,
     requests: Census,
@@ -92,6 +100,7 @@ impl fmt::Display for Figures {
             write!(f, "{kind} {median}/{p99}/{p999}, ")?;
         }
         writeln!(f, "in ms at p50/p99/p99.9. {} tries were refused", self.refused)?;
+        self.toll.iter().try_for_each(|toll| writeln!(f, "{toll}"))?;
         if !self.commits_by_second.is_empty() {
             let longest = self.waits.iter().flatten().max().copied().unwrap_or_default();
             writeln!(
@@ -132,6 +141,7 @@ impl Forecast {
         let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;
         cluster.bucket.link.resize(self.capacity);
+        *clients.toll.borrow_mut() = self.drill.prepare(cluster).await;
 
         let (world, time, waits) = (&cluster.world, secs(self.seconds), &RefCell::<[Vec<_>; 3]>::default());
         let from = world.now() + WARM_UP;
@@ -142,7 +152,7 @@ impl Forecast {
         });
         let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
         let load = arrivals.try_for_each_concurrent(self.connections, async |due| {
-            let kind = clients.transact().await?;
+            let kind = clients.transact(due).await?;
             waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
             if let Some(count) = commits.borrow_mut().get_mut((world.now() - from).as_secs() as usize) {
                 *count += usize::from(world.now() > from);
@@ -160,6 +170,7 @@ impl Forecast {
                 cluster.start(node);
                 clients.idle.borrow_mut()[node].clear();
             }
+            self.drill.inflict(cluster, clients.victim(), time).await;
         };
         let (load, before, after, ()) =
             futures::join!(load, totals_at(from), totals_at(from + time), restart);
@@ -173,6 +184,7 @@ impl Forecast {
             waits,
             commits_by_second: commits.take(),
             refused: after.2 - before.2,
+            toll: clients.toll.take(),
             requests,
             uploaded_bytes: after.1 - before.1,
             time,
@@ -188,6 +200,7 @@ struct Clients<'a> {
     /// What each merchant should have, and how far transactions with unknown outcomes may have moved that.
     cents: RefCell<Vec<(i64, u64)>>,
     refused: Cell<usize>,
+    toll: RefCell<Option<Toll>>,
 }
 
 type Client = Connection<Box<dyn Stream>>;
@@ -200,7 +213,18 @@ impl<'a> Clients<'a> {
         }));
         let (idle, cents) =
             (Vec::from_iter(cluster.machines().map(|_| Vec::new())), vec![(0, 0); weights.len()]);
-        Self { cluster, idle: idle.into(), weights, cents: cents.into(), refused: Cell::new(0) }
+        Self {
+            cluster,
+            idle: idle.into(),
+            weights,
+            cents: cents.into(),
+            refused: Cell::new(0),
+            toll: RefCell::default(),
+        }
+    }
+
+    fn victim(&self) -> Option<usize> {
+        self.toll.borrow().as_ref().map(|toll| toll.victim)
     }
 
     fn fraction(&self) -> f64 {
@@ -213,13 +237,20 @@ impl<'a> Clients<'a> {
     }
 
     async fn attempt(&self, sql: &str) -> Result<Vec<Answer>, Failure> {
-        let node = self.cluster.dice.within(self.cluster.machines());
+        let mut nodes = std::iter::repeat_with(|| self.cluster.dice.within(self.cluster.machines()));
+        let node = nodes.find(|&node| Some(node) != self.victim()).expect("there is no end to them");
         let idle = self.idle.borrow_mut()[node].pop();
         let mut client = match idle {
             Some(client) => client,
             None => self.cluster.log_in(node).await.map_err(|it| Failure::NeverSent(it.to_string()))?,
         };
+        let sent = self.cluster.world.now();
         let answers = client.query(sql).await;
+        if let (Err(failure), Some(toll)) = (&answers, &mut *self.toll.borrow_mut())
+            && failure.code() == Some("40001")
+        {
+            toll.note_refusal(self.cluster.world.now() - sent);
+        }
         if matches!(answers, Ok(_) | Err(Failure::Refused(_))) {
             self.idle.borrow_mut()[node].push(client);
         }
@@ -256,11 +287,17 @@ impl<'a> Clients<'a> {
     }
 
     /// Returns the index of its kind.
-    async fn transact(&self) -> Result<usize, String> {
+    async fn transact(&self, due: Instant) -> Result<usize, String> {
         let merchant = self.merchant();
         let mut others = std::iter::repeat_with(|| self.merchant()).filter(|&other| other != merchant);
+        let note = |merchants: &[usize]| {
+            self.toll
+                .borrow_mut()
+                .iter_mut()
+                .for_each(|toll| toll.note(merchants, due..self.cluster.world.now()))
+        };
         let legs = match self.cluster.dice.within(0..10) {
-            0..5 => return self.balance(merchant).await.map(|_| 0),
+            0..5 => return self.balance(merchant).await.inspect(|_| note(&[merchant])).map(|_| 0),
             5..9 => vec![(merchant, 7)],
             _ => vec![(merchant, -5), (others.next().expect("there are two at least"), 5)],
         };
@@ -271,6 +308,7 @@ impl<'a> Clients<'a> {
         };
         self.send(&String::from_iter(legs.iter().map(update)), &legs).await?;
         legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);
+        note(&Vec::from_iter(legs.iter().map(|leg| leg.0)));
         Ok(legs.len())
     }
 

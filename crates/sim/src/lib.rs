@@ -19,6 +19,7 @@ mod clock;
 mod cluster;
 mod delays;
 mod dice;
+mod drill;
 mod executor;
 mod forecast;
 mod impairment;

@@ -61,6 +61,11 @@ impl Cluster {
         Harming(&self.harms, harm)
     }
 
+    /// For a fault that excuses no wait, but may cost the node its lease.
+    pub(crate) fn note_aimed_at(&self, node: usize) {
+        self.harms.ever.lock().push(Harm::Node(node));
+    }
+
     /// How many of the running nodes have been replaced, though no fault was aimed at them.
     pub(crate) fn wrongly_replaced(&self) -> usize {
         let ever = self.harms.ever.lock();

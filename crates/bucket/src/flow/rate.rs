@@ -9,13 +9,15 @@ use super::timing::SLOWEST;
 
 /// Requests a second that are always allowed. It is also what evens the nodes' shares out.
 const LEAST_RATE: f64 = 4.0;
-/// On a bucket with a fixed capacity, the share of refusals settles near the root of this: 13%.
-const MARGIN: f64 = 0.02;
+/// A bucket may refuse this share of requests however few we send, and retries are the only cure for that.
+const STRAY: f64 = 0.06;
+/// On a bucket with a fixed capacity, this makes the share of refusals settle near 13%.
+const MARGIN: f64 = 0.011;
 
 /// A bound on requests a second, for a bucket that says 503 rather than queue.
 ///
 /// We may send what the bucket has accepted in the last second, and a margin on top that grows without bound
-/// as refusals get rare. So a stray 503 limits nothing, and the limit lifts seconds after its cause.
+/// as refusals get rare. So stray 503s limit nothing, and the limit lifts seconds after its cause.
 /// An attempt that is lost, or fails in another way, counts as accepted: sending fewer would not have helped it.
 #[derive(Default)]
 pub struct Rate {
@@ -41,8 +43,9 @@ impl Rate {
     pub fn limit(&self, now: Instant) -> Option<f64> {
         let kept = if self.refused > 1.0 { self.kept(now) } else { return None };
         let (accepted, refused) = (self.accepted * kept, self.refused * kept);
-        (refused > 1.0).then(|| {
-            let margin = MARGIN * (accepted + refused) / (refused - 1.0);
+        let excess = refused - 1.0 - STRAY * (accepted + refused);
+        (excess > 0.0).then(|| {
+            let margin = MARGIN * (accepted + refused) / excess;
             accepted / SLOWEST.as_secs_f64() * (1.0 + margin) + LEAST_RATE
         })
     }

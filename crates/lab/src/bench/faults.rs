@@ -18,7 +18,11 @@ use super::{
     stage::Stage,
     workload::Job,
 };
-use crate::{cluster::Cache, units::duration};
+use crate::{
+    bucket::{Faults, Outage},
+    cluster::Cache,
+    units::duration,
+};
 
 /// Time enough to learn who owns what before the fault is due.
 const ASK_AHEAD: Duration = Duration::from_millis(700);
@@ -43,6 +47,10 @@ enum Harm {
     Pause(Duration),
     /// From its peers, both ways. It still reaches the bucket and its clients.
     Cut(Duration),
+    /// The bucket answers none of its requests.
+    Strand(Duration),
+    /// It runs for a tenth of the time.
+    Limp(Duration),
     Restart,
 }
 
@@ -57,7 +65,14 @@ impl FromStr for Fault {
             ("restart", None) => (Harm::Restart, times),
             ("pause", Some((at, length))) => (Harm::Pause(duration(length)?), at),
             ("cut", Some((at, length))) => (Harm::Cut(duration(length)?), at),
-            _ => return Err("expected kill@20s, pause@20s+25s, cut@20s+25s or restart@20s".into()),
+            ("bucket-cut", Some((at, length))) => (Harm::Strand(duration(length)?), at),
+            ("limp", Some((at, length))) => (Harm::Limp(duration(length)?), at),
+            _ => {
+                return Err(
+                    "expected kill@20s or restart@20s, or pause, cut, bucket-cut or limp with @20s+25s"
+                        .into(),
+                );
+            }
         };
         Ok(Self { harm, at: duration(at)?, strikes_sequencer })
     }
@@ -74,9 +89,17 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
         let node = &nodes[victim % nodes.len()];
         let owned = owners.iter().map(|owner| *owner == Some(node.index)).collect();
         sleep_until(moment).await;
-        let (outage_micros, stall_micros) = Default::default();
+        let (outage_micros, stall_micros, client_micros) = Default::default();
         let since = Instant::now();
-        let watch = Watch { harm: fault.harm, node: node.index, owned, since, outage_micros, stall_micros };
+        let watch = Watch {
+            harm: fault.harm,
+            node: node.index,
+            owned,
+            since,
+            outage_micros,
+            stall_micros,
+            client_micros,
+        };
         stage.outages.0.write().push(watch);
         match fault.harm {
             Harm::Kill => {
@@ -97,6 +120,24 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
                 wires.cut(&directions);
                 sleep(length).await;
                 wires.mend(&directions);
+            }
+            Harm::Strand(length) => {
+                cluster
+                    .set_faults(
+                        Some(node.index),
+                        Faults { outage: Some(Outage::Silent), ..Faults::default() },
+                    )
+                    .await?;
+                sleep(length).await;
+                cluster.set_faults(Some(node.index), Faults::default()).await?;
+            }
+            Harm::Limp(length) => {
+                while since.elapsed() < length {
+                    node.pause().await;
+                    sleep(Duration::from_millis(180)).await;
+                    node.resume();
+                    sleep(Duration::from_millis(20)).await;
+                }
             }
             Harm::Restart => {
                 node.terminate(Duration::from_secs(60)).await;
@@ -120,11 +161,23 @@ struct Watch {
     since: Instant,
     outage_micros: AtomicU64,
     stall_micros: AtomicU64,
+    client_micros: AtomicU64,
 }
 
 impl Outages {
     pub fn is_victim(&self, node: usize) -> bool {
         self.0.read().last().is_some_and(|watch| watch.node == node)
+    }
+
+    /// How often the nodes that no fault has struck have been replaced, since the cluster began.
+    pub fn healthy_replaced(&self, bench: &Bench) -> Result<usize> {
+        let (nodes, watches) =
+            (bench.target.cluster().map(|it| it.nodes()).unwrap_or_default(), self.0.read());
+        nodes
+            .iter()
+            .filter(|node| watches.iter().all(|it| it.node != node.index))
+            .map(|node| node.fences())
+            .sum()
     }
 
     /// A client that talks to the victim itself waits for its own timeout, which says nothing about
@@ -133,7 +186,9 @@ impl Outages {
         let watches = self.0.read();
         let Some(watch) = watches.last() else { return };
         let waited = (life.end - life.start.max(watch.since)).as_micros() as u64;
-        if job.merchants().any(|merchant| watch.owned[merchant]) {
+        if through_victim && !matches!(watch.harm, Harm::Kill | Harm::Restart) {
+            watch.client_micros.fetch_max(waited, Relaxed);
+        } else if job.merchants().any(|merchant| watch.owned[merchant]) {
             watch.outage_micros.fetch_max(waited, Relaxed);
         } else if !through_victim {
             watch.stall_micros.fetch_max(waited, Relaxed);
@@ -154,6 +209,8 @@ impl Outages {
                 Harm::Kill => ("kill", Duration::ZERO),
                 Harm::Pause(length) => ("pause", length),
                 Harm::Cut(length) => ("cut", length),
+                Harm::Strand(length) => ("bucket-cut", length),
+                Harm::Limp(length) => ("limp", length),
                 Harm::Restart => ("restart", Duration::ZERO),
             };
             FaultReport {
@@ -163,6 +220,7 @@ impl Outages {
                 databases: watch.owned.iter().filter(|owned| **owned).count(),
                 outage_seconds: seconds(&watch.outage_micros),
                 stall_seconds: seconds(&watch.stall_micros),
+                own_clients_seconds: seconds(&watch.client_micros),
                 recovery_seconds: match after.iter().rposition(is_bad) {
                     None => Some(0.0),
                     Some(last_bad) => (last_bad + 1 < after.len()).then(|| after[last_bad].second - second),

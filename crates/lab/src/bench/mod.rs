@@ -82,8 +82,9 @@ impl Bench {
         if trouble.cold {
             target.restart_cold().await?;
         }
-        if let (Some(percent), Some(cluster)) = (trouble.slow_tail, target.cluster()) {
-            cluster.set_faults(None, Faults { slow: percent / 100.0, ..Faults::default() }).await?;
+        if let Some(cluster) = trouble.slow_tail.or(trouble.throttled).and(target.cluster()) {
+            let [slow, throttle] = [trouble.slow_tail, trouble.throttled].map(|it| it.unwrap_or(0.0) / 100.0);
+            cluster.set_faults(None, Faults { slow, throttle, ..Faults::default() }).await?;
         }
         let seeds = Mutex::new(SmallRng::seed_from_u64(seed ^ u64::from(ledger.generator) << 32));
         let (stages_begun, stopped) = Default::default();

@@ -251,13 +251,17 @@ pub struct ClientOptions {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Trouble, timed from the end of the warm-up")]
 pub struct TroubleOptions {
-    /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, cut@20s+25s (from its peers), or restart@20s
-    /// (by SIGTERM). With :sequencer at its end, a fault strikes the node that decides payments
+    /// Faults for the local nodes in turn: kill@20s, pause@20s+25s, cut@20s+25s (from its peers), bucket-cut@20s+25s,
+    /// limp@20s+25s (it runs a tenth of the time), or restart@20s (by SIGTERM).
+    /// With :sequencer at its end, a fault strikes the node that decides payments
     #[arg(long, env = "BUCKETBOUND_FAULT", value_delimiter = ',', conflicts_with_all = ["addresses", "postgres"])]
     pub fault: Vec<Fault>,
     /// Requests to the local bucket that take up to a second
     #[arg(long, env = "BUCKETBOUND_SLOW_TAIL", conflicts_with_all = ["addresses", "postgres"], value_name = "PERCENT")]
     pub slow_tail: Option<f64>,
+    /// Requests to the local bucket that get 503
+    #[arg(long, env = "BUCKETBOUND_THROTTLED", conflicts_with_all = ["addresses", "postgres"], value_name = "PERCENT")]
+    pub throttled: Option<f64>,
     /// Kill every local node and wipe its cache, after the load and again before the audit
     #[arg(long, env = "BUCKETBOUND_COLD", conflicts_with_all = ["addresses", "postgres"])]
     pub cold: bool,

@@ -57,6 +57,9 @@ pub struct StageReport {
     pub bucket: Option<BucketUse>,
     pub machine: MachineUse,
     pub faults: Vec<FaultReport>,
+    /// How often a local node lost its lease, though no fault struck it.
+    #[serde(default)]
+    pub healthy_replaced: usize,
     /// The commits of each contender, fewest first.
     pub contenders: Vec<u64>,
     pub runaway: Option<RunawayReport>,
@@ -133,6 +136,9 @@ pub struct FaultReport {
     /// The longest wait of a transaction that touched one of them, and of any other.
     pub outage_seconds: f64,
     pub stall_seconds: f64,
+    /// The same of those that were sent to the node itself, if it kept their connections open. They count in neither of those.
+    #[serde(default)]
+    pub own_clients_seconds: f64,
     /// Until every kind's p99 was back under the limit to stay. `None` if it never was.
     pub recovery_seconds: Option<f64>,
 }
@@ -214,6 +220,9 @@ impl StageReport {
     /// A sentence for each kind of trouble that the stage saw.
     pub fn remarks(&self) -> Vec<String> {
         let mut remarks: Vec<_> = self.faults.iter().map(FaultReport::to_string).collect();
+        if self.healthy_replaced > 0 || !self.faults.is_empty() {
+            remarks.push(format!("{} healthy nodes were replaced", self.healthy_replaced));
+        }
         remarks.extend(self.latency.get(&Kind::First).map(
             |Percentiles { count, p50_ms, p99_ms, .. }| {
                 format!("{count} first requests took {p50_ms:.0} ms at p50 and {p99_ms:.0} ms at p99")
@@ -338,6 +347,9 @@ impl fmt::Display for FaultReport {
         let Self { what, second, databases, outage_seconds, stall_seconds, .. } = self;
         write!(out, "{what} at {second:.0} s: its {databases} databases waited up to {outage_seconds:.1} s")?;
         write!(out, ", the others {stall_seconds:.1} s")?;
+        if self.own_clients_seconds > 0.0 {
+            write!(out, ", its own clients {:.1} s", self.own_clients_seconds)?;
+        }
         match self.recovery_seconds {
             Some(seconds) => write!(out, ", and p99 was back after {seconds:.1} s"),
             None => write!(out, ", and p99 did not come back"),

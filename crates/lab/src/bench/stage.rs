@@ -169,6 +169,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         bucket: gauge.bucket_use(total.counts.committed),
         machine: gauge.machine_use(total.counts.committed),
         faults: stage.outages.reports(&stage, &timeline),
+        healthy_replaced: stage.outages.healthy_replaced(bench)?,
         contenders,
         runaway,
         flood,

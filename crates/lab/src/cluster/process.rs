@@ -149,6 +149,11 @@ impl Process {
         }
     }
 
+    /// How often a node has lost its lease. Its log says so, and outlasts its lives.
+    pub fn fences(&self) -> anyhow::Result<usize> {
+        Ok(String::from_utf8_lossy(&std::fs::read(&self.launch.log)?).matches("fenced; starting").count())
+    }
+
     pub fn hang_up(&self) {
         self.signal(Signal::HUP);
     }

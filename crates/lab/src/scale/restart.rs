@@ -3,7 +3,7 @@
 //! The data is loaded once, and one load runs through all the rounds. A round lasts from the kill until
 //! every database has answered and the load has caught up, so its figures include the slow time on cold caches.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -253,11 +253,8 @@ async fn restart_all(cluster: &Cluster, cache: Cache) -> Result<()> {
     try_join_all(cluster.nodes().iter().map(|node| node.restart(cache))).await.map(drop)
 }
 
-/// Counted in the nodes' logs, which outlast their processes.
 fn count_fences(cluster: &Cluster) -> Result<usize> {
-    let count =
-        |log| anyhow::Ok(String::from_utf8_lossy(&fs::read(log)?).matches("fenced; starting").count());
-    cluster.nodes().iter().map(|node| count(node.launch.log.clone())).sum()
+    cluster.nodes().iter().map(|node| node.fences()).sum()
 }
 
 async fn sicken(cluster: &Cluster, duration: Duration) -> Result<()> {

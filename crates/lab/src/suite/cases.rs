@@ -27,6 +27,8 @@ const fn rival(name: &'static str, title: &'static str, flags: &'static str) -> 
     Case { name, title, bar: "", flags, group: Group::Rival }
 }
 
+const ONE_FAILURE: &str = "Its databases back in 3 s, others in 1 s, p99 in 4 s";
+
 #[rustfmt::skip]
 pub const CASES: &[Case] = &[
     case("month-end", "Month-end, literals inline", "60,000 tx/s; p50 90 / 90 / 160 ms; 250 µs; 40 PUTs",
@@ -51,10 +53,23 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --merchants 2000 --rate 2000 --contenders 16"),
     case("slow-tail", "0.5% of bucket requests take up to 1 s", "p99 under 300 ms",
         "--nodes 8 --rate 60000 --slow-tail 0.5 --limit 300ms"),
-    case("kill", "One node killed", "Its databases back in 5 s, others in 2 s, p99 in 15 s",
-        "--nodes 8 --rate 60000 --fault kill@20s --tick 500ms"),
-    case("pause", "One node paused for 25 s", "Its databases back in 20 s, others in 2 s",
-        "--nodes 8 --rate 30000 --connections 16000 --fault pause@10s+25s --timeout 2s --tick 500ms"),
+    case("kill", "One node killed", ONE_FAILURE,
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault kill@5s"),
+    case("pause", "One node paused for 20 s", ONE_FAILURE,
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault pause@5s+20s"),
+    case("pause-sequencer", "The sequencer paused for 20 s", ONE_FAILURE,
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault pause@5s+20s:sequencer"),
+    case("cut", "One node cut from its peers for 20 s", ONE_FAILURE,
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault cut@5s+20s"),
+    case("bucket-cut", "One node cut from the bucket for 20 s", ONE_FAILURE,
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault bucket-cut@5s+20s"),
+    case("limp", "One node runs a tenth of the time for 20 s", "It loses its databases within 10 s",
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault limp@5s+20s"),
+    case("throttled", "3% of bucket requests get 503", "p99 under 250 ms",
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --throttled 3"),
+    case("pause-among-200", "The sequencer of 200 nodes paused for 20 s", ONE_FAILURE,
+        "--nodes 200 --node-flags=--threads=1 --merchants 10000 --rate 5000 --duration 40s --tick 500ms \
+         --fault pause@5s+20s:sequencer"),
     case("restarts", "Every node restarted in turn", "Nothing fails; no pause over 2 s",
         "--nodes 4 --rate 20000 --fault restart@5s,restart@20s,restart@35s,restart@50s --duration 65s --tick 500ms"),
     case("overload", "Overload: 240,000 tx/s offered", "80% of the ceiling commits; prompt refusals; bounded memory",

@@ -275,8 +275,12 @@ impl Court {
                     Action::Avoid(_) => self.verdicts.notify_waiters(),
                     // It is waiting for its trouble to end, and would only come back the same.
                     Action::Replace(node, _)
-                        if self.members.roster().is_cordoned(node)
-                            && !self.peers.last_load(node).holds_shards => {}
+                        if self
+                            .members
+                            .roster()
+                            .live
+                            .get(&node)
+                            .is_some_and(|it| it.cordoned && it.is_on_standby) => {}
                     Action::Replace(node, symptom) => {
                         self.peers.tell_all(&Notice::Replaced(node, symptom));
                         self.note_replaced(node, symptom);
@@ -292,7 +296,8 @@ impl Court {
 
     fn deliberate(&self) -> Vec<Action> {
         let (now, roster) = (self.host.now(), self.members.roster());
-        let sees_heartbeats = self.members.sees_heartbeats();
+        let (sees_heartbeats, clock_races) =
+            (self.members.sees_heartbeats(), self.members.does_our_clock_race());
         let state = &mut *self.state.lock();
         state.reports.retain(|_, reports| {
             reports.retain(|it| now - it.heard_at < LATELY);
@@ -305,6 +310,7 @@ impl Court {
             now,
             roster: &roster,
             sees_heartbeats,
+            clock_races,
             is_restarting: roster.is_restarting() && now - self.joined_at < RESTART_LASTS,
             replaced: state.replaced.len(),
             deposed: state.deposed.len(),

@@ -48,6 +48,8 @@ pub struct Circumstances<'a> {
     pub roster: &'a Roster,
     /// Whether our listings would show a heartbeat that had changed.
     pub sees_heartbeats: bool,
+    /// Whether our waits are far shorter than they seem, by the bucket's clock.
+    pub clock_races: bool,
     /// Whether most nodes have just been started, and so are busier than they will be.
     pub is_restarting: bool,
     /// How many nodes have lately been replaced.
@@ -188,7 +190,8 @@ impl<'a> Case<'a> {
                     && may_hurry(others)
             }
             Late => {
-                let would_have_given_way = sees_heartbeats && !self.complains(me, SlowRequests);
+                let would_have_given_way =
+                    sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
                 is_convicted(slow_for, Well) || would_have_given_way && is_convicted(DOUBTFUL_FOR, Alone)
             }
             SlowRequests | Limping => {

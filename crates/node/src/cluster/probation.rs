@@ -1,4 +1,4 @@
-//! A node that was replaced for some trouble comes back cordoned, and takes no shards until that trouble is over.
+//! A node that was replaced comes back cordoned, and takes no shards until its trouble is over.
 //!
 //! Its disk still has its databases, so after one pause it gets them back within seconds. If it keeps relapsing, it
 //! waits longer each time.
@@ -36,14 +36,8 @@ pub struct Probation {
 }
 
 impl Probation {
-    /// For the successor of the incarnation that `court` belongs to, whose own was `last`. `None` if it knew of no trouble.
-    pub fn after(
-        cx: &Context,
-        peers: &Peers,
-        court: &Court,
-        cause: &str,
-        last: Option<&Self>,
-    ) -> Option<Self> {
+    /// For the successor of the incarnation that `court` belongs to, whose own was `last`.
+    pub fn after(cx: &Context, peers: &Peers, court: &Court, cause: &str, last: Option<&Self>) -> Self {
         let (now, roster) = (cx.host.now(), cx.members.roster());
         let unserved = last.filter(|_| roster.is_cordoned(cx.me));
         let mut complaints = court.complaints();
@@ -65,7 +59,9 @@ impl Probation {
         let length = relapse.map_or(least, |last| (2 * last.length).clamp(least, SLOW_FOR));
         let had_trouble =
             had_bad_links || !complaints.is_empty() || unserved.is_some() || court.has_faulted_us(SLOW_FOR);
-        had_trouble.then_some(Self { complaints, had_bad_links, is_cut_off, length, began_at: now })
+        // One whose clock has stopped knows of no trouble, and gets no further than its first wait.
+        let length = if had_trouble { length } else { SLOW };
+        Self { complaints, had_bad_links, is_cut_off, length, began_at: now }
     }
 
     /// Lifts our cordon once we have mostly been well for long enough.
@@ -74,7 +70,7 @@ impl Probation {
         while well_for < self.length {
             let trials = join_all(self.complaints.iter().map(|it| court.watchdog.is_over(it)));
             let (are_over, ()) = tokio::join!(biased; trials, cx.host.sleep(SLOW));
-            let answers = |node| peers.is_connected(node) && !peers.is_silent(node);
+            let answers = |node| peers.is_answering(node);
             let is_in_touch = !self.had_bad_links || has_sound_links(cx, peers, answers);
             if is_in_touch && self.is_cut_off && !cx.members.is_leaving() {
                 cx.shared.front.reopen();
@@ -82,6 +78,7 @@ impl Probation {
             let is_well = is_in_touch && !are_over.contains(&false) && !court.has_faulted_us(SLOW);
             well_for = if is_well { well_for + SLOW } else { well_for.saturating_sub(2 * SLOW) };
         }
+        cx.members.enlist().await;
         tracing::info!("we are prompt again");
         peers.uncordon();
     }

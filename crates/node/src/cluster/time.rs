@@ -4,7 +4,7 @@
 //! One that uses a pool may write through one node and ask another for the time. So we can ask every peer for its
 //! clock, and then tell each the result. `models/now.py` checks that. A peer that does not answer may have
 //! acknowledged a write that is ahead of all our clocks, so we tell no time until it answers or its log is sealed.
-//! Nodes that have yet to join learn the result from a mark in the bucket.
+//! Nodes that have yet to join, or are on standby, learn the result from a mark in the bucket.
 //! What a moment holds never depends on any of this.
 
 use std::{
@@ -19,7 +19,7 @@ use bucket::envelope::Corrupt;
 use futures::future::join_all;
 use host::{Host, TICK};
 use parking_lot::Mutex;
-use protocol::{Clock, IncarnationId, Member, Members, Policy, Retention, Timestamp};
+use protocol::{Clock, IncarnationId, Members, Policy, Retention, Timestamp};
 use tokio::sync::{Notify, SetOnce};
 use values::{SqlState, Zone};
 
@@ -27,6 +27,7 @@ use super::recovery::Recovery;
 use crate::{
     health::Health,
     rpc::{
+        link::HANG_UP_AFTER,
         message::Request,
         peers::Peers,
         refusal::{Cause, Refusal},
@@ -34,17 +35,12 @@ use crate::{
     shared::Context,
 };
 
-/// How long one who asks for the time waits for a silent peer. A killed one is given up well within this.
-const AWAIT_PEERS: Duration = Duration::from_secs(2);
-/// A node that is cut off comes back cordoned, and stays so for as long as the cut lasts. Had it held any shards, a
-/// silence of this length would have cost it its lease, so we need not hear from it.
-const HOLDS_NOTHING_AFTER: Duration = Duration::from_secs(15);
-
 /// One call to each peer. Like any other, it carries our clock there and brings theirs back.
 #[derive(Default)]
 struct Wave {
     number: u64,
-    reached_all: bool,
+    /// The silent nodes on standby. `None` unless all others answered.
+    passed_over: Option<Vec<IncarnationId>>,
 }
 
 pub struct Timekeeper {
@@ -87,11 +83,17 @@ impl Timekeeper {
 
     /// A moment that holds every write acknowledged before this call, and none that begins after it.
     pub async fn agree(&self) -> Result<Timestamp, Refusal> {
-        self.meet_everyone().await?;
-        let now = self.clock.now();
-        self.mark_time().await?;
-        self.meet_everyone().await?;
-        Ok(now)
+        loop {
+            let passed_over = self.meet_everyone().await?;
+            let now = self.clock.now();
+            self.mark_time().await?;
+            // Only a listing from after this call shows that they have acknowledged nothing before it.
+            let roster = self.members.roster();
+            if passed_over.iter().all(|node| roster.live.get(node).is_some_and(|it| it.is_on_standby)) {
+                self.meet_everyone().await?;
+                return Ok(now);
+            }
+        }
     }
 
     /// Returns once any node that our roster lacks will begin with its clock past ours.
@@ -127,18 +129,21 @@ impl Timekeeper {
     }
 
     /// Exchanges clocks with every node that can still commit, and learns those of the rest from their logs.
-    async fn meet_everyone(&self) -> Result<(), Refusal> {
+    /// Returns those that it has passed over.
+    async fn meet_everyone(&self) -> Result<Vec<IncarnationId>, Refusal> {
         // One that cannot list the heartbeats does not know who its peers are.
         self.health.within_deadline(self.members.notice_newcomers()).await?;
-        let ends = self.host.now() + AWAIT_PEERS;
-        while !self.exchange_clocks().await {
-            if self.host.now() >= ends {
-                return Err(Cause::Unreachable.into());
+        // A peer that is silent has been replaced by then.
+        let ends = self.host.now() + HANG_UP_AFTER;
+        let passed_over = loop {
+            match self.exchange_clocks().await {
+                Some(passed_over) => break passed_over,
+                None if self.host.now() >= ends => return Err(Cause::Unreachable.into()),
+                None => self.host.sleep(TICK).await,
             }
-            self.host.sleep(TICK).await;
-        }
+        };
         self.health.check()?;
-        self.hear_the_dead().await
+        self.hear_the_dead().await.map(|()| passed_over)
     }
 
     /// Recovering a log takes our clock past it. Nobody can read what a damaged one holds, so its clock is of no use.
@@ -158,21 +163,21 @@ impl Timekeeper {
         Ok((now, period))
     }
 
-    /// Returns whether every peer that may hold a shard answered.
-    async fn exchange_clocks(&self) -> bool {
+    /// See [`Wave::passed_over`].
+    async fn exchange_clocks(&self) -> Option<Vec<IncarnationId>> {
         let asked_after = self.waves_begun.load(SeqCst);
         let mut last = self.last_wave.lock().await;
         if last.number <= asked_after {
             let (number, roster) = (self.waves_begun.fetch_add(1, SeqCst) + 1, self.members.roster());
-            let peers = roster.live.iter().filter(|(node, member)| self.may_hold_shards(**node, member));
-            let calls = peers.map(|(&node, _)| self.peers.ask_promptly(node, Request::Time));
-            *last = Wave { number, reached_all: join_all(calls).await.iter().all(Option::is_some) };
+            let (passed_over, peers): (Vec<_>, Vec<_>) = roster
+                .live
+                .keys()
+                .partition(|&node| roster.live[node].is_on_standby && !self.peers.is_answering(*node));
+            let replies =
+                join_all(peers.iter().map(|&node| self.peers.ask_promptly(node, Request::Time))).await;
+            *last = Wave { number, passed_over: replies.iter().all(Option::is_some).then_some(passed_over) };
         }
-        last.reached_all
-    }
-
-    fn may_hold_shards(&self, node: IncarnationId, member: &Member) -> bool {
-        !member.cordoned || self.peers.silent_for(node, self.host.now()) < HOLDS_NOTHING_AFTER
+        last.passed_over.clone()
     }
 
     /// Refuses a moment that is too old, or in the future. Otherwise our clock has reached it, so no client can
@@ -192,7 +197,7 @@ impl Timekeeper {
     /// A moment that has been read must not turn into the future because the node with the fastest clock has died.
     /// Some node's log has passed it, so we hear from the living, and read what the dead have left.
     async fn catch_up(&self, moment: Timestamp) -> Result<(), Refusal> {
-        let reached_all = self.exchange_clocks().await;
+        let reached_all = self.exchange_clocks().await.is_some();
         if !self.clock.may_be_behind(moment) {
             return Ok(());
         }

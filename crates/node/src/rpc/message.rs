@@ -464,7 +464,7 @@ pub struct Load {
     pub takeover_wait: u16,
     /// The milliseconds that it would take, at least, to store a decision.
     pub decision_lag: u16,
-    pub holds_shards: bool,
+
     pub is_sequencer: bool,
 }
 

@@ -175,6 +175,10 @@ impl Peers {
         self.links.read().get(&node).is_some_and(|link| link.is_connected())
     }
 
+    pub fn is_answering(&self, node: IncarnationId) -> bool {
+        self.is_connected(node) && !self.is_silent(node)
+    }
+
     pub fn is_silent(&self, node: IncarnationId) -> bool {
         self.links.read().get(&node).is_some_and(|link| link.is_silent(self.host.now()))
     }

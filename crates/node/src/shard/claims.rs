@@ -189,6 +189,7 @@ impl Groups {
                     self.router.set_holder(id, Some(*holder));
                 }
             })?;
+        self.members.enlist().await;
         let group = Arc::new(Group::new(lease.clone(), self.host.now()));
         self.entered.write().insert(id, group.clone());
         self.host.duty(self.clone().claim(group.clone(), lease, garbage, bucket.clone()));

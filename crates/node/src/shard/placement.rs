@@ -222,7 +222,7 @@ impl Placement {
 
     /// Never true of ourselves, as we have no link to ourselves.
     fn can_take(&self, node: IncarnationId) -> bool {
-        self.peers.is_connected(node) && !self.peers.is_silent(node)
+        self.peers.is_answering(node)
     }
 
     /// The busiest group whose move to a quiet node leaves that node quieter than us.

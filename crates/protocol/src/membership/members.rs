@@ -2,13 +2,20 @@
 //!
 //! A node has up to two *marks* under `nodes/`. Its heartbeat holds all that it says of itself, and the other
 //! is written by whoever declares it gone. One LIST shows them all.
+//!
+//! A node that comes back from a fault is on *standby*, and its heartbeat has a longer key. It stamps no write until it has
+//! [enlisted](Members::enlist), which is the same two steps as joining. So whoever tells the time need not reach it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bucket::{Bucket, Class, LONGEST_WAIT, Listed, envelope};
 use host::{Host, Instant, Set, TICK};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 
 use super::{
     heartbeat::Beat,
@@ -35,6 +42,11 @@ const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 /// After this long without a listing, a heartbeat's counter may have come so far round that it seems to be behind.
 const FORGET_BEATS_AFTER: Duration = BEAT_EVERY.saturating_mul(30);
 
+/// A late write under this key cannot undo an enlisting, since the usual key sorts first.
+const STANDBY: &str = "-standby";
+/// So many of our heartbeats show whether our clock races. They span a second, the unit of S3's dates, at 16 times the speed.
+const PACES: usize = 4;
+
 struct Watched {
     member: Member,
     /// The newest heartbeat that a listing has shown.
@@ -57,7 +69,13 @@ struct Watched {
 
 impl Watched {
     fn new(Location { node, address }: Location, newest: Beat) -> Self {
-        let member = Member { node, address, cordoned: newest.cordoned, beat_at: Instant::default() };
+        let member = Member {
+            node,
+            address,
+            cordoned: newest.cordoned,
+            is_on_standby: false,
+            beat_at: Instant::default(),
+        };
         Self {
             member,
             stored: None,
@@ -84,6 +102,7 @@ struct State {
     /// Our own newest heartbeat, which may not be stored yet.
     beat: Beat,
     is_leaving: bool,
+    is_on_standby: bool,
     listings_begun: u64,
     listed_at: Option<Instant>,
     /// When the last completed listing began.
@@ -95,6 +114,8 @@ struct State {
     in_touch_at: Instant,
     /// The bucket's date of our own heartbeat.
     date: Option<i64>,
+    /// How far that has moved with each of the last few.
+    paces: VecDeque<Duration>,
 }
 
 pub struct Members {
@@ -110,6 +131,7 @@ pub struct Members {
     /// share one request.
     listing: tokio::sync::Mutex<u64>,
     changed: Notify,
+    enlisted: OnceCell<()>,
     pub time_marks: TimeMarks,
 }
 
@@ -125,26 +147,37 @@ impl Members {
         bucket: &Bucket,
         log: &Arc<Log>,
         location: Location,
-        cordoned: bool,
+        is_on_standby: bool,
     ) -> Arc<Self> {
         let members = Arc::new(Self {
             host: host.clone(),
             bucket: bucket.for_class(Class::Heartbeat),
             log: log.clone(),
             location,
-            state: Mutex::default(),
+            state: Mutex::new(State { is_on_standby, ..State::default() }),
             roster: RwLock::default(),
             departed: RwLock::default(),
             listing: tokio::sync::Mutex::new(0),
             changed: Notify::new(),
+            enlisted: OnceCell::new_with((!is_on_standby).then_some(())),
             time_marks: TimeMarks::new(bucket),
         });
-        members.advance(|_| cordoned);
+        members.advance(|_| is_on_standby);
         tokio::join!(biased; members.store_beat(), members.time_marks.read_signpost());
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
         members
+    }
+
+    /// Ends our standby. Whoever has told the time without us stored its mark before this heartbeat, so we list that.
+    pub async fn enlist(&self) {
+        let enlist = async || {
+            self.state.lock().is_on_standby = false;
+            self.store_beat().await;
+            self.refresh().await;
+        };
+        self.enlisted.get_or_init(enlist).await;
     }
 
     /// Lists the nodes that are not marked gone, with their addresses, for a tool that is not itself a
@@ -192,6 +225,14 @@ impl Members {
         let is_blind =
             |state: &State| state.listing_since.is_some_and(|since| state.renewed_at > since + LONGEST_WAIT);
         self.lease_is_running() && !is_blind(&self.state.lock())
+    }
+
+    /// Whether the bucket dates our heartbeats far closer together than we sent them. If it gives them all one date,
+    /// it is the bucket's clock that stands.
+    pub fn does_our_clock_race(&self) -> bool {
+        let paces = &self.state.lock().paces;
+        let moved: Duration = paces.iter().sum();
+        !moved.is_zero() && moved < BEAT_EVERY * paces.len() as u32 * 3 / 5
     }
 
     /// Whether a lease's holder is dead. A node that we do not know may have just joined, so we list again
@@ -294,7 +335,8 @@ impl Members {
 
     pub async fn store_beat(&self) {
         let Location { node, address } = &self.location;
-        let key = keys::heartbeat(self.log.writer(), *node, address);
+        let suffix = if self.state.lock().is_on_standby { STANDBY } else { "" };
+        let key = keys::heartbeat(self.log.writer(), *node, address) + suffix;
         self.bucket.put(&key, self.beat().encode(self.host.random())).await;
         self.state.lock().renewed_at = self.host.now();
     }
@@ -374,6 +416,7 @@ impl Members {
             .zip(our_date)
             .map(|(last, date)| last.abs_diff(date));
         let step = Duration::from_micros(step.unwrap_or(0));
+        let mut have_beaten = false;
         // If the bucket takes none of our heartbeats either, that is nobody's fault.
         let longest_term = if now - state.renewed_at < LEASE_TERM { LONGEST_TERM } else { Duration::MAX };
         for (node, marks) in seen {
@@ -382,6 +425,8 @@ impl Members {
             let watched = state.watched.entry(node).or_insert_with(|| Watched::new(location, beat));
             // All must agree on a dead node's successor, so we forget whose it was when its heartbeat is deleted.
             (watched.member.node, watched.announced) = (id, marks.gone);
+            watched.member.is_on_standby = marks.is_on_standby;
+            have_beaten |= node == me && watched.stored.is_some_and(|last| beat.is_after(last));
             if since_last > FORGET_BEATS_AFTER && node != me {
                 (watched.stored, watched.newest, watched.member.cordoned) = (None, beat, beat.cordoned);
             }
@@ -402,6 +447,10 @@ impl Members {
             } else if watched.still_for >= term {
                 self.give_up(node, watched, "its heartbeat has expired");
             }
+        }
+        if have_beaten {
+            state.paces.truncate(PACES - 1);
+            state.paces.push_front(step);
         }
         self.publish(&state);
     }
@@ -434,6 +483,7 @@ struct Marks {
     beat: Option<(Location, Beat)>,
     /// When the heartbeat was stored, by the bucket's clock.
     date: Option<i64>,
+    is_on_standby: bool,
     gone: bool,
 }
 
@@ -443,10 +493,12 @@ fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
         let Some((of, location)) = keys::parse_mark(&key) else { continue };
         let marks = seen.entry(of).or_default();
         match location {
-            // Any later one is somebody's copy of it, with more at the end of its name.
-            Some((node, address)) => {
-                marks.beat.get_or_insert((Location { node, address: address.into() }, Beat::of_size(size)));
-                marks.date = marks.date.or(modified);
+            // Any later one is from its standby, or is somebody's copy with more at the end of its name.
+            Some(_) if marks.beat.is_some() => {}
+            Some((node, name)) => {
+                let address = name.strip_suffix(STANDBY).unwrap_or(&name).into();
+                marks.beat = Some((Location { node, address }, Beat::of_size(size)));
+                (marks.date, marks.is_on_standby) = (modified, name.ends_with(STANDBY));
             }
             None => marks.gone = true,
         }

@@ -26,6 +26,8 @@ pub struct Member {
     /// Whether the node is shutting down, or is cut off from its peers. It keeps the shards that it holds,
     /// and is given no new work.
     pub cordoned: bool,
+    /// Whether it had yet to [enlist](super::Members::enlist) when we last listed.
+    pub is_on_standby: bool,
     /// When we saw its last heartbeat but one. The last may have landed long after it died.
     pub beat_at: Instant,
 }
@@ -94,8 +96,13 @@ mod tests {
     fn homes(members: &[(u64, &str)]) -> Vec<u64> {
         let member = |&(incarnation, address): &(u64, &str)| {
             let node = NodeId::of_address(address);
-            let member =
-                Member { node, address: address.into(), cordoned: false, beat_at: Instant::default() };
+            let member = Member {
+                node,
+                address: address.into(),
+                cordoned: false,
+                is_on_standby: false,
+                beat_at: Instant::default(),
+            };
             (IncarnationId(NodeId::of_address(&incarnation.to_string()).0 << 8 | incarnation), member)
         };
         let roster = Roster { live: members.iter().map(member).collect(), ..Roster::default() };

@@ -75,13 +75,15 @@ pub async fn a_stand_in_hands_its_payment_back(cluster: &Cluster) -> Step {
     let (tables, [owner, _, gateway]) = (create_tables(cluster).await?, owners(cluster)?);
     let life = cluster.incarnation(owner)?;
     heat(cluster, gateway, &tables[0], secs(2)).await;
-    cluster.pause(owner);
+    // A pause would have it replaced.
+    let set_cut = |is_cut| cluster.wires.set_cut(owner, gateway, is_cut);
+    set_cut(true);
     cluster.sleep(millis(3500)).await;
     let leases = cluster.traps.stall(Point::before(Verb::List, crate::leases_of("d0")));
     let mut coordinator = None;
     let watch = async {
         let reached = cluster.reach(&leases).await;
-        cluster.wake(owner);
+        set_cut(false);
         heat(cluster, owner, &tables[0], secs(2)).await;
         drop(leases);
         let is_in_doubt = async || {

@@ -274,7 +274,13 @@ impl Cluster {
     fn first_in_line(&self, choose: impl FnOnce(&Roster) -> Option<IncarnationId>) -> Step<usize> {
         let member = |machine| {
             let node = node::NodeId::parse(&self.status(machine)?.id)?;
-            Some(Member { node, address: "".into(), cordoned: false, beat_at: self.world.now() })
+            Some(Member {
+                node,
+                address: "".into(),
+                cordoned: false,
+                is_on_standby: false,
+                beat_at: self.world.now(),
+            })
         };
         let live = self.machines().filter_map(|node| Some((self.life_of(node)?, member(node)?))).collect();
         let first = choose(&Roster { live, ..Roster::default() }).ok_or(Halt::Astray)?;

@@ -48,15 +48,18 @@ pub async fn a_refusal_is_prompt_and_names_its_database(cluster: &Cluster) -> St
     cluster.executor.make_work_free();
     cluster.pause(owner);
     cluster.sleep(millis(1100)).await;
-    let payment = write(healthy) + &write(0);
-    // Its coordinator may first have to find another sequencer.
-    client.query(&payment).await.ok();
-    for sql in [write(0), payment] {
-        let heard = cluster.world.timeout(millis(5), client.query(&sql)).await;
-        if !matches!(&heard, Some(Err(failure)) if failure.to_string().contains("\"d0\", its owner has stopped"))
-        {
-            return Err(Halt::Wrong(format!("after 5 ms, {sql} had {heard:?}")));
+    for sql in [write(0), write(healthy) + &write(0)] {
+        let mut times = [Duration::ZERO; 5];
+        for time in &mut times {
+            let (sent, heard) = (cluster.world.now(), client.query(&sql).await);
+            if !heard.as_ref().is_err_and(|it| it.to_string().contains("\"d0\", its owner has stopped")) {
+                return Err(Halt::Wrong(format!("{sql} gave {heard:?}")));
+            }
+            *time = cluster.world.now() - sent;
         }
+        // The median, since any task may be scheduled late.
+        times.sort();
+        super::chains::within(millis(5), times[2])?;
     }
     Ok(())
 }

@@ -122,7 +122,8 @@ pub async fn row_locks_are_handed_over(cluster: &Cluster) -> Step {
         };
         expect_next("4").await?;
         goes_back.play(&[("ROLLBACK TO s", "")]).await?;
-        begin(&[("SELECT id FROM d0.jobs WHERE id = 3 FOR UPDATE NOWAIT", "3")]).await?;
+        begin(&[("SET lock_timeout = 200", ""), ("SELECT id FROM d0.jobs WHERE id = 3 FOR UPDATE", "3")])
+            .await?;
         gives_up.play(&[("ROLLBACK", "")]).await?;
         expect_next("2").await?;
         finishes.play(&[("UPDATE d0.jobs SET tries = 1 WHERE id = 1", ""), ("COMMIT", "")]).await

@@ -160,6 +160,11 @@ pub const STORIES: &[Story] = &stories![
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
     observers::an_owner_limps in gray::four,
     observers::every_node_limps in gray::four,
+    observers::a_clock_races_behind_a_cut in |setup| {
+        gray::four(setup);
+        setup.bucket_latency = Latency::millis(1, 10);
+    },
+    observers::a_clock_stops_while_creates_fail in gray::four,
     observers::a_paused_owner_soon_has_its_databases_again in gray::prepare,
     observers::nobody_can_reach_the_heartbeats in gray::prepare,
     observers::links_to_the_sequencer_falter_one_by_one in gray::nine,
@@ -315,6 +320,7 @@ pub const STORIES: &[Story] = &stories![
     moments::the_time_is_asked_as_a_fast_node_joins_unheard in moments::prepare_handover,
     moments::a_fast_node_is_first_heard_while_the_time_is_asked in moments::prepare_handover,
     moments::now_outlives_every_node in moments::prepare,
+    moments::the_time_is_told_without_a_node_that_is_cut_off in moments::prepare,
     moments::a_node_joins_as_the_time_is_marked in moments::prepare_handover,
     moments::a_node_is_cut_off_from_everything in moments::prepare,
     moments::the_past_waits_as_seldom_as_it_can in moments::prepare_to_count,

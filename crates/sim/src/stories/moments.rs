@@ -77,6 +77,16 @@ impl Cluster {
         Ok(answers[0].rows[0].text(0).expect("it is not null").into())
     }
 
+    async fn insist_on_now(&self, node: usize) -> Step<String> {
+        let mut told = Err(Halt::Astray);
+        let is_told = async || {
+            told = self.now_at(node).await;
+            told.is_ok()
+        };
+        check(self.until(secs(30), is_told).await, || "nobody told the time for 30 s".into())?;
+        told
+    }
+
     async fn counter_at(&self, node: usize, moment: &str, database: u32) -> Result<i64, Failure> {
         let read = format!("SET bucketbound.as_of = '{moment}'; SELECT n FROM {}", table(database));
         Ok(self.sql(node, &read).await?[1].rows[0].integer(0).expect("it is a number"))
@@ -285,13 +295,27 @@ pub async fn the_time_is_asked_as_the_fastest_node_fails(cluster: &Cluster) -> S
     if cluster.dice.chance(0.5) {
         cluster.kill_unheard(owner);
     }
-    let mut told = Err(Halt::Astray);
-    let is_told = async || {
-        told = cluster.now_at(peer).await;
-        told.is_ok()
-    };
-    check(cluster.until(secs(30), is_told).await, || "nobody told the time for 30 s".into())?;
-    cluster.reread(peer, &told?, 0, 1).await
+    cluster.reread(peer, &cluster.insist_on_now(peer).await?, 0, 1).await
+}
+
+/// The node comes back on standby, and need not be asked. Once it has served again, it must be.
+pub async fn the_time_is_told_without_a_node_that_is_cut_off(cluster: &Cluster) -> Step {
+    cluster.create_counters().await?;
+    let [outcast, teller, third] = cluster.cast()?;
+    cluster.set_isolated(outcast, true);
+    for _ in 0..16 {
+        let is_told = cluster.until(secs(3), async || cluster.now_at(teller).await.is_ok()).await;
+        check(is_told, || "nobody told the time for 3 s".into())?;
+        cluster.sleep(millis(200)).await;
+    }
+    cluster.set_isolated(outcast, false);
+    let is_back = async || cluster.serves(third, 0).await && cluster.owner(0) == Some(outcast);
+    cluster.until(secs(20), is_back).await.then_some(()).ok_or(Halt::Astray)?;
+
+    cluster.set_isolated(outcast, true);
+    cluster.set_ahead(outcast, LEAD);
+    cluster.sql(outcast, &add(0, 1)).await.map_err(|_| Halt::Astray)?;
+    cluster.reread(teller, &cluster.insist_on_now(teller).await?, 0, 1).await
 }
 
 /// The new node commits ahead of the old one's clock, and the old one may not yet have listed its heartbeat.

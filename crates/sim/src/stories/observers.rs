@@ -6,7 +6,7 @@ use futures::{FutureExt, future::join_all, join, try_join};
 
 use super::{Step, gray::FAULT_LASTS};
 use crate::{
-    Cluster, Effect, Halt, Point, Requests, Verb, millis, run::RECOVERY_LIMIT, secs, sickness::stutter,
+    Cluster, Effect, Halt, Harm, Point, Requests, Verb, millis, run::RECOVERY_LIMIT, secs, sickness::stutter,
 };
 
 /// How long a node is paused, and how long it then runs, under a quota of a tenth of a processor.
@@ -99,4 +99,31 @@ pub async fn the_last_heartbeat_of_a_pair_lands_late(cluster: &Cluster) -> Step 
     let land = cluster.sleep(cluster.dice.up_to(secs(15))).map(|()| drop(heartbeat));
     let serves = async || cluster.serves(1 - owner, 0).await;
     join!(expect_within(cluster, RECOVERY_LIMIT * 2 / 3, "leaving a vanished node", serves), land).0
+}
+
+/// By its own clock, it has waited for its peers for longer than a lease before they have noticed anything.
+pub async fn a_clock_races_behind_a_cut(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    cluster.sleep(cluster.dice.up_to(secs(4))).await;
+    let fault = async {
+        cluster.set_isolated(0, true);
+        cluster.set_clock_speed(0, cluster.dice.pick(&[400, 1000, 1500]));
+        cluster.sleep(secs(8)).await;
+        Ok(())
+    };
+    cluster.keep_leases_of(&[1, 2, 3], fault).await
+}
+
+/// It can complain of nothing. If it came back for its databases, it would have to be replaced again and again.
+pub async fn a_clock_stops_while_creates_fail(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let fault = async {
+        let _harm = cluster.harm(Harm::Node(owner));
+        cluster.set_clock_speed(owner, 0);
+        cluster.bucket.set_conflicting(owner, true);
+        cluster.sleep(secs(35)).await;
+        Ok(())
+    };
+    cluster.keep_serving(fault).await
 }

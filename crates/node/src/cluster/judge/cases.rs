@@ -15,14 +15,20 @@ struct Scene {
     reports: Vec<Report>,
     me: u64,
     sees_heartbeats: bool,
+    clock_races: bool,
     is_restarting: bool,
     replaced: usize,
     deposed: usize,
 }
 
 fn nodes(count: u64) -> Scene {
-    let member =
-        Member { node: Default::default(), address: "".into(), cordoned: false, beat_at: Instant::default() };
+    let member = Member {
+        node: Default::default(),
+        address: "".into(),
+        cordoned: false,
+        is_on_standby: false,
+        beat_at: Instant::default(),
+    };
     let live = (0..count).map(|it| (IncarnationId(it), member.clone())).collect();
     let roster = Roster { live, ..Roster::default() };
     Scene {
@@ -30,6 +36,7 @@ fn nodes(count: u64) -> Scene {
         reports: Vec::new(),
         me: 1,
         sees_heartbeats: true,
+        clock_races: false,
         is_restarting: false,
         replaced: 0,
         deposed: 0,
@@ -85,11 +92,20 @@ impl Scene {
     }
 
     fn verdict(&self) -> Vec<Action> {
-        let Self { ref roster, sees_heartbeats, is_restarting, replaced, deposed, .. } = *self;
+        let Self { ref roster, sees_heartbeats, clock_races, is_restarting, replaced, deposed, .. } = *self;
         let me = IncarnationId(self.me);
         judge(
             &self.reports,
-            &Circumstances { me, now: NOW, roster, sees_heartbeats, is_restarting, replaced, deposed },
+            &Circumstances {
+                me,
+                now: NOW,
+                roster,
+                sees_heartbeats,
+                clock_races,
+                is_restarting,
+                replaced,
+                deposed,
+            },
         )
     }
 }
@@ -168,6 +184,7 @@ fn a_slow_node_is_replaced_unless_many_are() {
         ("to observers without a majority", late(8.0).standing(Alone), NOTHING),
         ("for long", late(14.0).standing(Alone), &is_late[1..]),
         ("who would not notice a split", late(14.0).standing(Alone).with(|it| it.sees_heartbeats = false), NOTHING),
+        ("or whose clock races", late(14.0).standing(Alone).with(|it| it.clock_races = true), NOTHING),
         ("the higher of a slow pair", slow_pair(), is_late),
         ("the lower", slow_pair().with(|it| it.me = 0), AVOID),
     ]);
