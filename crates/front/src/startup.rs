@@ -218,6 +218,7 @@ async fn seat<'a>(
 
     let settings = settings?;
     seat.claim()?;
+    front.totals().add(&database, &sql::DatabaseTotals { logins: 1, ..Default::default() });
     Ok(Client { seat, access, database, settings, replies: Replies::default() })
 }
 

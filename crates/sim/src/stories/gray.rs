@@ -435,16 +435,14 @@ pub async fn a_revoke_reaches_a_node_that_is_cut_off(cluster: &Cluster) -> Step 
 
 /// With no larger side, nobody is replaced at once. So the node could still commit what the role sends.
 pub async fn a_revoke_reaches_nodes_that_are_all_cut_apart(cluster: &Cluster) -> Step {
-    let mut owner = None;
+    let (mut owner, fences) = (None, |node| cluster.status(node).map(|status| status.fences));
     let cut = |_| {
-        owner = cluster.owner_of("pg_access").map(|node| (node, cluster.incarnation(node).ok()));
+        owner = cluster.owner_of("pg_access").map(|node| (node, fences(node)));
         cluster.machines().for_each(|node| cluster.set_isolated(node, true));
     };
     let outcome = revoke_after_a_cut(cluster, cut).await;
     // If the roles' owner has given way by then, their database is out, and a revoke may take 30 s.
-    owner
-        .filter(|(node, before)| cluster.incarnation(*node).ok() == *before)
-        .map_or(Err(Halt::Astray), |_| outcome)
+    owner.filter(|&(node, before)| fences(node) == before).map_or(Err(Halt::Astray), |_| outcome)
 }
 
 async fn revoke_after_a_cut(cluster: &Cluster, cut: impl FnOnce(usize)) -> Step {

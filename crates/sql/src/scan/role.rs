@@ -206,6 +206,11 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange
             changes.extend(of(&role, [RoleAction::Drop]));
         }
         "DROP ROLE"
+    } else if let Some(is_granted) = monitoring(cursor) {
+        for role in cursor.list(role)? {
+            changes.extend(of(&role, [RoleAction::Require, RoleAction::SetMonitor(is_granted)]));
+        }
+        if is_granted { "GRANT ROLE" } else { "REVOKE ROLE" }
     } else if cursor.eat("grant") {
         grants(cursor, true, &mut changes)?;
         "GRANT"
@@ -296,19 +301,20 @@ fn setting(cursor: &mut Cursor, database: Option<String>) -> Result<Option<RoleA
     }))
 }
 
+/// Takes `GRANT pg_monitor TO`, for which it says true, or `REVOKE pg_monitor FROM`.
+fn monitoring(cursor: &mut Cursor) -> Option<bool> {
+    let mut ahead = *cursor;
+    let is_granted = ahead.eat("grant");
+    let is_named = (is_granted || ahead.eat("revoke")) && ahead.name().ok()? == "pg_monitor";
+    (is_named && ahead.eat(if is_granted { "to" } else { "from" })).then(|| *cursor = ahead)?;
+    Some(is_granted)
+}
+
 fn privilege(cursor: &mut Cursor, among: Privileges) -> Result<Privileges> {
     among.names().find(|(name, _)| cursor.eat(name)).map(|(_, one)| one).ok_or_else(|| cursor.unexpected())
 }
 
 fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Result<()> {
-    let mut ahead = *cursor;
-    if ahead.name().is_ok_and(|name| name == "pg_monitor") && ahead.eat(if grant { "to" } else { "from" }) {
-        *cursor = ahead;
-        for role in cursor.list(role)? {
-            changes.extend(of(&role, [RoleAction::Require, RoleAction::SetMonitor(grant)]));
-        }
-        return Ok(());
-    }
     let refused = || {
         SqlError::unsupported(
             "this kind of privilege",

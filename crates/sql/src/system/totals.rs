@@ -11,6 +11,7 @@ use crate::{Answer, Command, oids};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct DatabaseTotals {
     pub sessions: u32,
+    pub logins: u64,
     pub commits: u64,
     pub rollbacks: u64,
     /// Returned, inserted, updated and deleted.
@@ -23,6 +24,7 @@ pub struct DatabaseTotals {
 impl DatabaseTotals {
     pub fn add(&mut self, other: &Self) {
         self.sessions = self.sessions.saturating_add(other.sessions);
+        self.logins = self.logins.saturating_add(other.logins);
         self.commits = self.commits.saturating_add(other.commits);
         self.rollbacks = self.rollbacks.saturating_add(other.rollbacks);
         self.rows = std::array::from_fn(|kind| self.rows[kind].saturating_add(other.rows[kind]));
@@ -51,13 +53,16 @@ pub const TABLE: Table = Table {
     columns: "cpu_time:float8 size:int8",
     rows: |context| {
         let all = context.sessions.iter().flat_map(|sessions| &sessions.databases);
-        all.filter(|(_, totals)| totals.size.1 > 0).map(|(name, totals)| describe(name, totals)).collect()
+        let named =
+            all.filter(|(_, totals)| totals.size.1 > 0).map(|(name, totals)| describe(Some(name), totals));
+        // PostgreSQL's first row is for the objects that all databases share.
+        [describe(None, &DatabaseTotals::default())].into_iter().chain(named).collect()
     },
 };
 
-fn describe(name: &str, totals: &DatabaseTotals) -> Row {
+fn describe(name: Option<&str>, totals: &DatabaseTotals) -> Row {
     let [returned, inserted, updated, deleted] = totals.rows.map(|count| count as i64);
-    row![datid: oids::of_name(name), datname: name, numbackends: totals.sessions as i32,
+    row![datid: name.map_or(0, oids::of_name), datname: name, numbackends: totals.sessions as i32, sessions: totals.logins as i64,
         xact_commit: totals.commits as i64, xact_rollback: totals.rollbacks as i64, tup_returned: returned,
         tup_inserted: inserted, tup_updated: updated, tup_deleted: deleted,
         cpu_time: (totals.processor_time.as_secs_f64() * 1e3).to_string(), size: totals.size.1 as i64]
