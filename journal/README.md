@@ -39,10 +39,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
-| committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | current |
 | committing | [A lock that outlives its version runs again](waves-of-aborts.md) | current |
 | committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
+| committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
@@ -54,6 +54,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A takeover in one round trip](takeover-in-one-round-trip.md) | replaced |
 | failover | [A second for bystanders, with room to spare](bystanders.md) | current |
 | failover | [Two nodes that are cut from each other talk through a third](detours.md) | current |
+| failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
@@ -102,6 +103,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md) | current |
 | sessions | [Dumping and restoring a table in slices](dumping-in-slices.md) | current |
 | sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
+| sessions | [Notifications are kept in memory, and listeners fetch them](notifications.md) | current |
 | sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
 | sessions | [Row locks that decide only who waits](row-locks.md) | current |
 | sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
@@ -117,12 +119,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
 | security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
+| operations | [Tools for being on call](tools-for-being-on-call.md) | current |
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
+| speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
 | speed | [PostgreSQL as a rival](postgres-as-a-rival.md) | current |
@@ -155,7 +159,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Four coincidences let one lost object halve a payment](bug-a-lost-object-still-halved-a-payment.md) | open |
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
-| ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | open |
@@ -190,6 +193,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
 | committing | [A transaction with the last serial never expired](bug-the-last-serial-never-expired.md) | fixed |
 | ownership | [A drain paused databases for over 2 s](bug-a-drain-paused-databases-for-too-long.md) | fixed |
+| ownership | [A gateway waits for a database's last owner](bug-a-gateway-waits-for-the-last-owner.md) | fixed |
 | ownership | [A node that failed amid a handover stalled bystanders for up to 3.4 s](bug-a-handover-added-to-a-stall.md) | fixed |
 | ownership | [A database was stopped for a move while the link was full](bug-a-handover-waited-for-a-full-link.md) | fixed |
 | ownership | [Losing the newest lease or retention record brought back the one before](bug-a-lost-lease-or-retention-record-went-unmissed.md) | fixed |
@@ -289,6 +293,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [COMMIT stored a currval that its own replay had not drawn](bug-currval-survives-the-replay.md) | fixed |
 | sql | [Differences from PostgreSQL were listed, and neither mended nor refused](bug-differences-were-listed-and-not-refused.md) | fixed |
 | sql | [DROP DATABASE ignored its name, and dropped the current database](bug-drop-database-ignored-its-name.md) | fixed |
+| sql | [FOR UPDATE locked nothing through a view, or beside one](bug-for-update-locked-nothing-beside-a-view.md) | fixed |
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
 | sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
 | sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
@@ -302,6 +307,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Results were described wrongly, and the catalogs gave small wrong answers](bug-results-were-described-wrongly.md) | fixed |
 | sql | [`-3 ^ -2 ^ 3` was grouped from the right](bug-signs-in-a-chain-of-powers.md) | fixed |
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
+| sql | [Functions were called too often, and triggers' writes went unnoticed](bug-stored-code-met-its-own-statement.md) | fixed |
 | sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
@@ -309,7 +315,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Valid names were refused, or said not to exist](bug-valid-names-were-not-found.md) | fixed |
 | sql | [Some writes that PostgreSQL refuses were taken](bug-writes-that-postgres-refuses-were-taken.md) | fixed |
 | sessions | [A cursor gave rows that a later write had changed](bug-a-cursor-missed-a-later-write.md) | fixed |
+| sessions | [A deadlock was found where there was none](bug-a-deadlock-was-found-where-there-was-none.md) | fixed |
 | sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
+| sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
 | sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
 | sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
@@ -356,6 +364,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A watch channel kept seeds from replaying](bug-a-watch-channel-broke-replay.md) | fixed |
 | testing | [Regression scripts raced for one role](bug-regression-scripts-raced-for-a-role.md) | fixed |
 | testing | [The comparisons with PostgreSQL passed requests that differed](bug-the-comparisons-passed-differences.md) | fixed |
+| testing | [The judge hid a deliberate mistake](bug-the-judge-hid-a-mistake.md) | fixed |
 | testing | [The long storm missed a time limit on one fresh seed in 16,000](bug-the-long-storm-failed-on-fresh-seeds.md) | fixed |
 | testing | [The scene `backlog` left the honest load too little link to run at all](bug-the-scene-backlog-starved-its-own-load.md) | fixed |
 | testing | [The simulator was kinder than the promises](bug-the-simulator-was-kinder-than-the-promises.md) | fixed |
