@@ -19,4 +19,4 @@ written back unchanged, a later row whose own trigger then called the change off
 
 Now such a statement watches its table, and hears the identity of each row that stored code changes there: `stored/overlap.rs`. A handler takes its block's rows out again.
 
-Where a trigger writes *another* row of its statement, the outcome depends on which row comes first. PostgreSQL goes by their places on disk, and we by their keys.
+Where a trigger writes *another* row of its statement, the outcome depends on which row comes first. PostgreSQL goes by their places on disk, and we by their keys. So that is refused.

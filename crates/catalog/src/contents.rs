@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use syntax::{Name, Object};
 use values::{Result, SqlError, Type, Typmod, fail};
 
-use crate::{FIRST_ID, Id, Namespace, PUBLIC_ID, format};
+use crate::{Deferral, FIRST_ID, Id, Namespace, PUBLIC_ID, format};
 
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -60,6 +60,9 @@ pub struct Table {
     /// By name, which is the order in which they fire.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub triggers: Vec<crate::trigger::Trigger>,
+    /// There are no policies, so only a role that may change definitions may use it.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub has_row_security: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,12 +119,6 @@ pub struct Index {
     pub deferral: Deferral,
     /// CLUSTER ON, which is only shown.
     pub is_clustered: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deferral {
-    pub deferrable: bool,
-    pub deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,6 +226,9 @@ pub struct View {
     pub uses: Vec<Part>,
     pub sources: Vec<ViewSource>,
     pub parameters: Vec<String>,
+    /// Once it has had a trigger: a table with its id, name and columns, which holds its triggers and no rows.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub stand_in: Option<Box<Table>>,
 }
 
 /// A relation that a view's query names, as it was when the view was made.
@@ -412,13 +412,24 @@ impl Catalog {
         self.relations().inspect(|_| account::charge(1)).find(|relation| relation.id() == id)
     }
 
+    /// All that can have triggers: the tables, and the [stand-ins](View::stand_in) of views.
+    pub fn triggered(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().chain(self.views.iter().filter_map(|view| view.stand_in.as_deref()))
+    }
+
+    pub fn triggers(&self) -> impl Iterator<Item = (&Table, &crate::trigger::Trigger)> {
+        self.triggered().flat_map(|table| table.triggers.iter().map(move |trigger| (table, trigger)))
+    }
+
     pub fn table(&self, id: Id) -> &Table {
-        self.tables.iter().find(|table| table.id == id).expect("the catalog refers only to its own tables")
+        self.triggered().find(|table| table.id == id).expect("the catalog refers only to its own tables")
     }
 
     pub fn table_mut(&mut self, id: Id) -> &mut Table {
+        let stand_ins = self.views.iter_mut().filter_map(|view| view.stand_in.as_deref_mut());
         self.tables
             .iter_mut()
+            .chain(stand_ins)
             .find(|table| table.id == id)
             .expect("the catalog refers only to its own tables")
     }
@@ -445,7 +456,8 @@ impl Catalog {
             .map(|(table, key)| (table, key.id, &*key.name));
         let indexes =
             self.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)));
-        foreign.chain(
+        let triggers = self.triggers().filter(|(_, it)| it.constraint.is_some_and(|it| it.deferrable));
+        foreign.chain(triggers.map(|(table, it)| (table, it.id, &*it.name))).chain(
             indexes.filter(|(_, it)| it.deferral.deferrable).map(|(table, it)| (table, it.id, &*it.name)),
         )
     }
@@ -501,6 +513,21 @@ impl Table {
 }
 
 impl View {
+    /// Makes its stand-in like it, after either may have changed.
+    pub fn align_stand_in(&mut self) {
+        if let Some(table) = &mut self.stand_in {
+            (table.id, table.schema, table.name) = (self.id, self.schema, self.name.clone());
+            table.columns.clone_from(&self.columns);
+        }
+    }
+
+    /// Its stand-in, if a trigger takes the place of this kind of write.
+    pub fn instead_of(&self, event: crate::trigger::Event) -> Option<&Table> {
+        self.stand_in
+            .as_deref()
+            .filter(|table| table.triggers.iter().any(|it| it.is_instead && it.events.contains(&event)))
+    }
+
     /// `local` or `cascaded`.
     pub fn check_option(&self) -> Option<&str> {
         self.parameters.iter().find_map(|parameter| parameter.strip_prefix("check_option="))

@@ -9,19 +9,21 @@
 pub mod composite;
 mod contents;
 mod declared;
+mod deferral;
 mod format;
 pub mod namespace;
 pub mod objects;
+pub mod polymorphic;
 pub mod postgres;
 pub mod routine;
 pub mod temporary;
 pub mod trigger;
 
 pub use contents::{
-    Action, Catalog, Check, Column, Deferral, Expression, Fill, ForeignKey, Index, IndexKind, Key,
-    MAX_CATALOG_BYTES, MAX_COLUMNS, Method, Part, Relation, SYSTEM_COLUMNS, Sequence, Table, Term, View,
-    ViewSource,
+    Action, Catalog, Check, Column, Expression, Fill, ForeignKey, Index, IndexKind, Key, MAX_CATALOG_BYTES,
+    MAX_COLUMNS, Method, Part, Relation, SYSTEM_COLUMNS, Sequence, Table, Term, View, ViewSource,
 };
+pub use deferral::Deferral;
 pub use namespace::{Namespace, PUBLIC_ID, STORED_PATH, no_relation};
 pub use syntax::Name;
 

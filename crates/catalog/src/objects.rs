@@ -122,9 +122,18 @@ impl Catalog {
 
     /// The functions that a call of this name may mean, or the extension that has them, in the order of the path.
     pub fn callables(&self, name: &Name, path: &[Id]) -> Vec<&Defined> {
-        let of_schema =
-            |&schema| self.objects().filter(move |it| it.schema == schema && it.answers_to(&name.name));
-        self.schemas_for(name, path).iter().flat_map(of_schema).collect()
+        // A temporary function is found only by its own session, and only with a qualifier.
+        let is_searched =
+            |schema: &&Id| !self.is_temporary(**schema) || name.schema.is_some() && path.contains(schema);
+        self.schemas_for(name, path)
+            .iter()
+            .filter(is_searched)
+            .flat_map(|&schema| self.callables_in(schema, &name.name))
+            .collect()
+    }
+
+    pub fn callables_in(&self, schema: Id, name: &str) -> Vec<&Defined> {
+        self.objects().filter(|it| it.schema == schema && it.answers_to(name)).collect()
     }
 
     /// What defines a type, or the type of an array's elements, unless PostgreSQL has it.

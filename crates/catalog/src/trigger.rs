@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Id;
+use crate::{Deferral, Id};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trigger {
@@ -11,6 +11,12 @@ pub struct Trigger {
     pub function: Id,
     pub arguments: Vec<String>,
     pub moment: Moment,
+    /// INSTEAD OF. It fires as one BEFORE EACH ROW does, and its view then stores nothing.
+    pub is_instead: bool,
+    /// Set for a constraint trigger.
+    pub constraint: Option<Deferral>,
+    /// The names of its OLD TABLE and its NEW TABLE.
+    pub transitions: [Option<String>; 2],
     /// In the order of [`Event::ALL`].
     pub events: Vec<Event>,
     /// Those of UPDATE OF.
@@ -37,10 +43,6 @@ impl Moment {
     pub const AFTER_ROW: Self = Self { is_before: false, is_per_row: true };
     pub const AFTER_STATEMENT: Self = Self { is_before: false, is_per_row: false };
 
-    pub fn timing(self) -> &'static str {
-        if self.is_before { "BEFORE" } else { "AFTER" }
-    }
-
     pub fn level(self) -> &'static str {
         if self.is_per_row { "ROW" } else { "STATEMENT" }
     }
@@ -63,6 +65,18 @@ impl Event {
 }
 
 impl Trigger {
+    pub fn timing(&self) -> &'static str {
+        match (self.is_instead, self.moment.is_before) {
+            (true, _) => "INSTEAD OF",
+            (false, true) => "BEFORE",
+            (false, false) => "AFTER",
+        }
+    }
+
+    pub fn has_transitions(&self) -> bool {
+        self.transitions != [None, None]
+    }
+
     pub fn names_column(&self, position: usize) -> bool {
         self.columns.contains(&position) || self.condition_columns.contains(&position)
     }

@@ -33,6 +33,7 @@ pub mod locks;
 mod naming;
 mod notify;
 pub mod oids;
+mod owed;
 mod parse;
 mod permit;
 mod plan;
@@ -66,6 +67,7 @@ pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writ
 pub use lines::Lines;
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use notify::{Notification, Notifications};
+pub use owed::Owed;
 pub use privileges::Privileges;
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};

@@ -1,12 +1,9 @@
-//! NOTIFY, up to the commit.
-//!
-//! A transaction's notifications are a [note](Image::note) on its private image. So savepoints, replays and rehearsals keep
-//! or drop them just as they do its rows, and whoever commits the image finds them there. They are never stored.
+//! The notifications that a transaction [owes](crate::owed).
 
 use std::sync::Arc;
 
 use indexmap::IndexSet;
-use pages::Image;
+
 use parking_lot::Mutex;
 use sqlparser::ast::Expr;
 use syntax::walk::Met;
@@ -38,8 +35,8 @@ pub struct Notifications {
 }
 
 impl Notifications {
-    pub fn of(image: &Image) -> Option<&Self> {
-        image.note()?.downcast_ref()
+    pub fn size_in_bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn to_vec(&self) -> Vec<Notification> {

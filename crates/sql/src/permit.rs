@@ -15,6 +15,7 @@ pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Res
         return Ok(());
     }
     check_locks(plan, held)?;
+    check_row_security(plan, held, catalog)?;
     if !plan.writes {
         return Ok(());
     } else if plan.only_notifies {
@@ -47,6 +48,20 @@ pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Res
             held.require(Privileges::TRUNCATE, format_args!("TRUNCATE"))
         }
         _ => held.require(Privileges::CREATE, format_args!("changing definitions")),
+    }
+}
+
+/// Whoever may change definitions stands for a table's owner. With no policies, PostgreSQL would show any other role no rows.
+fn check_row_security(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
+    match plan.secured.filter(|_| !held.contains(Privileges::CREATE)) {
+        Some(table) => Err(values::SqlError::unsupported(
+            format_args!(
+                "using \"{}\", which has row security, without its owner's rights",
+                catalog.table(table).name
+            ),
+            "GRANT CREATE ON DATABASE, or DISABLE ROW LEVEL SECURITY.",
+        )),
+        None => Ok(()),
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use catalog::polymorphic::Routine;
 use pages::Text;
 use values::{Function, Type, Value};
 
@@ -56,6 +57,8 @@ pub struct Plan {
     pub takes_oid: bool,
     pub hidden_catalogs: HiddenCatalogs,
     pub reads_catalogs: bool,
+    /// A table with row security that it reads or writes, if there is one.
+    pub secured: Option<Id>,
     /// The tables that it reads, and those of them that it may still be reading when it calls stored code.
     pub reads: Vec<Id>,
     pub reads_among_calls: Arc<[Id]>,
@@ -164,7 +167,7 @@ pub enum Step {
     Write(Box<Write>),
     Late(Late),
     /// The rows of an interpreted function, for these arguments.
-    Call(Id, Vec<Scalar>),
+    Call(Routine, Vec<Scalar>),
 }
 
 /// Outputs that are worked out over each row of a query once all have been read, or just once if there is no query.
@@ -212,7 +215,7 @@ pub enum Direct {
     Call(Arc<Function>, Vec<Direct>),
     Builtin(&'static Builtin, Vec<Direct>),
     /// An interpreted function.
-    Stored(Id, Vec<Direct>),
+    Stored(Arc<Routine>, Vec<Direct>),
     Construct(Construct, Arc<[Direct]>),
 }
 
@@ -396,6 +399,10 @@ pub struct Triggered {
     pub shape: Arc<crate::variables::Shape>,
     /// Whether one comes before each row, and so may change any column.
     pub edits_rows: bool,
+    /// It stands for a view, and so stores nothing.
+    pub is_view: bool,
+    /// The events whose rows go into transition tables.
+    pub captures: Vec<catalog::trigger::Event>,
     /// These store all of a row, or all that no index holds.
     pub whole: Assignment,
     pub unindexed: Assignment,

@@ -419,6 +419,11 @@ impl Statement {
             follows_unchecked_write,
             settings,
             naming,
+            now: self.now,
+            elapsed: self.elapsed,
+            seed: self.seed,
+            secret: self.secret,
+            timeout: self.timeout,
             ..Self::new(self.template.clone(), Arguments::default(), self.effect)
         }
     }

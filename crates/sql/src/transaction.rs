@@ -124,6 +124,15 @@ impl<'a> Transaction<'a> {
             }
             answers.push(Answer { locks: std::mem::take(&mut context.locks.wanted).into(), ..answer? });
         }
+        let firing = self.connection.context().owed.last_statement().filter(|_| last);
+        if let Some(statement) = firing {
+            progress.inspect(|progress| progress.begin(statement.timeout));
+            let fired = self.statement(&statement).map_err(|error| self.explain(error, &statement));
+            let mut context = self.connection.context();
+            context.counters.end(answers.len(), true, drawn);
+            context.owed.deferred_by = None;
+            fired?;
+        }
         progress.inspect(|progress| progress.begin(None));
         self.connection.stop_if_doomed()?;
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
@@ -147,7 +156,7 @@ impl<'a> Transaction<'a> {
         }
         Ok(self.has_changed_locks
             || !self.schema.catalog.is_blank()
-            || self.connection.context().notifications.is_some())
+            || self.connection.context().owed.notifications.is_some())
     }
 
     /// Comes before any change to SQLite's schema.
@@ -257,8 +266,7 @@ impl<'a> Transaction<'a> {
                 stored::run_block(self.connection, body).map(|()| Answer::counted(plan.command, 0))?
             }
             Work::SetConstraints(keys, deferred) => {
-                keys.iter()
-                    .try_for_each(|&key| run::set_deferred(self.connection, &self.schema, key, *deferred))?;
+                run::set_constraints(self.connection, &self.schema, keys, *deferred)?;
                 Answer::counted(plan.command, 0)
             }
             Work::Explain(explained) => run::explain(runner, &self.schema, plan, explained, statement)?,

@@ -148,6 +148,15 @@ pub struct Variables<'a> {
     pub find: &'a Finder<'a>,
     pub data: &'a [Datum],
     pub conflict: Conflict,
+    pub transitions: &'a [Transition],
+}
+
+/// A trigger's OLD TABLE or NEW TABLE.
+#[derive(Clone)]
+pub struct Transition {
+    pub name: String,
+    pub shape: Arc<Shape>,
+    pub rows: Arc<Vec<Vec<Value>>>,
 }
 
 pub type Finder<'a> = dyn Fn(&[String]) -> Option<(Var, usize)> + 'a;

@@ -18,7 +18,7 @@ use rustc_hash::FxHasher;
 use values::{Result, SqlError};
 
 use crate::{
-    Argument, Notifications, RunOptions, Source, Statement, Stop, bind,
+    Argument, Owed, RunOptions, Source, Statement, Stop, bind,
     cache::Cache,
     catalog::Catalog,
     namespace::Path,
@@ -116,11 +116,11 @@ impl Worker {
         };
         let bytes_before = account::attributed(Use::Sqlite);
         // What a run spills is committed before the run ends, and must not notify.
-        let notifications = Notifications::of(image).cloned();
-        let bare = notifications.as_ref().map(|_| image.with_note(None));
+        let owed = Owed::of(image);
+        let bare = owed.map(|_| image.with_note(None));
         pooled.connection.file.attach(bare.as_ref().unwrap_or(image), options.on_miss);
         let mut context = pooled.connection.context();
-        context.notifications = notifications;
+        context.owed = owed.cloned().unwrap_or_default();
         options.database.clone_into(&mut context.database);
         context.spare_pages = image.spare_pages();
         (context.counters.era, context.counters.is_past) = (options.era, options.is_past);
@@ -138,7 +138,7 @@ impl Worker {
 
         let mut context = pooled.connection.context();
         let (stop, cause) = (context.stop.take(), context.error.take());
-        let notifications = context.notifications.take();
+        let owed = std::mem::take(&mut context.owed);
         (context.shelf, context.locks) = (Shelf::default(), Default::default());
         if defined {
             context.catalog = Arc::default();
@@ -157,7 +157,7 @@ impl Worker {
             (Err(ReadFailure::Failed(error)), _) => Err(Stop::Unreadable(error)),
             (Ok(_), Some(stop)) => Err(stop),
             (Ok(image), None) => {
-                let image = notifications.map(|own| image.with_note(Some(Arc::new(own)))).unwrap_or(image);
+                let image = owed.put_on(image);
                 Ok(done.map(|result| (result, image)).map_err(|error| cause.unwrap_or(error)))
             }
         }

@@ -88,11 +88,16 @@ fn starts_with(tokens: &[TokenWithSpan], phrase: &str) -> bool {
     })
 }
 
+/// `f(VARIADIC list)` is read as if its argument had this name.
+pub const VARIADIC: &str = "VARIADIC...";
+
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     quote_conflict_keys(&mut tokens)?;
     let mut tokens = part_subscripted_targets(tokens);
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
+    let may_list_parameters =
+        ["CREATE", "ALTER", "DROP", "COMMENT"].iter().any(|verb| starts_with(&tokens, verb));
     for at in 0..tokens.len() {
         account::spend(STEPS_PER_TOKEN)?;
         select_lists.pass(&tokens[at].token);
@@ -127,6 +132,13 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         if starts_with(&tokens[at..], "ON CONFLICT") && select_lists.is_open {
             // Or ON would be taken for the last output's name.
             edits.push((at..at, "WHERE true".into()));
+        }
+        if !may_list_parameters
+            && at > 0
+            && matches!(tokens[at - 1].token, Token::LParen | Token::Comma)
+            && starts_with(&tokens[at..], "VARIADIC")
+        {
+            edits.push((at..at + 1, format!("\"{VARIADIC}\" =>")));
         }
         // As an operand it means the whole row, and the parser would take it for the end of an output.
         if starts_with(&tokens[at..], "_ _ _ IS")

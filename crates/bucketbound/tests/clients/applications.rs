@@ -129,6 +129,8 @@ cycles! {
     django: "with_django.py",
     alembic: "with_alembic.py",
     pgcli: "with_pgcli.py",
+    procrastinate: "with_procrastinate.py",
+    graphile_worker: "with_graphile_worker.js",
     active_record: "with_active_record.rb",
     knex: "with_knex.js",
     sequelize: "with_sequelize.js",

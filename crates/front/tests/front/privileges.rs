@@ -106,6 +106,27 @@ async fn a_role_that_may_only_add_rows_cannot_keep_writers_waiting() {
 }
 
 #[tokio::test]
+async fn row_security_keeps_out_all_but_those_who_could_turn_it_off() {
+    let (server, administrator) = shop().await;
+    let grant = "GRANT SELECT, INSERT, UPDATE, DELETE ON DATABASE mine TO WHO";
+    let clerk = check(&server, &administrator, "clerk", grant, &OPTIONAL[..3]).await;
+    let owner = check(&server, &administrator, "owner", "GRANT ALL ON DATABASE mine TO WHO", &OPTIONAL).await;
+    owner.batch_execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY").await.unwrap();
+    for statement in [
+        "TABLE t",
+        "TABLE v",
+        "INSERT INTO t VALUES (1)",
+        "UPDATE t SET a = 1",
+        "DELETE FROM t",
+        "SELECT empty()",
+    ] {
+        assert_eq!(ask(&clerk, statement).await, "0A000", "{statement}");
+        owner.batch_execute(statement).await.unwrap();
+    }
+    assert_eq!(ask(&clerk, "COPY t TO STDOUT").await, "0A000");
+}
+
+#[tokio::test]
 async fn grants_add_up_and_revokes_take_away() {
     let (server, administrator) = shop().await;
     let cases: [(&str, &[&str]); 6] = [

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use host::{Host, POLL_EVERY};
 use pages::{Difference, Image, PAGE_FOOTPRINT, PAGE_SIZE};
 use protocol::{Log, Outcome, Ticket, Timestamp, Tip};
-use sql::{DatabaseId, FREE_BYTES, NEGLIGIBLE_BYTES, Notifications, Reservation};
+use sql::{DatabaseId, FREE_BYTES, NEGLIGIBLE_BYTES, Owed, Reservation};
 
 use super::{
     notifier::Notifier,
@@ -73,8 +73,9 @@ impl Writer {
         if prepare.is_none() {
             shard.state.lock().check_damage(&image, &delta)?;
         }
-        let notified = Notifications::of(&image).map(|all| (DatabaseId::of(&image), all.to_vec()));
-        let image = if notified.is_some() { image.with_note(None) } else { image };
+        let notified = Owed::of(&image)
+            .and_then(|owed| Some((DatabaseId::of(&image), owed.notifications.as_ref()?.to_vec())));
+        let image = if image.note().is_some() { image.with_note(None) } else { image };
         let kept = self.reserve_base(part, base, &image, &delta, prepare.is_some())?;
         let written = (delta.len() > FREE_BYTES).then(|| image.bytes_written_since(&base.state));
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));

@@ -30,12 +30,13 @@ impl Written {
         pool: &Arc<Pool>,
         tenant: &str,
     ) -> Result<usize, Refusal> {
-        let bytes = after.bytes_written_since(before);
+        let [owed_before, owed] = [before, after].map(sql::Owed::size_in_bytes);
+        let bytes = after.bytes_written_since(before) + owed.saturating_sub(owed_before);
         self.most_bytes += bytes;
         if self.most_bytes <= self.covered_bytes {
             return Ok(bytes);
         }
-        self.most_bytes = after.bytes_written_since(base);
+        self.most_bytes = after.bytes_written_since(base) + owed;
         if self.most_bytes > MAX_WRITTEN_BYTES {
             return Err(Refusal::Failed(Box::new(sql::writes_too_much())));
         }

@@ -1,6 +1,9 @@
 //! Which of a database's functions a call means, and which argument goes to which parameter.
 
-use catalog::routine::Function;
+use catalog::{
+    polymorphic::Elements,
+    routine::{Function, Language},
+};
 use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArgOperator};
 use values::{Coercion, Result, SqlState, Type, fail};
 
@@ -11,7 +14,7 @@ use super::{
 use crate::{
     catalog::{Name, Part},
     objects::{Declared, Defined},
-    syntax::{self, refuse},
+    syntax::{self, grammar::VARIADIC, refuse},
 };
 
 /// What a call's name and arguments lead to.
@@ -67,11 +70,13 @@ struct Landing {
 
 /// `None` if the function cannot take that many arguments, with those names.
 fn landings(function: &Function, count: usize, names: &[String]) -> Option<Vec<Landing>> {
-    let mut inputs = 0..;
+    // After VARIADIC, the last argument is the whole array, and takes its place like any other.
+    let is_whole = names == [VARIADIC];
+    let (mut inputs, names) = (0.., if is_whole { &[] } else { names });
     let places = function.all_parameters().filter(|(mode, _)| function.is_procedure || !"ot".contains(*mode));
     let places = Vec::from_iter(places.map(|(mode, own)| {
-        let (input, is_element) = (if mode == 'o' { None } else { inputs.next() }, mode == 'v');
-        let element = own.declared.ty.element().filter(|_| is_element).map(Declared::plain);
+        let (input, is_element) = (if mode == 'o' { None } else { inputs.next() }, mode == 'v' && !is_whole);
+        let element = own.declared.element().filter(|_| is_element);
         (own, Landing { input, declared: element.unwrap_or(own.declared), is_element })
     }));
     let gathering = places.iter().position(|(_, landing)| landing.is_element);
@@ -100,6 +105,12 @@ impl<'a> Binder<'a> {
             _ if !names.is_empty() && (is_systems || extension.is_some()) => {
                 return refuse(format_args!("naming the arguments of {name}"));
             }
+            _ if self.stored.is_some() && !self.is_in_function && names == [VARIADIC] => {
+                return refuse("VARIADIC in a definition");
+            }
+            _ if names.len() > 1 && names.contains(&VARIADIC.into()) => {
+                return refuse("VARIADIC beside named arguments");
+            }
             _ if let Some(extension) = extension => {
                 self.used.push(Part { relation: extension.id, column: None });
                 return Ok(Some(Callee::Builtin));
@@ -111,19 +122,34 @@ impl<'a> Binder<'a> {
             _ => {}
         }
         let (object, function, landings) = choose(name, found, arguments, names)?;
+        if function.is_polymorphic() {
+            syntax::refuse_any(&[
+                // Our catalogs have `text[]` where PostgreSQL's have `anyarray`.
+                (
+                    self.catalog_reads > 0 && arguments.iter().any(|it| it.ty == Type::Array(&Type::Text)),
+                    "passing a catalog's array to a polymorphic function",
+                ),
+                // PostgreSQL may put the argument in the body, and so work it out any number of times.
+                (
+                    function.language != Language::PlPgSql
+                        && arguments.iter().any(|it| it.volatility.is_volatile()),
+                    "a volatile argument of a polymorphic function in SQL",
+                ),
+            ])?;
+        }
         Ok(Some(Callee::Own(object, function, self.pass(function, arguments, &landings)?)))
     }
 
     fn pass(&mut self, function: &Function, given: &[Typed], landings: &[Landing]) -> Result<Vec<Typed>> {
-        let mut arguments = Vec::new();
+        let (mut arguments, elements) = (Vec::new(), elements(landings, given).unwrap_or_default());
         for (at, parameter) in function.parameters.iter().enumerate() {
             let mut own =
                 given.iter().zip(landings).filter(|(_, landing)| landing.input == Some(at)).peekable();
             let value = match own.peek() {
                 Some((_, landing)) if landing.is_element => {
-                    let elements =
-                        own.map(|(value, to)| self.coerce(value.clone(), to.declared.ty, Coercion::Implicit));
-                    elements.collect::<Result<_>>().and_then(|elements| self.function("array", elements))?
+                    let ty = elements.resolve(landing.declared)?.ty;
+                    let all = own.map(|(value, _)| self.coerce(value.clone(), ty, Coercion::Implicit));
+                    all.collect::<Result<_>>().and_then(|all| self.function("array", all))?
                 }
                 Some(&(value, _)) => value.clone(),
                 None => {
@@ -132,10 +158,19 @@ impl<'a> Binder<'a> {
                     self.apart(scope, |binder| binder.expression(&syntax::expression(text)?))?
                 }
             };
-            arguments.push(self.conform(value, parameter.declared, Coercion::Assignment)?);
+            arguments.push(self.conform(
+                value,
+                elements.resolve(parameter.declared)?,
+                Coercion::Assignment,
+            )?);
         }
         Ok(arguments)
     }
+}
+
+/// `None` if these arguments do not fit its polymorphic parameters.
+fn elements(landings: &[Landing], arguments: &[Typed]) -> Option<Elements> {
+    Elements::deduce(landings.iter().zip(arguments).map(|(landing, value)| (landing.declared, value.ty)))
 }
 
 type Candidate<'a> = (&'a Defined, &'a Function, Vec<Landing>);
@@ -151,7 +186,10 @@ fn choose<'a>(
     let mut fitting = Vec::<Candidate>::new();
     for (object, function) in found.into_iter().filter_map(|object| Some((object, object.as_function()?))) {
         account::spend((1 + fitting.len()) * arguments.len())?;
-        let Some(new) = landings(function, arguments.len(), names).map(|it| (object, function, it)) else {
+        let Some(new) = landings(function, arguments.len(), names)
+            .filter(|it| elements(it, arguments).is_some())
+            .map(|it| (object, function, it))
+        else {
             continue;
         };
         // Of two that take the same types, the one in the earlier schema wins, and then the one that is not variadic.
@@ -164,11 +202,21 @@ fn choose<'a>(
     let given = Vec::from_iter(arguments.iter().map(|value| value.declared().oid()));
     if fitting.iter().any(|it| oids(&it.2) == given) {
         fitting.retain(|it| oids(&it.2) == given);
-    } else if fitting.len() > 1 && fitting.iter().flat_map(|it| &it.2).any(|it| it.declared.domain.is_some())
-    {
-        return refuse(format_args!("choosing among overloads of {name} that take domains, without a cast,"));
     }
     let types = Vec::from_iter(arguments.iter().map(|value| value.ty));
+    let takes = |(landing, &ty): (&Landing, &Type)| {
+        landing.declared.polymorphic_name().is_some()
+            || values::choose_overload([vec![landing.declared.ty]].into_iter(), &[ty]).is_ok()
+    };
+    fitting.retain(|it| it.2.iter().zip(&types).all(takes));
+    if fitting.len() > 1 && fitting.iter().flat_map(|it| &it.2).any(|it| it.declared.domain.is_some()) {
+        return refuse(format_args!(
+            "choosing among overloads of {name} that take domains or any type, without a cast,"
+        ));
+    }
+    if matches!(&fitting[..], [only] if only.1.is_polymorphic()) {
+        return Ok(fitting.remove(0));
+    }
     let overloads = fitting.iter().map(|it| it.2.iter().map(|landing| landing.declared.ty).collect());
     let call = || format!("{name}({})", join(types.iter().map(Type::to_string), ", "));
     match values::choose_overload(overloads, &types) {

@@ -359,6 +359,9 @@ impl Binder<'_> {
             self.sorted.extend(is_sorted.then(|| joins::alias(&source.sql).into()));
             return Ok((source, None));
         }
+        if let Some((handles, fields)) = self.transition_table(written)? {
+            return Ok((self.shelved(&handles, fields, false), None));
+        }
         let known = self.view_sources.iter().find(|source| source.written == *written);
         if let Some(table) = system::table(written, self.path_of_text()).filter(|_| known.is_none()) {
             if !table.is_readable() {
@@ -419,6 +422,17 @@ impl Binder<'_> {
             }),
         }
         Ok((source, schema.clone().or_else(|| self.catalog.schema_name(relation.schema()).map(String::from))))
+    }
+
+    /// A view's rows, under the names that its stand-in has for its columns.
+    pub(super) fn rows_of_stand_in(&mut self, table: &catalog::Table) -> Result<String> {
+        let Source { sql, fields, .. } = self.view(
+            table.id,
+            &mut Joining { is_join: true, keeps_order: false, is_lateral: false, locks: Vec::new() },
+        )?;
+        let column =
+            |(at, field): (usize, &Field)| format!(", {} AS {}", field.value.sql, layout::column(table, at));
+        Ok(format!("(SELECT 0 AS rowid{} FROM {sql})", join(fields.iter().enumerate().map(column), "")))
     }
 
     fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
@@ -861,4 +875,21 @@ fn join_kind(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint)> {
         fail!(SYNTAX_ERROR, "JOIN needs ON or USING");
     }
     Ok((JoinKind { keeps_left, keeps_right }, constraint))
+}
+
+/// `SELECT json_populate_recordset(NULL::t, ...)`, with the call moved to FROM.
+#[inline(never)]
+pub(super) fn records_in_from(query: &ast::Query) -> Result<Option<Box<ast::Query>>> {
+    let ast::SetExpr::Select(select) = &*query.body else { return Ok(None) };
+    if let ([ast::SelectItem::UnnamedExpr(Expr::Function(call))], []) =
+        (&select.projection[..], &select.from[..])
+        && let name @ ("json_populate_recordset" | "jsonb_populate_recordset") =
+            &*call.name.to_string().to_ascii_lowercase()
+        && let ast::FunctionArguments::List(list) = &call.args
+        && let [Expr::Cast { data_type, .. }, _] = named_arguments(&list.args)?.0[..]
+        && query.to_string() == format!("SELECT {call}")
+    {
+        return Ok(Some(syntax::query(&format!("SELECT {name}::{data_type} FROM {call} AS {name}"))?));
+    }
+    Ok(None)
 }

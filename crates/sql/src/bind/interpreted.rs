@@ -3,7 +3,13 @@
 //! SQLite can make such a call from anywhere in a query, but the function may then not change what that query reads.
 //! So the usual ways of calling one that writes are planned to run when SQLite has finished, or without it.
 
-use catalog::routine::{Function, Returns};
+use std::borrow::Cow;
+
+use catalog::{
+    objects::Declared,
+    polymorphic::{Elements, Routine},
+    routine::{Function, Returns},
+};
 use sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArguments, Ident, SelectItem, SetExpr,
 };
@@ -71,25 +77,29 @@ impl<'a> Binder<'a> {
         arguments: Vec<Typed>,
     ) -> Result<Typed> {
         let own = self.note_interpreted(object, function, false)?;
-        let Returns::One(result) = function.returns else {
-            let what = format!("calling {}, which returns a row or a set, in this place", object.name);
-            return Err(SqlError::unsupported(what, "Call it in FROM."));
+        let (routine, function) = instance(object, function, &arguments)?;
+        let result = match function.returns {
+            Returns::One(result) => result,
+            Returns::RowOf(relation) => Declared::plain(Type::rows_of(relation)),
+            _ => {
+                let what = format!("calling {}, which returns a record or a set, in this place", object.name);
+                return Err(SqlError::unsupported(what, "Call it in FROM."));
+            }
         };
-
         Ok(Typed {
             typmod: result.typmod,
             domain: result.domain,
-            ..self.value_of_call(object, own, arguments, result.ty)
+            ..self.value_of_call(routine, own, arguments, result.ty)
         })
     }
 
-    fn value_of_call(&mut self, object: &Defined, own: Volatility, arguments: Vec<Typed>, ty: Type) -> Typed {
+    fn value_of_call(&mut self, routine: Routine, own: Volatility, arguments: Vec<Typed>, ty: Type) -> Typed {
         self.constants.defer();
         let callback = if own.is_volatile() { names::STORED_VOLATILE } else { names::STORED };
         let (sql, volatility) =
-            (call(callback, &object.id.to_string(), &arguments), own.max(most_volatile(&arguments)));
+            (call(callback, &routine.symbol(), &arguments), own.max(most_volatile(&arguments)));
         Typed {
-            direct: directs(arguments).map(|all| Direct::Stored(object.id, all)),
+            direct: directs(arguments).map(|all| Direct::Stored(routine.into(), all)),
             volatility,
             ..Typed::new(sql, ty)
         }
@@ -105,11 +115,12 @@ impl<'a> Binder<'a> {
         comes_first: bool,
     ) -> Result<(String, Vec<Field>)> {
         self.note_interpreted(object, function, false)?;
-        let fields = self.result_fields(function, name)?;
+        let (routine, function) = instance(object, function, arguments)?;
+        let fields = self.result_fields(&function, name)?;
         if !comes_first {
-            return Ok((call(names::STORED_ROWS, &object.id.to_string(), arguments), fields));
+            return Ok((call(names::STORED_ROWS, &routine.symbol(), arguments), fields));
         }
-        let step = Step::Call(object.id, arguments.iter().cloned().map(Typed::into_scalar).collect());
+        let step = Step::Call(routine, arguments.iter().cloned().map(Typed::into_scalar).collect());
         self.first_call =
             Some(Member { step, types: fields.iter().map(|it| it.value.ty).collect(), needed: true });
         Ok((format!("{}(0)", names::MEMBER), fields))
@@ -145,7 +156,7 @@ impl<'a> Binder<'a> {
         name: &ast::ObjectName,
         list: &[FunctionArg],
         is_call: bool,
-    ) -> Result<Option<(Step, &'a Function)>> {
+    ) -> Result<Option<(Step, Cow<'a, Function>)>> {
         let (name, (exprs, names)) = (syntax::object_name(name)?, named_arguments(list)?);
         let arguments =
             self.in_clause(Clause::Plain("functions in FROM"), |binder| binder.expressions(exprs))?;
@@ -153,8 +164,9 @@ impl<'a> Binder<'a> {
             Some(Callee::Own(object, function, arguments)) if is_call || function.is_interpreted() => {
                 self.finished_reads = if self.interpreted.is_empty() { self.reads.len() } else { 0 };
                 self.note_interpreted(object, function, is_call)?;
+                let (routine, function) = instance(object, function, &arguments)?;
                 Ok(Some((
-                    Step::Call(object.id, arguments.into_iter().map(Typed::into_scalar).collect()),
+                    Step::Call(routine, arguments.into_iter().map(Typed::into_scalar).collect()),
                     function,
                 )))
             }
@@ -176,7 +188,7 @@ impl<'a> Binder<'a> {
         self.constants.found.clear();
         match called {
             Some((step, procedure)) if procedure.outputs.is_empty() => Ok((step, None)),
-            Some((step, procedure)) => Ok((step, Some(self.result_fields(procedure, "")?))),
+            Some((step, procedure)) => Ok((step, Some(self.result_fields(&procedure, "")?))),
             None if values::is_builtin(&name) => fail!(WRONG_OBJECT_TYPE, "{name} is not a procedure"),
             None => fail!(UNDEFINED_FUNCTION, "procedure {name} does not exist"),
         }
@@ -276,8 +288,8 @@ impl<'a> Binder<'a> {
             self.finished_reads = 0;
             return Ok(None);
         };
-        let mut fields = self.result_fields(function, &syntax::qualified(name)?.1)?;
-        if let (Some(label), false) = (&label, is_row(function)) {
+        let mut fields = self.result_fields(&function, &syntax::qualified(name)?.1)?;
+        if let (Some(label), false) = (&label, is_row(&function)) {
             fields[0].name.clone_from(label);
         }
         Ok(Some((step, fields)))
@@ -349,9 +361,20 @@ impl<'a> Binder<'a> {
         let own = self.note_interpreted(object, function, false)?;
         Ok(Some(Typed {
             alias: Some(Alias::Row(oid)),
-            ..self.value_of_call(object, own, arguments, Type::Text)
+            ..self.value_of_call(instance(object, function, &arguments)?.0, own, arguments, Type::Text)
         }))
     }
+}
+
+/// What a call means, whose arguments have been cast for it.
+fn instance<'f>(
+    object: &Defined,
+    function: &'f Function,
+    arguments: &[Typed],
+) -> Result<(Routine, Cow<'f, Function>)> {
+    let given = function.parameters.iter().zip(arguments).map(|(own, value)| (own.declared, value.ty));
+    let elements = Elements::deduce(given).unwrap_or_default();
+    Ok((Routine { id: object.id, elements }, elements.instance(function)?))
 }
 
 fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {

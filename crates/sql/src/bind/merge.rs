@@ -41,7 +41,7 @@ impl<'a> Binder<'a> {
         if relation.is_some_and(|it| !matches!(it, Relation::Table(table) if table.query.is_none())) {
             return refuse("MERGE into anything but a table");
         }
-        let target = self.target(name)?;
+        let target = self.target(name, None)?;
         let name = alias.map(clauses::alias).transpose()?.map_or(target.name.clone(), |(alias, _)| alias);
         let (table, own) = (target.table, self.new_source());
         self.note_indexes(table);

@@ -276,6 +276,8 @@ pub struct Binder<'a> {
     locators: usize,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
+    /// The tables that it writes, or copies out.
+    targets: Vec<Id>,
     /// Those of them that a VOLATILE function reads, which would see what the statement has written so far.
     reads_afresh: Vec<Id>,
     /// The functions whose queries are being bound, and whether the text at hand is the innermost's own.
@@ -383,6 +385,7 @@ impl<'a> Binder<'a> {
             mentions: Vec::new(),
             locators: 0,
             reads: Vec::new(),
+            targets: Vec::new(),
             reads_afresh: Vec::new(),
             calling: Vec::new(),
             is_in_function: false,
@@ -553,6 +556,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         takes_oid: plan.takes_oid,
         hidden_catalogs: plan.hidden_catalogs,
         reads_catalogs: plan.reads_catalogs,
+        secured: plan.secured,
         reads: plan.reads.clone(),
         reads_among_calls: plan.reads_among_calls.clone(),
         call_sites: plan.call_sites,
@@ -614,6 +618,9 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     let counts_from_zero =
         |(at, field): (usize, &Field)| (field.value.alias == Some(Alias::FromZero)).then_some(at);
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
+    let used =
+        |table: &&catalog::Table| binder.reads.contains(&table.id) || binder.targets.contains(&table.id);
+    let secured = schema.catalog.tables.iter().filter(|it| it.has_row_security).find(used).map(|it| it.id);
     let plan = Plan {
         parameters,
         pinned,
@@ -634,6 +641,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         hidden_catalogs: binder.hidden_catalogs,
         from_zero: fields.iter().flatten().enumerate().filter_map(counts_from_zero).collect(),
         reads_catalogs: binder.catalog_reads > 0,
+        secured,
         reads_among_calls: binder.reads[binder.finished_reads..].into(),
         reads: binder.reads,
         call_sites: binder.interpreted.len(),
@@ -652,8 +660,13 @@ fn deferrable(catalog: &Catalog, path: &[Id], names: &[Name], deferred: bool) ->
     let mut named = Vec::new();
     for written @ Name { name, schema } in names {
         schema.iter().try_for_each(|schema| catalog.schema(schema).map(drop))?;
-        let has_it =
-            |schema: &Id| catalog.tables.iter().any(|it| it.schema == *schema && it.has_constraint(name));
+        let has_it = |schema: &Id| {
+            catalog.tables.iter().any(|it| {
+                it.schema == *schema
+                    && (it.has_constraint(name)
+                        || it.triggers.iter().any(|it| it.constraint.is_some() && it.name == *name))
+            })
+        };
         let Some(schema) = catalog.schemas_for(written, path).iter().copied().find(has_it) else {
             fail!(UNDEFINED_OBJECT, "constraint \"{name}\" does not exist");
         };

@@ -132,7 +132,8 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
-        self.query_of(&Clauses::of(query)?)
+        let in_from = super::from::records_in_from(query)?;
+        self.query_of(&Clauses::of(in_from.as_deref().unwrap_or(query))?)
     }
 
     pub(super) fn query_of(&mut self, query: &Clauses) -> Result<Query> {

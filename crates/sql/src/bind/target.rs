@@ -12,7 +12,7 @@ use super::{
     scope::{Clause, Kind, Namespace, Scope, table_fields},
 };
 use crate::{
-    catalog::{Column, Fill, Relation, Table, View, no_relation},
+    catalog::{Column, Fill, Relation, Table, View, no_relation, trigger::Event},
     plan::Scalar,
     syntax::{self, refuse},
     system::{self, spans_rows},
@@ -102,33 +102,35 @@ fn picking(query: &ast::Query) -> Result<Option<(Select<'_>, Named<'_>)>> {
 }
 
 impl<'a> Binder<'a> {
-    pub(super) fn target(&mut self, name: &ObjectName) -> Result<Target<'a>> {
+    /// A MERGE has no one `event`.
+    pub(super) fn target(&mut self, name: &ObjectName, event: Option<Event>) -> Result<Target<'a>> {
         let name = syntax::object_name(name)?;
         if system::table(&name, self.path).is_some() {
             return refuse(format_args!("writing to the system table {name}"));
         }
-        match self.find_relation(&name)? {
-            None => Err(no_relation(&name.to_string())),
-            Some(Relation::View(view)) => self.view_as_target(view),
+        syntax::refuse_any(&[(self.transition_table(&name)?.is_some(), "writing to a transition table")])?;
+        let table = match self.find_relation(&name)? {
+            None => return Err(no_relation(&name.to_string())),
+            Some(Relation::View(view))
+                if let Some(stand_in) = event.and_then(|event| view.instead_of(event)) =>
+            {
+                stand_in
+            }
+            Some(Relation::View(view)) => return self.view_as_target(view, event),
             Some(Relation::Table(Table { query: Some(_), .. })) => {
                 fail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"")
             }
-            Some(_) => {
-                let table = self.catalog.table_named(&name, self.path)?;
-                Ok(Target {
-                    table,
-                    name: name.name,
-                    views: Vec::new(),
-                    columns: Vec::new(),
-                    shown: Vec::new(),
-                })
-            }
-        }
+            Some(_) => self.catalog.table_named(&name, self.path)?,
+        };
+        Ok(Target { table, name: name.name, views: Vec::new(), columns: Vec::new(), shown: Vec::new() })
     }
 
-    fn view_as_target(&mut self, outermost: &'a View) -> Result<Target<'a>> {
+    fn view_as_target(&mut self, outermost: &'a View, event: Option<Event>) -> Result<Target<'a>> {
         let (mut views, mut view) = (Vec::new(), outermost);
         let table = loop {
+            if event.and_then(|event| view.instead_of(event)).is_some() {
+                return refuse("writing through a view to one that has an INSTEAD OF trigger");
+            }
             let query = syntax::query(&view.query)?;
             let Some((_, source)) = picking(&query)? else { return Err(not_updatable(&view.name)) };
             let written = syntax::object_name(source.name)?;
@@ -183,7 +185,7 @@ impl<'a> Binder<'a> {
 
     /// For a view that is given a CHECK OPTION.
     pub fn check_updatable(&mut self, view: &'a View) -> Result<()> {
-        match self.view_as_target(view).and_then(|target| target.check_has_columns()) {
+        match self.view_as_target(view, None).and_then(|target| target.check_has_columns()) {
             Err(error) if error.state == SqlState::WRONG_OBJECT_STATE => Err(SqlError::unsupported(
                 "WITH CHECK OPTION on a view that cannot be written",
                 "Leave the option out.",

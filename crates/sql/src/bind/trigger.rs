@@ -20,6 +20,13 @@ impl Binder<'_> {
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
             edits_rows: table.triggers.iter().any(|trigger| trigger.moment == Moment::BEFORE_ROW),
+            is_view: matches!(self.catalog.find_id(table.id), Some(catalog::Relation::View(_))),
+            captures: table
+                .triggers
+                .iter()
+                .filter(|it| it.has_transitions())
+                .map(|it| it.events[0])
+                .collect(),
             whole: assignment(table, live().collect()),
             unindexed: assignment(
                 table,
@@ -57,7 +64,7 @@ pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result
     })?;
     let data = &vec![Datum::Row(Some(Shape::of(&table.columns, None)), None); 2];
     let taking = Taking {
-        variables: Variables { find: &find, data, conflict: Conflict::Error },
+        variables: Variables { find: &find, data, conflict: Conflict::Error, transitions: &[] },
         uses: Default::default(),
         takes_row: false,
     };

@@ -188,6 +188,18 @@ impl<'a> Binder<'a> {
         }))
     }
 
+    /// The handles of the rows of the transition table with this name, and its columns.
+    pub(super) fn transition_table(&mut self, name: &catalog::Name) -> Result<Option<(String, Vec<Field>)>> {
+        let tables =
+            self.taking().filter(|_| name.schema.is_none()).map_or(&[][..], |it| it.variables.transitions);
+        let Some(at) = tables.iter().position(|table| table.name == name.name) else { return Ok(None) };
+        let handles =
+            self.builtin("bucketbound_transition", vec![Typed::constant((at as i64).into(), Type::Int4)])?;
+        let field =
+            |(name, declared): &(String, _)| Field::new(name, Typed::declared_as("NULL".into(), *declared));
+        Ok(Some((handles.sql, tables[at].shape.fields.iter().map(field).collect())))
+    }
+
     /// `$1`, which in stored code is a name like any other.
     pub(super) fn numbered_variable(&mut self, name: &str) -> Result<Option<Typed>> {
         match self.variable(&[Ident::new(name)])? {

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Command,
-    catalog::{Fill, Relation, Table},
+    catalog::{Fill, Relation, Table, trigger::Event},
     plan::{Late, Member, NewRows, OnConflict, Scan, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::{layout, names},
@@ -210,7 +210,7 @@ impl<'a> Binder<'a> {
         let (command, target, kind, mut fields) = match statement {
             Statement::Insert(insert) => {
                 let insert = Insert::of(insert)?;
-                let target = self.target(insert.table)?;
+                let target = self.target(insert.table, Some(Event::Insert))?;
                 let (kind, returning) = self.insert(&target, &insert)?;
                 (Command::Insert, target, kind, returning)
             }
@@ -239,16 +239,18 @@ impl<'a> Binder<'a> {
             _ if let Some((table_name, columns, false)) = as_copy(statement) => {
                 if let Some(Relation::View(view)) =
                     self.catalog.find(&syntax::object_name(table_name)?, self.path)
+                    && view.instead_of(Event::Insert).is_none()
                 {
                     fail!(WRONG_OBJECT_TYPE, "cannot copy to view \"{}\"", view.name);
                 }
-                let target = self.target(table_name)?;
+                let target = self.target(table_name, Some(Event::Insert))?;
                 let rows = self.copy(&target, columns)?;
                 (Command::Copy, target, WriteKind::Insert(rows, None), None)
             }
             other => return refuse_statement(other),
         };
         let table = target.table;
+        self.targets.push(table.id);
         let shown_by = if command == Command::Delete { Vec::new() } else { self.check_options(&target)? };
         fields.iter_mut().try_for_each(|fields| self.presented(fields))?;
         let returning = fields
@@ -335,6 +337,7 @@ impl<'a> Binder<'a> {
                 );
             }
         };
+        self.targets.push(table.id);
         let field = |at: usize| Field::new(&table.columns[at].name, STORED.value(table, at));
         let mut fields: Vec<_> = copied_columns(table, columns)?.into_iter().map(field).collect();
         self.presented(&mut fields)?;
@@ -488,7 +491,8 @@ impl<'a> Binder<'a> {
         else {
             fail!(SYNTAX_ERROR, "only a table can be changed");
         };
-        let changed = self.target(name)?;
+        let changed =
+            self.target(name, Some(if assignments.is_empty() { Event::Delete } else { Event::Update }))?;
         if !assignments.is_empty() {
             changed.check_has_columns()?;
         }
@@ -497,9 +501,13 @@ impl<'a> Binder<'a> {
         self.note_indexes(table);
         let source = self.new_source();
         let place = Place::Source(&source);
-        let target = format!("{} {source}", layout::table(table));
+        let is_stored = matches!(self.catalog.find_id(table.id), Some(Relation::Table(_)));
+        let target = format!(
+            "{} {source}",
+            if is_stored { layout::table(table) } else { self.rows_of_stand_in(table)? }
+        );
         self.joins = Default::default();
-        self.note_entry(&target, Some(table.id), [&table.name, &name]);
+        self.note_entry(&target, is_stored.then_some(table.id), [&table.name, &name]);
         let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
         names.relations[0].schema.take_if(|_| alias.is_some());
         if changed.is_view() && self.guard("").is_some() {
@@ -540,7 +548,7 @@ impl<'a> Binder<'a> {
 
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
         let mut sql = format!("SELECT {list} FROM {}{filter}", from.join(", "));
-        if !others.is_empty() {
+        if !others.is_empty() && is_stored {
             // A row that joins several times changes once, and SQLite takes all its values from one of them.
             sql += &format!(
                 " GROUP BY {}",

@@ -48,6 +48,7 @@ fn pass(operation: &Operation) -> Pass {
         | AlterConstraint { .. }
         | IgnoreForeignKeys(_)
         | SwitchTriggers(..)
+        | SetRowSecurity(_)
         | Nothing => Pass::Rest,
         AlterColumn(_, SetStatistics(_) | SetStorage(_)) | SetReplicaIdentity(_) | ClusterOn(_) => Pass::Rest,
         AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) => Pass::SetDefault,
@@ -236,6 +237,7 @@ impl Definer<'_> {
             Operation::AlterColumn(name, change) => self.alter_column(id, table.position(name)?, change)?,
             Operation::SetParameters(given) => self.alter_parameters(id, given, true)?,
             Operation::ResetParameters(given) => self.alter_parameters(id, given, false)?,
+            Operation::SetRowSecurity(is_on) => self.catalog.table_mut(id).has_row_security = *is_on,
             Operation::SetReplicaIdentity(identity) => {
                 self.catalog.table_mut(id).replica_identity = *identity
             }

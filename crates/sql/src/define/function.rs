@@ -43,6 +43,11 @@ impl Definer<'_> {
     /// A function forgets its types' modifiers.
     fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
         let declared = match written {
+            RoutineType::Written(written)
+                if let Some(any) = Declared::polymorphic(&syntax::type_name(written).0) =>
+            {
+                return Ok(any);
+            }
             RoutineType::Written(written) => self.catalog.type_of_value(written, &self.path)?,
             RoutineType::OfColumn(table, column) => {
                 let columns = self.catalog.relation(table, &self.path)?.columns();
@@ -82,13 +87,17 @@ impl Definer<'_> {
                     "input parameters after one with a default value must also have defaults"
                 );
             } else if std::mem::replace(&mut last_mode, *mode) == 'v'
-                || (*mode == 'v' && !declared.ty.is_array())
+                || (*mode == 'v' && declared.element().is_none())
             {
                 fail!(
                     INVALID_FUNCTION_DEFINITION,
                     "VARIADIC parameter must be an array, and the last input parameter"
                 );
             }
+            syntax::refuse_any(&[(
+                default.is_some() && declared.polymorphic_name().is_some(),
+                "a default for a polymorphic parameter",
+            )])?;
             let stored = |expr: &sqlparser::ast::Expr| {
                 self.binder().over_row(
                     &*self.qualified(expr)?,
@@ -231,8 +240,11 @@ impl Definer<'_> {
         {
             fail!(INVALID_FUNCTION_DEFINITION, "invalid attribute in procedure definition");
         }
-        let is_plain =
-            outputs.is_empty() && !returns.is_void() && !returns.is_row() && returns != Returns::Records;
+        let is_plain = outputs.is_empty()
+            && !returns.is_void()
+            && !returns.is_row()
+            && returns != Returns::Records
+            && parameters.iter().all(|it| it.declared.polymorphic_name().is_none());
         let language = match is_plpgsql {
             true => Language::PlPgSql,
             false if is_plain && crate::parse::is_one_query(&query)? => {
@@ -276,7 +288,8 @@ impl Definer<'_> {
             is_procedure: kind == Object::Procedure,
         };
 
-        let namesakes = self.catalog.callables(&Name::plain(&name.name), &[schema]);
+        function.check_results_can_be_deduced()?;
+        let namesakes = self.catalog.callables_in(schema, &name.name);
         // Stored calls are resolved by their names each time, and PostgreSQL's only once.
         let rivals =
             namesakes.iter().filter(|object| object.as_function().is_some_and(|it| may_rival(it, &function)));

@@ -26,6 +26,7 @@ impl Definer<'_> {
         let Some(table) = self.catalog.tables.get(existing) else { return Ok(None) };
         let (id, schema, name) = (table.id, table.schema, table.name.clone());
         let view = View {
+            stand_in: None,
             id,
             schema,
             name,

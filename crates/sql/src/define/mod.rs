@@ -100,6 +100,7 @@ impl<'a> Definer<'a> {
         let Tree::Definition(definition) = tree else { unreachable!("only a definition is planned as one") };
         self.make_temporary_schema(definition)?;
         let answer = self.apply(definition)?;
+        self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
         self.check_temporary().map(|()| answer)
     }
 

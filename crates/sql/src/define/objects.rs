@@ -40,6 +40,11 @@ impl Definer<'_> {
             About::CreateExtension { name, version, if_not_exists } => {
                 self.create_extension(name, version.as_deref(), *if_not_exists)
             }
+            About::Change(name, ObjectChange::RetypeField(..))
+                if self.object(name).is_err_and(|it| it.state == values::SqlState::UNDEFINED_OBJECT) =>
+            {
+                Err(catalog::no_relation(&name.name.to_string()))
+            }
             About::Change(name, change) => {
                 let id = self.object(name)?.id;
                 self.keeping_indexes(|definer| definer.change(id, change))
@@ -114,7 +119,10 @@ impl Definer<'_> {
     }
 
     fn object(&self, ObjectName { kind, name, parameters }: &ObjectName) -> Result<&Defined> {
-        name.schema.iter().try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
+        name.schema
+            .iter()
+            .filter(|it| *it != catalog::temporary::PG_TEMP)
+            .try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
         let is_builtin = name.schema.is_none() && values::is_builtin(&name.name);
         let found = match kind {
             Object::Function | Object::Procedure if !is_builtin => {
@@ -172,15 +180,40 @@ impl Definer<'_> {
                 added.map(|added| self.catalog.new_labels.extend(added))
             }
             ObjectChange::RenameLabel(old, new) => self.rename_label(id, old, new),
+            ObjectChange::RetypeField(name, written) => self.retype_field(id, name, written),
             ObjectChange::Rule(rule) => self.apply_rule(id, rule),
             ObjectChange::Validate(name) => self.validate_domain(id, name),
             ObjectChange::DropConstraint { name, if_exists } => self.drop_domain_check(id, name, *if_exists),
         }
     }
 
+    /// As in PostgreSQL, no column may hold the type.
+    fn retype_field(&mut self, id: Id, name: &str, written: &sqlparser::ast::DataType) -> Result<()> {
+        let declared = self.catalog.data_type(written, &self.path)?;
+        let mut columns =
+            self.catalog.relations().flat_map(Relation::columns).filter(|column| !column.dropped);
+        let is_held = columns.any(|column| self.is_any(column.declared(), &[id]))
+            || self.catalog.objects().any(|it| it.as_function().is_none() && self.depends_on_any(it, &[id]))
+            || self.catalog.queries().any(|view| view.uses.iter().any(|part| part.relation == id));
+        drop(columns);
+        let (Body::Composite(composite), false) = (&mut self.object_mut(id).body, is_held) else {
+            return refuse("changing a field of this type, or to this type,");
+        };
+        let Some(field) = composite.fields.iter_mut().find(|field| field.name == name) else {
+            fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
+        };
+        // PostgreSQL takes the bytes of a value that a plan or a cursor holds for the new type.
+        syntax::refuse_any(&[(
+            !(field.ty.is_integer() && declared.ty.is_integer()),
+            "changing a field's type, but from one integer to another,",
+        )])?;
+        *field = declared.column(name);
+        super::table::check_column_type(field)
+    }
+
     fn move_object(&mut self, id: Id, schema: Id, name: &str) -> Result<()> {
         let object = self.object_mut(id).clone();
-        let namesakes = |schema: Id, name: &str| self.catalog.callables(&Name::plain(name), &[schema]).len();
+        let namesakes = |schema: Id, name: &str| self.catalog.callables_in(schema, name).len();
         if object.as_type().is_some() {
             self.check_type_name(schema, name)?;
         } else if object.as_function().is_some()
@@ -330,7 +363,7 @@ impl Definer<'_> {
             }
             doomed.push(object.id);
         }
-        for id in Vec::from_iter(self.catalog.tables.iter().map(|table| table.id)) {
+        for id in Vec::from_iter(self.catalog.triggered().map(|table| table.id)) {
             self.drop_triggers(
                 id,
                 |it| it.condition_objects.iter().chain([&it.function]).any(|id| doomed.contains(id)),

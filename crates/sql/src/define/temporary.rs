@@ -2,7 +2,11 @@
 
 use values::{Result, SqlError, fail};
 
-use super::{Definer, schema::MAX_SCHEMAS, tree::Definition};
+use super::{
+    Definer,
+    schema::MAX_SCHEMAS,
+    tree::{About, Definition},
+};
 use crate::{
     catalog::{Id, Namespace},
     syntax::refuse,
@@ -16,6 +20,7 @@ impl Definer<'_> {
             Definition::CreateTable(table, ..)
             | Definition::CreateTableAs { table, columns: _, query: _, with_data: _ } => &table.name,
             Definition::CreateView(view) => &view.name,
+            Definition::About(About::CreateFunction(function)) => &function.name,
             Definition::CreateSequence { name, if_not_exists: _, options: _ } => name,
             _ => return Ok(()),
         };
@@ -45,6 +50,7 @@ impl Definer<'_> {
             return Ok(());
         };
         let own = Vec::from_iter(catalog.relations().filter(|it| it.schema() == schema).map(|it| it.id()));
+        let objects = || catalog.objects().filter(|object| object.schema == schema);
         let is_own = |id: Id| {
             account::charge(own.len() / 8);
             own.contains(&id)
@@ -69,9 +75,18 @@ impl Definer<'_> {
                 "Write CREATE TEMPORARY VIEW.",
             ));
         } else if catalog.tables.iter().any(|it| it.schema == schema && (it.query.is_some() || it.unlogged))
-            || catalog.objects().any(|object| object.schema == schema)
+            || objects().any(|object| object.as_function().is_none())
         {
-            return refuse("anything in pg_temp but a table, a view or a sequence");
+            return refuse("anything in pg_temp but a table, a view, a sequence or a function");
+        }
+        let functions = Vec::from_iter(objects().map(|object| object.id));
+        if !functions.is_empty()
+            && (self.calls_any(&functions)
+                || catalog
+                    .triggers()
+                    .any(|(table, it)| !is_own(table.id) && functions.contains(&it.function)))
+        {
+            return refuse("a definition that calls a temporary function");
         }
         Ok(())
     }

@@ -295,6 +295,7 @@ pub enum Operation {
     SetParameters(Vec<Parameter>),
     ResetParameters(Vec<Parameter>),
     SetUnlogged(bool),
+    SetRowSecurity(bool),
     AlterConstraint {
         name: String,
         deferrable: bool,
@@ -386,6 +387,7 @@ pub enum ObjectChange {
         beside: Option<(String, bool)>,
     },
     RenameLabel(String, String),
+    RetypeField(String, DataType),
     Rule(DomainRule),
     Validate(String),
     DropConstraint {
@@ -455,6 +457,9 @@ pub enum TriggerChange {
 pub struct NewTrigger {
     pub or_replace: bool,
     pub moment: catalog::trigger::Moment,
+    pub is_instead: bool,
+    pub constraint: Option<catalog::Deferral>,
+    pub transitions: [Option<String>; 2],
     pub events: Vec<catalog::trigger::Event>,
     pub columns: Vec<String>,
     pub condition: Option<Box<Expr>>,

@@ -25,7 +25,13 @@ impl Definer<'_> {
         let id = match (self.find(table), change) {
             (None, TriggerChange::Drop { if_exists: true }) => return self.check_absent(table),
             (Some(Relation::Table(found)), _) if found.query.is_none() => found.id,
-            (Some(Relation::View(_)), _) => return refuse("a trigger on a view"),
+            (Some(Relation::View(&catalog::View { id, .. })), _) => {
+                for view in self.catalog.views.iter_mut().filter(|view| view.id == id) {
+                    view.stand_in.get_or_insert_default();
+                    view.align_stand_in();
+                }
+                id
+            }
             _ => {
                 fail!(WRONG_OBJECT_TYPE, "relation \"{}\" cannot have triggers", self.relation(table)?.name())
             }
@@ -35,7 +41,11 @@ impl Definer<'_> {
             fail!(DUPLICATE_OBJECT, "trigger \"{name}\" for relation \"{}\" already exists", table.name)
         };
         match (change, position(name)) {
-            (TriggerChange::Create(written), Some(_)) if !written.or_replace => return taken(name),
+            (TriggerChange::Create(written), Some(at))
+                if !written.or_replace || self.catalog.table(id).triggers[at].constraint.is_some() =>
+            {
+                return taken(name);
+            }
             (TriggerChange::Create(written), replaced) => {
                 let mut trigger = self.new_trigger(id, name, written)?;
                 (trigger.id, trigger.comment) =
@@ -63,8 +73,20 @@ impl Definer<'_> {
     }
 
     fn new_trigger(&self, table: Id, name: &str, written: &NewTrigger) -> Result<Trigger> {
-        let (table, NewTrigger { or_replace: _, moment, events, columns, condition, function, arguments }) =
-            (self.catalog.table(table), written);
+        let NewTrigger {
+            or_replace: _,
+            moment,
+            is_instead,
+            constraint,
+            transitions,
+            events,
+            columns,
+            condition,
+            function,
+            arguments,
+        } = written;
+        check_kind(written, matches!(self.catalog.find_id(table), Some(Relation::View(_))))?;
+        let table = self.catalog.table(table);
         if moment.is_per_row && events.contains(&Event::Truncate) {
             return refuse("a TRUNCATE trigger FOR EACH ROW");
         }
@@ -106,6 +128,9 @@ impl Definer<'_> {
             function: function.id,
             arguments: arguments.clone(),
             moment: *moment,
+            is_instead: *is_instead,
+            constraint: *constraint,
+            transitions: transitions.clone(),
             events: Event::ALL.into_iter().filter(|event| events.contains(event)).collect(),
             columns: if columns.is_empty() { Vec::new() } else { bind::targets(table, columns)? },
             condition,
@@ -158,4 +183,24 @@ impl Definer<'_> {
         }
         Ok(())
     }
+}
+
+fn check_kind(written: &NewTrigger, is_on_view: bool) -> Result<()> {
+    let NewTrigger { moment, is_instead, transitions: [old, new], events, columns, .. } = written;
+    let (has_transitions, truncates) = (old.is_some() || new.is_some(), events.contains(&Event::Truncate));
+    if *is_instead && !is_on_view {
+        fail!(WRONG_OBJECT_TYPE, "tables cannot have INSTEAD OF triggers");
+    } else if is_on_view && (truncates || has_transitions || moment.is_per_row && !is_instead) {
+        fail!(WRONG_OBJECT_TYPE, "views cannot have this kind of trigger");
+    } else if *is_instead && (!moment.is_per_row || written.condition.is_some() || !columns.is_empty()) {
+        return refuse("an INSTEAD OF trigger for each statement, or with WHEN or columns,");
+    } else if has_transitions && !moment.is_before && (truncates || events.len() > 1 || !columns.is_empty()) {
+        return refuse("a transition table for TRUNCATE, for several events or for some columns");
+    } else if has_transitions && moment.is_before
+        || old.is_some() && events[0] == Event::Insert
+        || new.is_some() && events[0] == Event::Delete
+    {
+        fail!(INVALID_OBJECT_DEFINITION, "this trigger cannot have this transition table");
+    }
+    Ok(())
 }

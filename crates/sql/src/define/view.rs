@@ -99,8 +99,23 @@ impl Definer<'_> {
             None => self.free(schema, name.clone()).map(|_| self.catalog.new_id())?,
         };
         self.keeping_meanings(Reach::NewColumn(id), |definer| {
-            definer.catalog.views.retain(|view| view.id != id);
-            definer.catalog.views.push(View { id, schema, name, query, columns, uses, sources, parameters });
+            let stand_in = definer
+                .catalog
+                .views
+                .extract_if(.., |view| view.id == id)
+                .next()
+                .and_then(|old| old.stand_in);
+            definer.catalog.views.push(View {
+                id,
+                schema,
+                name,
+                query,
+                columns,
+                uses,
+                sources,
+                parameters,
+                stand_in,
+            });
             Ok(())
         })?;
         self.check_check_option(self.catalog.views.last().expect("it was just added"))

@@ -27,8 +27,7 @@ pub enum Unsettled {
     Parent(Arc<Writer>, Row, Option<Row>),
     /// A row whose key another had, for the deferrable index at this position, when it was written.
     Duplicate(Arc<Writer>, usize, Row),
-    /// The AFTER triggers at these positions, with the old row and the new.
-    Triggers(Arc<Writer>, Event, Vec<usize>, Box<[Option<Row>; 2]>),
+    Triggers(Box<super::trigger::Queued>),
 }
 
 /// What else a transaction notes of a deferrable key.
@@ -49,7 +48,7 @@ impl Mark {
         connection.prepare(&note)?.exists((key, [self as u8])).map_err(failure)
     }
 
-    fn put_on(self, connection: &Connection, key: Id) -> Result<()> {
+    pub fn put_on(self, connection: &Connection, key: Id) -> Result<()> {
         connection.execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, [self as u8]))
     }
 }
@@ -203,9 +202,7 @@ impl Changer<'_> {
         while let Some(unsettled) = self.unsettled.pop_front() {
             account::spend(1)?;
             match unsettled {
-                Unsettled::Triggers(table, event, due, rows) => {
-                    self.fire_after(&table, event, &due, rows[0].as_ref(), rows[1].as_ref())?
-                }
+                Unsettled::Triggers(queued) => self.fire_after(&queued)?,
                 Unsettled::Orphan(table, index, row) => {
                     let link = &table.parents[index];
                     if self.is_broken(link, &row)? && !self.defer(&link.key, &row)? {
@@ -238,7 +235,7 @@ impl Changer<'_> {
     }
 
     /// For a deferrable key, which is `initially` deferred or not.
-    fn is_deferred(&self, key: Id, initially: bool) -> Result<bool> {
+    pub(super) fn is_deferred(&self, key: Id, initially: bool) -> Result<bool> {
         let connection = self.runner.connection;
         let by_session = connection.context().settings.as_ref().and_then(|settings| settings.all_deferred);
         Ok(match by_session.unwrap_or(initially) {
@@ -417,6 +414,14 @@ pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id)
             if own == table && side.is_on(connection, key.id)? {
                 return Ok(true);
             }
+        }
+    }
+    for (_, trigger) in catalog
+        .triggers()
+        .filter(|(own, it)| own.id == table && it.constraint.is_some_and(|it| it.deferrable))
+    {
+        if Mark::Child.is_on(connection, trigger.id)? {
+            return Ok(true);
         }
     }
     let broken = format!("SELECT 1 FROM {DEFERRED} WHERE foreign_key = ? AND length(value) > 1");

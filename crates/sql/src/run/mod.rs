@@ -5,11 +5,13 @@
 
 mod construct;
 mod copy;
+mod deferred;
 mod explain;
 mod foreign;
 mod in_place;
 mod scan;
 mod table;
+mod transition;
 mod trigger;
 mod write;
 
@@ -19,10 +21,9 @@ use account::Metered;
 use pages::heap::may_refuse;
 use values::{Result, SqlError, Type, Value};
 
+pub use deferred::set_constraints;
 pub use explain::explain;
-pub use foreign::{
-    check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan, set_deferred,
-};
+pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
 pub use scan::scan;
 pub use trigger::fire_truncation;
 
@@ -181,7 +182,7 @@ impl<'a> Runner<'a> {
             }
             Direct::Construct(construct, operands) => self.construct(construct, operands, inputs),
             Direct::Stored(function, arguments) => {
-                crate::stored::value(self.connection, *function, all(arguments)?)
+                crate::stored::value(self.connection, **function, all(arguments)?)
             }
             Direct::Builtin(builtin, arguments) => {
                 let arguments = all(arguments)?;

@@ -49,6 +49,7 @@ pub struct Changer<'a> {
     /// The tables and events whose BEFORE STATEMENT triggers have fired, and the AFTER STATEMENT ones yet to be queued.
     pub begun: Vec<(Id, catalog::trigger::Event)>,
     pub ending: Vec<Unsettled>,
+    pub captures: Vec<super::transition::Capture>,
     /// The deferrable keys whose pending checks it has noted already.
     pub noted: Vec<(Id, Mark)>,
     /// Whether the statement may yet remove a parent that a row finds when it is written.
@@ -75,6 +76,7 @@ impl<'a> Changer<'a> {
             unsettled: VecDeque::new(),
             begun: Vec::new(),
             ending: Vec::new(),
+            captures: Vec::new(),
             noted: Vec::new(),
             may_lose_parents: false,
             upserted: BTreeMap::new(),
@@ -159,7 +161,10 @@ impl<'a> Changer<'a> {
         {
             let targets = &mut running.overlap.innermost().targets;
             targets.retain(|other| *other != table.id);
-            targets.extend(is_target.then_some(table.id));
+            if is_target {
+                targets.push(table.id);
+                running.overlap.search(table.id);
+            }
         }
     }
 
@@ -177,6 +182,9 @@ impl<'a> Changer<'a> {
             |&position| Bound(table.types[position], &row[position])
         }
         account::spend(STEPS_PER_ROW + table.width)?;
+        if table.triggered.as_ref().is_some_and(|it| it.is_view) {
+            return Ok(());
+        }
         self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
             self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
@@ -224,6 +232,7 @@ impl<'a> Changer<'a> {
         if table.triggered.is_none() {
             return self.note_foreign_keys(table, &old, &new);
         }
+        self.capture(table, [old.as_ref(), new.as_ref()])?;
         self.after_row(table, [old.as_ref(), new.as_ref()], assigned, true)?;
         self.note_foreign_keys(table, &old, &new)?;
         self.after_row(table, [old.as_ref(), new.as_ref()], assigned, false)

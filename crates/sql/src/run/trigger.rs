@@ -23,6 +23,32 @@ use crate::{
 const TOUCHED: &str =
     "tuple to be changed was already modified by an operation triggered by the current command";
 
+const USE_AFTER: &str = "Change other rows from an AFTER trigger.";
+
+/// In PostgreSQL that fails or not by the order of the rows on disk.
+pub fn decided_by_order() -> SqlError {
+    SqlError::unsupported("a BEFORE trigger that may change another row of its own statement", USE_AFTER)
+}
+
+/// AFTER triggers that wait for the end of their statement.
+pub struct Queued {
+    table: Arc<Writer>,
+    event: Event,
+    /// Their positions among the table's.
+    due: Vec<usize>,
+    /// The old row and the new. Neither, for a statement.
+    rows: [Option<Row>; 2],
+    capture: Option<usize>,
+}
+
+pub fn event_of(rows: [Option<&Row>; 2]) -> Event {
+    match rows {
+        [None, _] => Event::Insert,
+        [_, None] => Event::Delete,
+        _ => Event::Update,
+    }
+}
+
 /// `assigned` are the columns that an UPDATE sets.
 fn due<'t>(
     table: &'t Table,
@@ -53,7 +79,7 @@ pub fn fire_truncation(connection: &Connection, table: &Table, moment: Moment) -
             new: None,
         };
         if firing.meets(connection, trigger)? {
-            firing.fire(connection, trigger)?;
+            firing.fire(connection, trigger, Vec::new())?;
         }
     }
     Ok(())
@@ -135,12 +161,15 @@ impl<'a> Changer<'a> {
     }
 
     fn firing<'f>(
-        &'f self,
+        &self,
         table: &'f Writer,
         event: Event,
         old: Option<&'f Row>,
         new: Option<&'f Row>,
-    ) -> Firing<'f> {
+    ) -> Firing<'f>
+    where
+        'a: 'f,
+    {
         let shape = &table.triggered.as_ref().expect("it has triggers").shape;
         Firing { table: self.schema.catalog.table(table.id), shape, event, old, new }
     }
@@ -168,6 +197,14 @@ impl<'a> Changer<'a> {
             _ => identity(table, row),
         };
         self.with_overlap(|overlap| overlap.touch(table.id, identity));
+    }
+
+    /// Whether stored code has changed one of these rows since the statement did, or may have looked for one that it has deleted.
+    pub(super) fn has_met(&self, table: &Writer, done: &[Vec<u8>], has_deleted: bool) -> bool {
+        self.with_overlap(|overlap| {
+            has_deleted && overlap.innermost().searched_by_calls.contains(&table.id)
+                || done.iter().any(|row| overlap.is_touched(table.id, || row.clone()))
+        }) == Some(true)
     }
 
     pub(super) fn is_touched(&self, table: &Writer, row: &Row) -> bool {
@@ -203,14 +240,9 @@ impl<'a> Changer<'a> {
             let moments = [Moment::BEFORE_STATEMENT, Moment::AFTER_STATEMENT];
             for &moment in &moments[usize::from(self.begun.contains(&(table.id, event)))..] {
                 for (at, trigger) in self.due(table.id, moment, event, assigned) {
+                    self.check_is_whole()?;
                     match firing.meets(connection, trigger)? {
-                        _ if self.statement.is_some_and(|it| it.piece == crate::Piece::Early) => {
-                            return Err(SqlError::unsupported(
-                                "so large a COPY into a table with statement triggers",
-                                "Copy fewer rows at a time.",
-                            ));
-                        }
-                        true if moment.is_before => drop(firing.fire(connection, trigger)?),
+                        true if moment.is_before => drop(firing.fire(connection, trigger, Vec::new())?),
                         is_due => after.extend(is_due.then_some(at)),
                     }
                 }
@@ -219,12 +251,15 @@ impl<'a> Changer<'a> {
             if !after.is_empty() {
                 // Of the actions of foreign keys on one table, only the last is followed by these.
                 account::spend(self.unsettled.len() / 4)?;
-                self.unsettled.retain(|it| !matches!(it, Unsettled::Triggers(other, own, _, rows) if (other.id, *own) == (table.id, event) && **rows == [None, None]));
-                self.ending.retain(|it| !matches!(it, Unsettled::Triggers(other, own, ..) if (other.id, *own) == (table.id, event)));
-                self.ending.insert(
-                    place.min(self.ending.len()),
-                    Unsettled::Triggers(table.clone(), event, after, Box::default()),
-                );
+                let capture = self.open_capture(table, event);
+                let is_other = |it: &Unsettled| {
+                    let Unsettled::Triggers(it) = it else { return true };
+                    (it.table.id, it.event, it.capture, &it.rows) != (table.id, event, capture, &[None, None])
+                };
+                self.unsettled.retain(is_other);
+                self.ending.retain(is_other);
+                let queued = Queued { table: table.clone(), event, due: after, rows: [None, None], capture };
+                self.ending.insert(place.min(self.ending.len()), Unsettled::Triggers(queued.into()));
             }
         }
         Ok(())
@@ -244,12 +279,10 @@ impl<'a> Changer<'a> {
             }
             Change::Delete(old) => (Event::Delete, &[][..], Some(&*old), None),
         };
-        let check_untouched = || match old.is_some_and(|old| self.is_touched(table, old)) {
-            true => Err(SqlError::new(SqlState::TRIGGERED_CHANGE, TOUCHED)
-                .with_hint("Change other rows from an AFTER trigger.")),
-            false => Ok(()),
-        };
-        check_untouched()?;
+        let is_touched = || old.is_some_and(|old| self.is_touched(table, old));
+        if is_touched() {
+            return Err(decided_by_order());
+        }
         for (_, trigger) in self.due(table.id, Moment::BEFORE_ROW, event, assigned) {
             // They are worked out afterwards, so no trigger sees them or can set them.
             new.iter_mut()
@@ -258,7 +291,7 @@ impl<'a> Changer<'a> {
             if !firing.meets(connection, trigger)? {
                 continue;
             }
-            let Some(returned) = firing.fire(connection, trigger)? else { return Ok(None) };
+            let Some(returned) = firing.fire(connection, trigger, Vec::new())? else { return Ok(None) };
             if let Some(new) = &mut new {
                 self.schema
                     .catalog
@@ -269,7 +302,9 @@ impl<'a> Changer<'a> {
             }
         }
         new.map_or(Ok(()), |new| self.generate_now(table, new))?;
-        check_untouched()?;
+        if is_touched() {
+            return Err(SqlError::new(SqlState::TRIGGERED_CHANGE, TOUCHED).with_hint(USE_AFTER));
+        }
         Ok(Some(change))
     }
 
@@ -281,14 +316,7 @@ impl<'a> Changer<'a> {
         assigned: &[usize],
         is_early: bool,
     ) -> Result<()> {
-        let event = if old.is_none() {
-            Event::Insert
-        } else if new.is_none() {
-            Event::Delete
-        } else {
-            Event::Update
-        };
-        let mut due = Vec::new();
+        let (event, mut due) = (event_of([old, new]), Vec::new());
         for (at, trigger) in self.due(table.id, Moment::AFTER_ROW, event, assigned) {
             if (*trigger.name < *"RI_ConstraintTrigger") == is_early
                 && self.firing(table, event, old, new).meets(self.runner.connection, trigger)?
@@ -296,24 +324,29 @@ impl<'a> Changer<'a> {
                 due.push(at);
             }
         }
-        self.unsettled.extend(
-            (!due.is_empty()).then(|| {
-                Unsettled::Triggers(table.clone(), event, due, Box::new([old.cloned(), new.cloned()]))
-            }),
-        );
+        if !due.is_empty() {
+            let (rows, capture) = ([old.cloned(), new.cloned()], self.open_capture(table, event));
+            self.unsettled.push_back(Unsettled::Triggers(
+                Queued { table: table.clone(), event, due, rows, capture }.into(),
+            ));
+        }
         Ok(())
     }
 
     pub(super) fn fire_after(
-        &self,
-        table: &Writer,
-        event: Event,
-        due: &[usize],
-        old: Option<&Row>,
-        new: Option<&Row>,
+        &mut self,
+        Queued { table, event, due, rows: [old, new], capture }: &Queued,
     ) -> Result<()> {
-        let firing = self.firing(table, event, old, new);
-        due.iter()
-            .try_for_each(|&at| firing.fire(self.runner.connection, &firing.table.triggers[at]).map(drop))
+        let firing = self.firing(table, *event, old.as_ref(), new.as_ref());
+        for trigger in due.iter().map(|&at| &firing.table.triggers[at]) {
+            if !self.defer_trigger(trigger, firing)? {
+                firing.fire(
+                    self.runner.connection,
+                    trigger,
+                    self.transitions(*capture, trigger, firing.shape),
+                )?;
+            }
+        }
+        Ok(())
     }
 }

@@ -255,6 +255,10 @@ impl Changer<'_> {
         if write.table.is_edited() {
             self.begin_editing(&write.table, progress.later.is_none() && !write.reads_late());
         }
+        let rivals = if write.table.is_edited() && waiting.len() > 1 { &waiting[..] } else { &[] };
+        let has_deleted = rivals.iter().any(|change| matches!(change, Change::Delete(_)));
+        let updates = rivals.iter().filter(|change| matches!(change, Change::Update { .. }));
+        let updated = Vec::from_iter(updates.map(|change| identity(&write.table, change.row())));
         let mut waiting = waiting.into_iter();
         while let Some(change) = waiting.next() {
             let is_merge = matches!(write.kind, WriteKind::Merge(..));
@@ -276,6 +280,9 @@ impl Changer<'_> {
                 }
                 (made, _) => made?,
             }
+        }
+        if (has_deleted || !updated.is_empty()) && self.has_met(&write.table, &updated, has_deleted) {
+            return Err(super::trigger::decided_by_order());
         }
         Ok(progress.count)
     }
@@ -312,7 +319,15 @@ impl Changer<'_> {
         change: Change<'p>,
         others: &[Value],
     ) -> Result<()> {
-        let Some(change) = self.before_row(&progress.write.table, change)? else { return Ok(()) };
+        let Some(change) = self.before_row(&progress.write.table, change)? else {
+            // COPY counts a view's row whatever its trigger returns.
+            let is_copy = matches!(progress.output, Output::Client(..))
+                && self.statement.is_some_and(|it| it.copies_in());
+            progress.count += u64::from(
+                is_copy && self.schema.catalog.views.iter().any(|it| it.id == progress.write.table.id),
+            );
+            return Ok(());
+        };
         self.check_early(&progress.write.table, &change)?;
         let reported = if progress.write.on_conflict().is_none() {
             self.report(progress, &change, others)

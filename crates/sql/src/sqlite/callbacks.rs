@@ -4,6 +4,7 @@
 use std::{cell::RefCell, panic::AssertUnwindSafe, sync::Arc};
 
 use account::Metered;
+use catalog::polymorphic::Routine;
 use host::Map;
 use pages::heap;
 use parking_lot::Mutex;
@@ -95,17 +96,16 @@ impl Shared {
     fn interpret<T>(
         &self,
         call: &Call,
-        run: impl FnOnce(&Connection, u32, Vec<Value>) -> Result<T>,
+        run: impl FnOnce(&Connection, Routine, Vec<Value>) -> Result<T>,
     ) -> rusqlite::Result<(T, Datum)> {
         let done = heap::may_refuse(false, || {
-            let (id, catalog) = (text(call, 0).parse().unwrap_or_default(), self.0.lock().catalog.clone());
-            let function =
-                catalog.object(id).and_then(|it| it.as_function()).ok_or_else(|| unknown(text(call, 0)))?;
+            let (routine, catalog) = (Routine::from_symbol(text(call, 0)), self.0.lock().catalog.clone());
+            let (_, function) = routine.find(&catalog)?;
             let arguments =
                 arguments(call, 1, &Vec::from_iter(function.parameters.iter().map(|it| it.declared.ty)))?;
             Ok((
-                stored::from_sqlite(|connection| run(connection, id, arguments))?,
-                Datum::null_result(&catalog, function),
+                stored::from_sqlite(|connection| run(connection, routine, arguments))?,
+                Datum::null_result(&catalog, &function),
             ))
         });
         self.with(|_| done)

@@ -37,9 +37,9 @@ pub struct Context {
     pub catalog: Arc<Catalog>,
     pub counters: Counters,
     pub(crate) locks: crate::locks::Notes,
-    pub notifications: Option<crate::Notifications>,
     /// Holes in the file, which SQLite counts among its pages.
     pub spare_pages: u32,
+    pub owed: crate::Owed,
     pub stop: Option<Stop>,
     pub shelf: Shelf,
     /// Set while a statement runs that could call stored code.
@@ -54,7 +54,7 @@ impl Context {
     }
 
     pub fn notify(&mut self, channel: &str, payload: &str) -> Result<()> {
-        self.notifications.get_or_insert_default().add(channel, payload)
+        self.owed.notifications.get_or_insert_default().add(channel, payload)
     }
 
     /// The text of stored code is kept as it was written, and a qualifier in it is read as one of this database's
@@ -227,6 +227,18 @@ impl Context {
         Ok(self.shelf.rows.len() - 1)
     }
 
+    pub fn shelve_transition(&mut self, at: usize) -> Result<String> {
+        let table = match self.shelf.transitions.get(at).cloned() {
+            Some((_, Some(handles))) => return Ok(handles),
+            Some((table, None)) => table,
+            None => return syntax::refuse("reading a transition table in this place"),
+        };
+        let types = Vec::from_iter(table.shape.fields.iter().map(|field| field.1.ty));
+        let handles =
+            table.rows.iter().map(|row| self.shelve_values(&types, row)).collect::<Result<Vec<_>>>()?;
+        Ok(self.shelf.transitions[at].1.insert(list(handles)).clone())
+    }
+
     pub fn shelve_values(&mut self, types: &[Type], row: &[Value]) -> Result<usize> {
         account::afford(row.iter().map(Value::size).sum())?;
         let cells = types.iter().zip(row).map(|(ty, value)| match ty.to_cell(value) {
@@ -250,6 +262,8 @@ pub struct Shelf {
     pub cells: Vec<Held>,
     /// The handles of each WITH member's rows.
     pub members: Vec<String>,
+    /// Likewise, of each transition table in sight, once it has been read.
+    pub transitions: Vec<(crate::variables::Transition, Option<String>)>,
     /// Likewise, of each system table that has been read.
     pub system: Vec<(&'static str, Range<usize>)>,
     /// The handle of the value of each subquery that runs only once, by the subquery's key.

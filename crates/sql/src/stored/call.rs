@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use catalog::{
-    Catalog, Id,
+    Catalog,
     objects::Declared,
+    polymorphic::{Elements, Routine},
     routine::{Function, Language, Returns},
 };
 use values::{Result, SqlState, Type, Value, fail};
@@ -62,13 +63,13 @@ pub fn from_sqlite<T>(call: impl FnOnce(&Connection) -> Result<T>) -> Result<T> 
 }
 
 /// The result of a call in an expression. A row is its text.
-pub fn value(connection: &Connection, function: Id, arguments: Row) -> Result<Value> {
+pub fn value(connection: &Connection, function: Routine, arguments: Row) -> Result<Value> {
     let result = call(connection, function, arguments)?.pop();
     result.map_or(Ok(Value::Null), |datum| Ok(to_scalar(connection, datum)?.1))
 }
 
 /// The result of a call in FROM.
-pub fn rows(connection: &Connection, function: Id, arguments: Row) -> Result<Vec<Row>> {
+pub fn rows(connection: &Connection, function: Routine, arguments: Row) -> Result<Vec<Row>> {
     Ok(call(connection, function, arguments)?
         .into_iter()
         .map(|datum| match datum {
@@ -79,9 +80,9 @@ pub fn rows(connection: &Connection, function: Id, arguments: Row) -> Result<Vec
         .collect())
 }
 
-fn call(connection: &Connection, id: Id, arguments: Row) -> Result<Vec<Datum>> {
+fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
     connection.context().running().overlap.innermost().calls += 1;
-    enter(connection, id, |function, frame| {
+    enter(connection, routine, |function, frame| {
         if function.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
         }
@@ -100,7 +101,7 @@ fn call(connection: &Connection, id: Id, arguments: Row) -> Result<Vec<Datum>> {
 /// Hands `run` a new frame for a function, under that function's search path.
 pub(super) fn enter<T>(
     connection: &Connection,
-    id: Id,
+    routine: Routine,
     run: impl FnOnce(&Function, &mut Frame) -> Result<T>,
 ) -> Result<T> {
     const STEPS_PER_CALL: usize = 20;
@@ -108,12 +109,9 @@ pub(super) fn enter<T>(
     let mut context = connection.context();
     context.running().check_depth()?;
     let schema = context.running().schema.clone();
-    let Some((name, function)) = schema.catalog.object(id).and_then(|it| Some((&it.name, it.as_function()?)))
-    else {
-        return syntax::refuse("calling a function that its own statement has dropped");
-    };
+    let (name, ref function) = routine.find(&schema.catalog)?;
     let path = function.path.as_deref().unwrap_or(&context.path);
-    let compiled = schema.compiled(id, path, || Compiled::new(&schema.catalog, path, name, function))?;
+    let compiled = schema.compiled(routine, path, || Compiled::new(&schema.catalog, path, name, function))?;
     let outer_path = function.path.clone().map(|own| std::mem::replace(&mut context.path, own.into()));
     context.running().own_paths += usize::from(outer_path.is_some());
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
@@ -151,14 +149,16 @@ pub fn check_body(
         return Ok(());
     }
     let path = function.path.as_deref().unwrap_or(&context.path);
-    let compiled = Compiled::new(catalog, path, name, function)?;
+    let (is_wanted, elements) =
+        if function.is_polymorphic() { (false, Elements::SAMPLE) } else { (is_wanted, Elements::default()) };
+    let compiled = Compiled::new(catalog, path, name, &*elements.instance(function)?)?;
     check_fragments(context, &compiled)?;
     let (Compiled { program, nulls, is_sql: true, .. }, true) = (&compiled, is_wanted) else { return Ok(()) };
     let (schema, mut last) = (&Schema::new(catalog.clone(), blake3::hash(&[]), 0, Arc::default()), None);
     for fragment in &program.fragments {
         let find =
             |parts: &[String]| program.find(fragment.scope, parts, |it| matches!(nulls[it], Datum::Row(..)));
-        let variables = Variables { find: &find, data: nulls, conflict: program.conflict };
+        let variables = Variables { find: &find, data: nulls, conflict: program.conflict, transitions: &[] };
         let prepared = Prepared::new(schema, path, &fragment.text, variables, false)?;
         last = prepared.shape;
         syntax::refuse_any(&[(

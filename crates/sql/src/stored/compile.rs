@@ -5,6 +5,7 @@ use std::sync::Arc;
 use catalog::{
     Catalog, Id, Name, Relation,
     objects::Declared,
+    polymorphic::Routine,
     routine::{Function, Language, Returns},
 };
 use host::Map;
@@ -37,7 +38,7 @@ pub const TRIGGER_VARIABLES: [(&str, Type); 10] = [
 /// What one schema keeps of its stored code. Like its plans, that is shared by all the databases that have it.
 #[derive(Default)]
 pub struct Programs {
-    compiled: Mutex<Map<Id, Arc<Compiled>>>,
+    compiled: Mutex<Map<Routine, Arc<Compiled>>>,
     conversions: Mutex<Map<(Type, Id, i32), Conversion>>,
 }
 
@@ -68,7 +69,7 @@ impl Schema {
     /// `id` is that of whatever `make` compiles.
     pub(super) fn compiled(
         &self,
-        id: Id,
+        id: Routine,
         path: &[Id],
         make: impl FnOnce() -> Result<Compiled>,
     ) -> Result<Arc<Compiled>> {
@@ -125,6 +126,12 @@ impl Compiled {
                 nulls.push(null);
             }
         }
+        if let (Returns::One(_) | Returns::SetOf(_), true) =
+            (&function.returns, function.query.contains("$0"))
+        {
+            names.push(vec!["$0".into()]);
+            nulls.push(Datum::null_result(catalog, function));
+        }
         let program = match is_sql {
             true => plpgsql::read_sql(&function.query, name, &names, !function.returns.is_void())?,
             false => plpgsql::read(&function.query, name, &names)?,
@@ -133,6 +140,9 @@ impl Compiled {
             nulls.push(null_of(&variable.typing, &nulls, catalog, path)?);
         }
         check_returns(&program, function, !outputs.is_empty())?;
+        if let Some(&row) = program.diagnosed.iter().find(|&&it| matches!(nulls[it], Datum::Row(..))) {
+            fail!(SYNTAX_ERROR, "\"{}\" is not a scalar variable", program.variables[row].name);
+        }
         let types = function.parameters.iter().map(|it| {
             let domain = it.declared.domain.and_then(|id| catalog.object(id)).map(|it| it.name.clone());
             domain

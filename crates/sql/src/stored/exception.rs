@@ -45,7 +45,7 @@ impl<'a> Frame<'a> {
         let (schema, depth) = (running.schema.clone(), running.guarded);
         let touched = running.overlap.touched.len();
         running.guarded += 1;
-        let notifications = context.notifications.clone();
+        let notifications = context.owed.notifications.clone();
         drop(context);
         let done = self.statements(&block.body);
 
@@ -66,7 +66,7 @@ impl<'a> Frame<'a> {
         let handler = block.handlers.iter().find(|it| it.conditions.iter().any(|it| it.matches(error.state)));
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
-        connection.context().notifications = notifications;
+        connection.context().owed.notifications = notifications;
         connection.context().running().overlap.touched.truncate(touched);
         mark.map_or(Ok(()), |mark| undo(connection, mark, schema))?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());

@@ -19,7 +19,7 @@ use crate::{
     run::{Collected, Inputs, Row, Runner},
     scan::Placement,
     sqlite::Connection,
-    variables::{Datum, Shape, Variables},
+    variables::{Datum, Shape, Transition, Variables},
 };
 
 /// What PostgreSQL calls the function that a DO is.
@@ -33,6 +33,7 @@ pub struct Frame<'a> {
     pub returned: Vec<Datum>,
     /// Each open cursor's rows, and the number of the one that it is on.
     pub cursors: Map<Var, (Outcome, usize)>,
+    pub transitions: Vec<Transition>,
     pub row_count: u64,
     /// The error that a handler is dealing with.
     pub handling: Option<SqlError>,
@@ -58,6 +59,7 @@ impl<'a> Frame<'a> {
             connection,
             compiled,
             data: compiled.nulls.clone(),
+            transitions: Vec::new(),
             returned,
             cursors,
             row_count,
@@ -78,7 +80,8 @@ impl<'a> Frame<'a> {
         let (program, mut kept) = (&self.compiled.program, self.compiled.prepared[sql].lock());
         let context = &mut *self.connection.context();
         let schema = context.running().schema.clone();
-        if let Some(prepared) = kept.as_ref().filter(|it| it.is_good_for(&schema, &context.path, &self.data))
+        if let Some(prepared) =
+            kept.as_ref().filter(|it| it.is_good_for(&schema, &context.path, &self.data, &self.transitions))
         {
             return Ok(prepared.clone());
         }
@@ -87,7 +90,12 @@ impl<'a> Frame<'a> {
         let find = |parts: &[String]| {
             program.find(fragment.scope, parts, |it| matches!(self.data[it], Datum::Row(..)))
         };
-        let variables = Variables { find: &find, data: &self.data, conflict: program.conflict };
+        let variables = Variables {
+            find: &find,
+            data: &self.data,
+            conflict: program.conflict,
+            transitions: &self.transitions,
+        };
         let prepared =
             Prepared::new(&schema, &context.path, &fragment.text, variables, fragment.is_expression)?;
         Ok(kept.insert(Arc::new(prepared)).clone())
@@ -105,7 +113,7 @@ impl<'a> Frame<'a> {
             return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint("Declare it VOLATILE."));
         }
         let arguments = prepared.uses.arguments.iter().map(|it| it.read(data)).collect::<Result<Row>>()?;
-        let count = nested::run(self.connection, plan, &arguments, &mut rows)?;
+        let count = nested::run(self.connection, plan, &arguments, &self.transitions, &mut rows)?;
         Ok(Outcome { shape: prepared.shape.clone(), rows: rows.rows, count, prepared: Some(prepared) })
     }
 
@@ -120,7 +128,12 @@ impl<'a> Frame<'a> {
             let number = parts[0].strip_prefix('$')?.parse::<usize>().ok()?;
             (1..=data.len()).contains(&number).then(|| (number - 1, 1))
         };
-        let variables = Variables { find: &find, data: &data, conflict: Conflict::UseVariable };
+        let variables = Variables {
+            find: &find,
+            data: &data,
+            conflict: Conflict::UseVariable,
+            transitions: &self.transitions,
+        };
         let (mut lexer, mut tokens, mut last) =
             (syntax::lexer::Lexer::new(&text), Vec::new(), Outcome::default());
         while lexer.next_statement(&mut tokens)? {
@@ -199,7 +212,10 @@ impl<'a> Frame<'a> {
 }
 
 fn check_placement(text: &str) -> Result<()> {
-    match Placement::of(syntax::cursor::Cursor::new(text, &syntax::lexer::Lexer::new(text).all()?)) {
+    let tokens = syntax::lexer::Lexer::new(text).all()?;
+    let cursor = syntax::cursor::Cursor::new(text, &tokens);
+    match Placement::of(cursor) {
+        _ if { cursor }.eat("explain") => syntax::refuse("EXPLAIN in stored code"),
         Placement::Alone(command) => {
             fail!(ACTIVE_TRANSACTION, "{command} cannot be executed from a function")
         }

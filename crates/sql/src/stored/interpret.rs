@@ -10,6 +10,7 @@ use values::{Coercion, Result, SqlError, SqlState, Type, Value, fail};
 
 use super::{
     assign::{check_structure, conform, convert, to_scalar},
+    compile::Compiled,
     frame::{Frame, Outcome},
 };
 use crate::{
@@ -98,6 +99,9 @@ impl<'a> Frame<'a> {
                 let message = message.map(|message| self.text(message)).transpose()?.flatten();
                 fail!(ASSERT_FAILURE, "{}", message.as_deref().unwrap_or("assertion failed"));
             }
+            Action::Perform(sql) if self.only_passes_void_on()? => {
+                return self.give(Some(*sql)).map(|()| Flow::Return);
+            }
             Action::Perform(sql) => {
                 self.row_count = self.query(&Rows::Written(*sql), Collected::none())?.count;
                 self.set_found(self.row_count > 0);
@@ -170,10 +174,12 @@ impl<'a> Frame<'a> {
             return Ok(false);
         }
         let (prepared, catalog) = (self.prepare(sql)?, self.connection.context().catalog.clone());
-        let (Work::Steps(_, Step::Call(id, _)), Some(shape)) = (&prepared.plan.work, &prepared.shape) else {
+        let (Work::Steps(_, Step::Call(routine, _)), Some(shape)) = (&prepared.plan.work, &prepared.shape)
+        else {
             return Ok(false);
         };
-        let procedure = catalog.object(*id).and_then(|it| it.as_function()).expect("it was just planned");
+        let procedure =
+            catalog.object(routine.id).and_then(|it| it.as_function()).expect("it was just planned");
         let mut places = Vec::new();
         for name in crate::bind::output_arguments(&fragment.text[4..], procedure)? {
             let Some((variable, _)) = name.and_then(|name| program.find(fragment.scope, &[name], |_| false))
@@ -287,13 +293,15 @@ impl<'a> Frame<'a> {
     }
 
     /// PostgreSQL puts such a function in SQL in the place of its call. Any other that returns void gives NULL.
-    fn only_passes_void_on(&self) -> bool {
-        let [only] = &self.compiled.prepared[..] else { return false };
-        self.compiled.may_be_inlined
-            && only.lock().as_ref().is_some_and(|it| {
-                it.plan.types == [Type::Void]
-                    && matches!(it.plan.work, Work::Steps(_, Step::Late(Late { rows: None, .. })))
-            })
+    fn only_passes_void_on(&self) -> Result<bool> {
+        let Compiled { is_sql: true, may_be_inlined: true, prepared, .. } = self.compiled else {
+            return Ok(false);
+        };
+        let only = (prepared.len() == 1).then(|| self.prepare(0)).transpose()?;
+        Ok(only.is_some_and(|it| {
+            it.plan.types == [Type::Void]
+                && matches!(it.plan.work, Work::Steps(_, Step::Late(Late { rows: None, .. })))
+        }))
     }
 
     /// Adds a value to the result, or else what the OUT parameters hold.
@@ -302,7 +310,7 @@ impl<'a> Frame<'a> {
         let (connection, result) = (self.connection, &self.compiled.result);
         let datum = match (value, &self.compiled.outputs[..], result) {
             (Some(value), _, _) => self.evaluate(value)?.spread()?,
-            (None, [], _) if self.compiled.is_sql && !self.only_passes_void_on() => result.clone(),
+            (None, [], _) if self.compiled.is_sql => result.clone(),
             (None, [], _) => Datum::of(Type::Void, ""),
             (None, outputs, Datum::Row(Some(shape), _)) if shape.ty.is_none() => {
                 let field = |&variable: &Var| Ok(to_scalar(connection, self.data[variable].copy()?)?.1);

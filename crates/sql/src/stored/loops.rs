@@ -3,7 +3,7 @@
 use syntax::plpgsql::{Cycle, Motion, Place, Sql, Statement};
 use values::{Result, Type, Value, fail};
 
-use super::{frame::Frame, interpret::Flow};
+use super::{assign::conform, frame::Frame, interpret::Flow};
 use crate::{objects::Declared, run::Collected, variables::Datum};
 
 impl<'a> Frame<'a> {
@@ -85,7 +85,10 @@ impl<'a> Frame<'a> {
                     {
                         fail!(DATATYPE_MISMATCH, "FOREACH loop variable must not be of an array type")
                     }
-                    (Datum::Scalar(whole, Value::Array(items)), [_]) if let Some(ty) = whole.ty.element() => {
+                    (Datum::Scalar(whole, Value::Array(items)), _)
+                        if let Some(ty) = whole.ty.element()
+                            && (places.len() == 1 || ty.holds_composites() || ty.holds_records()) =>
+                    {
                         (Declared { ty, domain: None, ..whole }, items.into_iter())
                     }
                     _ => fail!(
@@ -94,9 +97,17 @@ impl<'a> Frame<'a> {
                     ),
                 };
                 turns(self, &mut |frame| {
-                    items.next().map_or(Ok(false), |it| {
-                        frame.put(&places[0], Datum::Scalar(element, it)).map(|()| true)
-                    })
+                    let Some(item) = items.next().map(|it| Datum::Scalar(element, it)) else {
+                        return Ok(false);
+                    };
+                    if let [only] = &places[..] {
+                        return frame.put(only, item).map(|()| true);
+                    }
+                    match conform(frame.connection, item, &Datum::Row(None, None))? {
+                        Datum::Row(Some(shape), row) => frame.put_row(places, &shape, row)?,
+                        null => places.iter().try_for_each(|place| frame.put(place, null.clone()))?,
+                    }
+                    Ok(true)
                 })
             }
         }

@@ -13,6 +13,7 @@ use crate::{
     sqlite::{Connection, context::Context},
     syntax::refuse,
     transaction::check_is_allowed,
+    variables::Transition,
 };
 
 /// What a statement that is under way has to be kept from.
@@ -32,6 +33,8 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
                 ..Open::default()
             }
         }
+        // It may fire triggers.
+        Work::SetConstraints(..) => Open { is_writing: true, ..Open::default() },
         Work::Explain(explained) => open(&explained.plan, schema, true),
         Work::Steps(members, step) => {
             let is_writing = is_write(step) || members.iter().any(|member| is_write(&member.step));
@@ -48,7 +51,13 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
 }
 
 /// Returns how many rows it gave or changed.
-pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut Collected) -> Result<u64> {
+pub fn run(
+    connection: &Connection,
+    plan: &Plan,
+    arguments: &[Value],
+    transitions: &[Transition],
+    rows: &mut Collected,
+) -> Result<u64> {
     const STEPS_PER_STATEMENT: usize = 20;
     account::spend(STEPS_PER_STATEMENT)?;
     let mut context = connection.context();
@@ -72,7 +81,7 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
     let (marked, guarded) = (running.marks.len(), running.guarded);
     drop(context);
     // Until then a block with handlers has nothing to undo.
-    if marked < guarded && (own.is_writing || matches!(plan.work, Work::SetConstraints(..))) {
+    if marked < guarded && own.is_writing {
         let mark = (!connection.sqlite().is_busy()).then(|| connection.mark()).transpose()?;
         connection.context().running().marks.resize(guarded, mark);
     }
@@ -80,6 +89,7 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
     let mut context = connection.context();
     context.running().overlap.begin(own);
     let outer = (std::mem::take(&mut context.shelf), std::mem::replace(&mut context.writes, plan.writes));
+    context.shelf.transitions.extend(transitions.iter().map(|table| (table.clone(), None)));
     drop(context);
     let runner = Runner { connection, arguments, types: &plan.parameters };
     let done = match &plan.work {
@@ -90,10 +100,9 @@ pub fn run(connection: &Connection, plan: &Plan, arguments: &[Value], rows: &mut
             answer.map(|answer| answer.count)
         }
         Work::Define(_) => redefine(runner, &schema, plan).map(|answer| answer.count),
-        Work::SetConstraints(keys, deferred) => keys
-            .iter()
-            .try_for_each(|&key| run::set_deferred(connection, &schema, key, *deferred))
-            .map(|()| 0),
+        Work::SetConstraints(keys, deferred) => {
+            run::set_constraints(connection, &schema, keys, *deferred).map(|()| 0)
+        }
         Work::Do(body) => super::run_block(connection, body).map(|()| 0),
         Work::Explain(_) | Work::Scan(_) => refuse("EXPLAIN in stored code"),
         Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),

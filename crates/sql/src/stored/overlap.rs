@@ -32,6 +32,8 @@ pub struct Open {
     /// Those that have changed since it began, and those that stored code has.
     pub changed: Vec<Id>,
     pub changed_by_calls: Vec<Id>,
+    /// Those in which stored code has looked for rows to change.
+    pub searched_by_calls: Vec<Id>,
     /// Whether it has yet to use what was planned for the tables that it writes.
     pub is_writing: bool,
     /// How many calls it has made, and how many PostgreSQL is sure to make too, unless all.
@@ -117,6 +119,16 @@ impl Overlap {
             ));
         }
         Ok(())
+    }
+
+    /// The innermost statement looks for rows to update or delete.
+    pub fn search(&mut self, table: Id) {
+        self.open
+            .iter_mut()
+            .rev()
+            .skip(1)
+            .filter(|open| !open.watches.is_empty())
+            .for_each(|open| add(&mut open.searched_by_calls, table));
     }
 
     /// From now on, the innermost statement hears of the rows of this table that others change.

@@ -13,7 +13,7 @@ use crate::{
     parse::{self, Tree},
     plan::{HiddenCatalogs, Plan, Step, Work},
     schema::{Schema, Weight},
-    variables::{Datum, Shape, Uses, Variables},
+    variables::{Datum, Shape, Transition, Uses, Variables},
 };
 
 pub struct Prepared {
@@ -24,6 +24,7 @@ pub struct Prepared {
     pub meaning: Meaning,
     digest: blake3::Hash,
     path: Vec<Id>,
+    transitions: Vec<(String, Arc<Shape>)>,
     weight: Weight,
 }
 
@@ -77,10 +78,8 @@ impl Prepared {
                 let hint = "Create the table, and fill it with INSERT.";
                 return Err(values::SqlError::unsupported("a variable in CREATE TABLE AS", hint));
             }
-            Work::Steps(_, Step::Call(id, _)) if is_expression => {
-                let function = schema.catalog.object(*id).and_then(|object| object.as_function());
-                if function
-                    .is_some_and(|it| matches!(Datum::null_result(&schema.catalog, it), Datum::Row(..)))
+            Work::Steps(_, Step::Call(routine, _)) if is_expression => {
+                if let Datum::Row(..) = Datum::null_result(&schema.catalog, &routine.find(&schema.catalog)?.1)
                 {
                     meaning = Meaning::Row;
                 }
@@ -106,13 +105,25 @@ impl Prepared {
             meaning,
             digest: schema.digest,
             path: path.into(),
+            transitions: variables.transitions.iter().map(|it| (it.name.clone(), it.shape.clone())).collect(),
             weight: Weight::default(),
         })
     }
 
-    pub fn is_good_for(&self, schema: &Schema, path: &[Id], data: &[Datum]) -> bool {
+    pub fn is_good_for(
+        &self,
+        schema: &Schema,
+        path: &[Id],
+        data: &[Datum],
+        transitions: &[Transition],
+    ) -> bool {
         self.digest.as_bytes() == schema.digest.as_bytes()
             && self.path == path
+            && self
+                .transitions
+                .iter()
+                .map(|(name, shape)| (name, shape))
+                .eq(transitions.iter().map(|it| (&it.name, &it.shape)))
             && self.uses.types.iter().all(|(variable, null)| data[*variable].has_type_of(null))
     }
 }

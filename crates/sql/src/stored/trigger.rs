@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use catalog::{
     STORED_PATH, Table,
+    polymorphic::Routine,
     routine::{Function, Language, Returns},
     trigger::{Event, Trigger},
 };
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     run::Row,
     sqlite::Connection,
-    variables::{Datum, Shape},
+    variables::{Datum, Shape, Transition},
 };
 
 /// What a trigger is fired for. Its rows have a value for each column, dropped ones too.
@@ -43,7 +44,7 @@ impl Firing<'_> {
     pub fn meets(self, connection: &Connection, trigger: &Trigger) -> Result<bool> {
         let Some(condition) = &trigger.condition else { return Ok(true) };
         let schema = connection.context().running().schema.clone();
-        let compiled = schema.compiled(trigger.id, STORED_PATH, || {
+        let compiled = schema.compiled(Routine::plain(trigger.id), STORED_PATH, || {
             let test = Function::new(Language::Statements, format!("SELECT {condition}"), Returns::Trigger);
             Compiled::new(&schema.catalog, STORED_PATH, "", &test)
         })?;
@@ -56,12 +57,17 @@ impl Firing<'_> {
     }
 
     /// Returns the values of the live columns in the row that the function returned, if it did.
-    pub fn fire(self, connection: &Connection, trigger: &Trigger) -> Result<Option<Row>> {
+    pub fn fire(
+        self,
+        connection: &Connection,
+        trigger: &Trigger,
+        transitions: Vec<Transition>,
+    ) -> Result<Option<Row>> {
         let context = connection.context();
         let arguments = Vec::from_iter(trigger.arguments.iter().map(|it| Value::from(&**it)));
         let facts: [Value; TRIGGER_VARIABLES.len()] = [
             trigger.name.as_str().into(),
-            trigger.moment.timing().into(),
+            trigger.timing().into(),
             trigger.moment.level().into(),
             self.event.keyword().into(),
             i64::from(context.moved(self.table.id)).into(),
@@ -73,7 +79,8 @@ impl Firing<'_> {
         ];
         drop(context);
         connection.context().running().trigger_depth += 1;
-        let returned = enter(connection, trigger.function, |_, frame| {
+        let returned = enter(connection, Routine::plain(trigger.function), |_, frame| {
+            frame.transitions = transitions;
             self.show_rows(frame)?;
             for ((variable, (_, ty)), fact) in frame.data[2..].iter_mut().zip(TRIGGER_VARIABLES).zip(facts) {
                 *variable = Datum::of(ty, fact);

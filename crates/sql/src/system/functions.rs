@@ -229,7 +229,8 @@ define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0]
     .optional(1),
     define("pg_get_constraintdef", &[Oid, Bool], Text, |context, arguments| {
         let describer = Describer { context, pretty: is_pretty(arguments, 1) };
-Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constraint(describer, id(arguments))).into())
+Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constraint(describer, id(arguments)))
+            .or_else(|| super::triggers::constraint(&context.catalog, id(arguments))).into())
     })
     .optional(1),
     define("pg_get_indexdef", &[Oid, Int4, Bool], Text, |context, arguments| {

@@ -1,5 +1,6 @@
 //! The standard's views of a database, with all of PostgreSQL's columns.
 
+use ::catalog::trigger::Event;
 use values::{Type, Typmod};
 
 use super::{Row, Table, describe::Describer, objects, row, updatable};
@@ -49,11 +50,13 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |view: &catalog::View| {
                 let writable = yes(updatable::is_writable(&context.catalog, Relation::View(view)));
+                let by_trigger = |event| yes(view.instead_of(event).is_some());
                 of_table(
                     context,
                     Relation::View(view),
                     row![view_definition: view.id.to_string(), check_option: view.check_option().unwrap_or("none").to_uppercase(),
-                         is_updatable: writable, is_insertable_into: writable],
+                         is_updatable: writable, is_insertable_into: writable, is_trigger_updatable: by_trigger(Event::Update),
+                         is_trigger_deletable: by_trigger(Event::Delete), is_trigger_insertable_into: by_trigger(Event::Insert)],
                 )
             };
             context.catalog.views.iter().map(of).chain(system_relations(context, true)).collect()

@@ -55,7 +55,8 @@ impl Context {
     }
 
     fn type_name(&self, declared: Declared) -> String {
-        self.own_type_name(declared).unwrap_or_else(|| declared.ty.to_string())
+        let own = declared.polymorphic_name().map(String::from).or_else(|| self.own_type_name(declared));
+        own.unwrap_or_else(|| declared.ty.to_string())
     }
 
     pub(super) fn own_type_with_oid(&self, oid: Id) -> Option<String> {
@@ -84,7 +85,7 @@ fn functions(catalog: &Catalog) -> impl Iterator<Item = (&Defined, &Function)> {
 /// Where the catalogs list it.
 pub fn address(object: &Defined) -> Address {
     let catalog = match object.kind() {
-        Object::Function => "pg_proc",
+        Object::Function | Object::Procedure => "pg_proc",
         Object::Extension => "pg_extension",
         _ => "pg_type",
     };
@@ -238,6 +239,7 @@ fn of_routine(context: &Context, object: &Defined) -> Row {
 /// As `information_schema` calls a type.
 pub fn data_type(context: &Context, declared: Declared) -> String {
     match declared.ty {
+        _ if let Some(name) = declared.polymorphic_name() => name.into(),
         ty if ty.is_array() => "ARRAY".into(),
         ty if ty.holds_composites() || context.catalog.definer_of(declared).is_some() => {
             "USER-DEFINED".into()

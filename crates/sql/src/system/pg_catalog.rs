@@ -138,6 +138,7 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
                 .iter()
                 .flat_map(|table| constraints(context, table))
                 .chain(objects::constraint_rows(context))
+                .chain(super::triggers::constraint_rows(&context.catalog))
                 .collect()
         },
     },
@@ -268,8 +269,8 @@ pub fn comments(catalog: &Catalog) -> impl Iterator<Item = (&'static str, Id, us
         .filter_map(|schema| Some(("pg_namespace", schema.id, 0, schema.comment.as_deref()?)));
     let objects =
         catalog.objects().filter_map(|it| Some((objects::address(it).0, it.id, 0, it.comment.as_deref()?)));
-    let triggers = super::triggers::all(catalog)
-        .filter_map(|(_, it)| Some(("pg_trigger", it.id, 0, it.comment.as_deref()?)));
+    let triggers =
+        catalog.triggers().filter_map(|(_, it)| Some(("pg_trigger", it.id, 0, it.comment.as_deref()?)));
     relations.chain(constraints).chain(triggers).chain(schemas).chain(objects).inspect(|_| account::charge(1))
 }
 
@@ -315,7 +316,7 @@ fn class(context: &Context, relation: Relation) -> Row {
     let (unlogged, parameters, own) = match relation {
         Relation::Table(table) => {
             let own = row![relkind: if table.query.is_some() { "m" } else { "r" }, relispopulated: !table.is_unpopulated, relhasrules: table.query.is_some(),
-                relam: HEAP, relnatts: table.columns.len(), relhasindex: !table.indexes.is_empty(),
+                relam: HEAP, relnatts: table.columns.len(), relrowsecurity: table.has_row_security, relhasindex: !table.indexes.is_empty(),
                 relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: table.replica_identity.unwrap_or('d').to_string()];
             (table.unlogged, &table.parameters[..], own)
         }
@@ -326,7 +327,8 @@ fn class(context: &Context, relation: Relation) -> Row {
         Relation::View(view) => (
             false,
             &view.parameters[..],
-            row![relkind: "v", relam: 0, relfilenode: 0, relnatts: view.columns.len(), relhasrules: true],
+            row![relkind: "v", relam: 0, relfilenode: 0, relnatts: view.columns.len(), relhasrules: true,
+                relhastriggers: view.stand_in.is_some()],
         ),
         Relation::Sequence(sequence) => {
             (sequence.unlogged, &[][..], row![relkind: "S", relam: 0, relnatts: 3])

@@ -1,7 +1,7 @@
 //! What the catalogs say of triggers.
 
 use catalog::{
-    Catalog, Relation,
+    Catalog, Deferral,
     trigger::{Event, Trigger},
 };
 use values::{
@@ -18,8 +18,22 @@ use super::{
     row, spell,
 };
 
-pub fn all(catalog: &Catalog) -> impl Iterator<Item = (&catalog::Table, &Trigger)> {
-    catalog.tables.iter().flat_map(|table| table.triggers.iter().map(move |trigger| (table, trigger)))
+/// A constraint trigger and its constraint share one oid.
+pub fn constraint_rows(catalog: &Catalog) -> impl Iterator<Item = super::Row> {
+    catalog.triggers().filter_map(|(table, trigger)| {
+let Deferral { deferrable, deferred } = trigger.constraint?;
+Some(row![oid: trigger.id, conname: &trigger.name, connamespace: table.schema, contype: "t", conrelid: table.id, connoinherit: true,
+            condeferrable: deferrable, condeferred: deferred, confupdtype: " ", confdeltype: " ", confmatchtype: " "])
+})
+}
+
+pub fn constraint(catalog: &Catalog, id: catalog::Id) -> Option<String> {
+    let Deferral { deferrable, deferred } = catalog.triggers().find(|(_, it)| it.id == id)?.1.constraint?;
+    Some(describe::flags(&[
+        (true, "TRIGGER"),
+        (deferrable, " DEFERRABLE"),
+        (deferred, " INITIALLY DEFERRED"),
+    ]))
 }
 
 pub const TABLES: &[Table] = &[
@@ -28,17 +42,21 @@ pub const TABLES: &[Table] = &[
         columns: "",
         rows: |context| {
             let of = |(table, trigger): (&catalog::Table, &Trigger)| {
+                let timing = if trigger.is_instead { 64 } else { 2 * i32::from(trigger.moment.is_before) };
+                let Deferral { deferrable, deferred } = trigger.constraint.unwrap_or_default();
                 let events: i32 = trigger.events.iter().map(|&event| 4 << event as i32).sum();
                 let arguments = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
                 let mut row = row![oid: trigger.id, tgrelid: table.id, tgname: &trigger.name, tgfoid: trigger.function,
-                    tgtype: i32::from(trigger.moment.is_per_row) + 2 * i32::from(trigger.moment.is_before) + events,
+                    tgtype: i32::from(trigger.moment.is_per_row) + timing + events,
+                    tgconstraint: trigger.constraint.map_or(0, |_| trigger.id), tgdeferrable: deferrable, tginitdeferred: deferred,
+                    tgoldtable: trigger.transitions[0].as_ref(), tgnewtable: trigger.transitions[1].as_ref(),
                     tgenabled: trigger.enabled.to_string(), tgnargs: trigger.arguments.len(),
                     tgattr: Vec::from_iter(trigger.columns.iter().map(|at| at + 1)),
                     tgqual: describe::tree(context, |it| it.when(table, trigger))];
                 row.push(("tgargs", Value::Bytes(arguments)));
                 row
             };
-            all(&context.catalog).map(of).collect()
+            context.catalog.triggers().map(of).collect()
         },
     },
     Table { name: "triggers", columns: "", rows: |context| event_rows(Describer::plain(context), false) },
@@ -52,7 +70,7 @@ pub const TABLES: &[Table] = &[
 /// One for each event of each trigger, or for each column of its UPDATE OF.
 fn event_rows(describer: Describer, by_column: bool) -> Vec<super::Row> {
     let (context, mut rows) = (describer.context, Vec::new());
-    for (table, trigger) in all(&context.catalog) {
+    for (table, trigger) in context.catalog.triggers() {
         for event in trigger.events.iter().filter(|event| **event != Event::Truncate) {
             let alike = table
                 .triggers
@@ -62,7 +80,8 @@ fn event_rows(describer: Describer, by_column: bool) -> Vec<super::Row> {
                 event_manipulation: event.keyword(), event_object_catalog: context.connected_to(),
                 event_object_schema: context.schema(table.schema), event_object_table: &table.name,
                 action_order: alike.filter(|other| other.name <= trigger.name).count(), action_condition: describer.when(table, trigger),
-                action_statement: describer.action(trigger), action_orientation: trigger.moment.level(), action_timing: trigger.moment.timing()];
+                action_statement: describer.action(trigger), action_orientation: trigger.moment.level(), action_timing: trigger.timing(),
+                action_reference_old_table: trigger.transitions[0].clone(), action_reference_new_table: trigger.transitions[1].clone()];
             let columns = trigger.columns.iter().filter(|_| by_column && *event == Event::Update);
             rows.extend(
                 columns.map(|&at| [own.clone(), row![event_object_column: &table.columns[at].name]].concat()),
@@ -74,7 +93,7 @@ fn event_rows(describer: Describer, by_column: bool) -> Vec<super::Row> {
 }
 
 pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'static str)) {
-    for (table, trigger) in all(catalog) {
+    for (table, trigger) in catalog.triggers() {
         let own = ("pg_trigger", trigger.id, 0);
         add(own, ("pg_class", table.id, 0), "a");
         let objects =
@@ -88,7 +107,7 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
 pub const BUILTINS: &[Builtin] = &[
     define("pg_get_triggerdef", &[Oid, Bool], Text, |context, arguments| {
         let describer = Describer { context, pretty: arguments.get(1).is_some_and(Value::bool) };
-        let found = all(&context.catalog).find(|(_, trigger)| trigger.id == id(arguments));
+        let found = context.catalog.triggers().find(|(_, trigger)| trigger.id == id(arguments));
         Ok(found.and_then(|(table, trigger)| describer.trigger(table, trigger)).datum())
     })
     .optional(1),
@@ -99,6 +118,9 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .takes_nulls()
     .has_effects(),
+    define("bucketbound_transition", &[Int4], Text, |context, arguments| {
+        context.shelve_transition(arguments[0].int() as usize).map(Value::from)
+    }),
     define("pg_trigger_depth", &[], Int4, |context, _| {
         Ok(context.running.as_ref().map_or(0, |it| it.trigger_depth).into())
     }),
@@ -127,13 +149,25 @@ impl Describer<'_> {
             Event::Update if !columns.is_empty() => format!("UPDATE OF {columns}"),
             _ => event.keyword().into(),
         });
+        let mut options = match trigger.constraint {
+            Some(Deferral { deferred: true, .. }) => "DEFERRABLE INITIALLY DEFERRED ",
+            Some(Deferral { deferrable: true, .. }) => "DEFERRABLE INITIALLY IMMEDIATE ",
+            Some(_) => "NOT DEFERRABLE INITIALLY IMMEDIATE ",
+            None if trigger.has_transitions() => "REFERENCING ",
+            None => "",
+        }
+        .to_owned();
+        for (age, name) in ["OLD", "NEW"].iter().zip(&trigger.transitions) {
+            options.extend(name.as_ref().map(|name| format!("{age} TABLE AS {} ", quote(name))));
+        }
         Some(format!(
-            "CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}{}",
+            "CREATE {}TRIGGER {} {} {} ON {} {options}FOR EACH {} {}{}",
+            trigger.constraint.map_or("", |_| "CONSTRAINT "),
             quote(&trigger.name),
-            trigger.moment.timing(),
+            trigger.timing(),
             Vec::from_iter(events).join(" OR "),
             if self.pretty {
-                self.context.visible_name(Relation::Table(table))
+                self.context.visible_name(self.context.catalog.find_id(table.id)?)
             } else {
                 self.context.qualified_name(table.schema, &table.name)
             },

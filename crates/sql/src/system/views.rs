@@ -17,7 +17,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |table: &catalog::Table| {
                 row![schemaname: context.schema(table.schema), tablename: &table.name,
-                hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table)]
+                hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table), rowsecurity: table.has_row_security]
             };
             let system = all_of_kind(false).map(|it| row![schemaname: context.schema(it.schema), tablename: it.name, hasindexes: it.name.starts_with("pg_"), hastriggers: false]);
             context

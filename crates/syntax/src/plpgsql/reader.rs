@@ -214,7 +214,13 @@ impl<'t> Reader<'t> {
             _ => None,
         };
         let is_name = tokens[0].is_name() || tokens[0].kind == Kind::Parameter;
-        let sql = self.fragment(format!("SELECT {}", self.text_of(tokens)));
+        let sql = self.fragment(match tokens {
+            // `NEW.*::text` is `NEW::text`.
+            [_, _, _, _, ..] if self.text_of(&tokens[1..4]) == ".*::" => {
+                format!("SELECT {}{}", self.text_of(&tokens[..1]), self.text_of(&tokens[3..]))
+            }
+            _ => format!("SELECT {}", self.text_of(tokens)),
+        });
         let fragment = &mut self.program.fragments[sql];
         (fragment.variable, fragment.is_expression) = (variable.filter(|_| is_name).map(|it| it.0), true);
         Ok(sql)

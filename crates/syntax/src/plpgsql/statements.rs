@@ -168,6 +168,7 @@ impl Reader<'_> {
         self.expect("diagnostics")?;
         let item = |reader: &mut Self| {
             let place = reader.place()?;
+            reader.program.diagnosed.extend(place.1.is_none().then_some(place.0));
             reader.tokens.expect(&[": =", "="])?;
             match (&*reader.tokens.name()?, is_stacked) {
                 ("row_count", false) => Ok((place, Diagnostic::RowCount)),

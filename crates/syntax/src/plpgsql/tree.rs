@@ -22,6 +22,8 @@ pub struct Program {
     pub returns: Vec<(bool, Option<bool>)>,
     /// The cursors that are NO SCROLL.
     pub forward_only: Vec<Var>,
+    /// Those that GET DIAGNOSTICS sets.
+    pub diagnosed: Vec<Var>,
     pub(super) bindings: Vec<Binding>,
 }
 

@@ -358,3 +358,50 @@ WITH w AS (SELECT writes(n) FROM three LIMIT 2) SELECT * FROM w
 WITH w AS (SELECT writes(n) FROM three) SELECT * FROM w ORDER BY 1 DESC LIMIT 1
 WITH w AS (SELECT reads(n) FROM three) SELECT *, reads(0) < ALL (SELECT n FROM three) FROM w LIMIT 1
 SELECT n, count(*) FROM calls GROUP BY n ORDER BY n
+
+## Polymorphic functions (connected to it)
+CREATE TABLE t (id int, name text)
+INSERT INTO t VALUES (1, 'a'), (2, NULL)
+CREATE TYPE mood AS ENUM ('sad', 'glad')
+CREATE FUNCTION twice(x anyelement) RETURNS anyarray LANGUAGE plpgsql AS $$ DECLARE pair ALIAS FOR $0; y x%TYPE := x; BEGIN pair := ARRAY[x, y]; RETURN pair; END $$
+CREATE FUNCTION ifnull(anyelement, anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT coalesce($1, $2)'
+CREATE FUNCTION larger(anycompatible, anycompatible) RETURNS anycompatible LANGUAGE sql AS 'SELECT greatest($1, $2)'
+CREATE FUNCTION each_of(VARIADIC anyarray) RETURNS SETOF anyelement LANGUAGE sql AS 'SELECT unnest($1)'
+CREATE FUNCTION ends(r anyrange, OUT low anyelement, OUT high anyelement) LANGUAGE plpgsql AS $$ BEGIN low := lower(r); high := upper(r); END $$
+CREATE FUNCTION label(anyenum) RETURNS text LANGUAGE sql AS 'SELECT $1::text'
+CREATE FUNCTION label(int) RETURNS text LANGUAGE sql AS $$ SELECT 'number' $$
+CREATE FUNCTION rows_like(model anyelement) RETURNS SETOF anyelement LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE 'SELECT * FROM ' || pg_typeof(model); END $$
+CREATE FUNCTION wrong(int) RETURNS anyelement LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION wrong(anyelement) RETURNS anyrange LANGUAGE sql AS 'SELECT 1'
+SELECT twice(id), twice(name), twice(1.5), ifnull(name, 'none'), ifnull(NULL, id), larger(id, 1.5), larger('a', 'b') FROM t ORDER BY id
+SELECT id FROM t WHERE ifnull(name, 'z') = 'z' AND ifnull(id, 0) = 2
+SELECT twice('a')
+SELECT ifnull(1, 1.5)
+SELECT * FROM each_of(3, 4), each_of(VARIADIC ARRAY['x', 'y']) other ORDER BY 1, 2
+SELECT * FROM ends(int4range(1, 5))
+SELECT label('glad'::mood), label(5)
+SELECT label(true)
+SELECT * FROM rows_like(NULL::t) ORDER BY id
+SELECT (ifnull(NULL, t)).name FROM t ORDER BY id
+SELECT pg_get_functiondef(oid), prorettype, proargtypes::text FROM pg_proc WHERE proname IN ('each_of', 'ends') ORDER BY proname
+DROP FUNCTION twice(anyelement)
+
+## What job queues and Sequelize define (connected to it)
+CREATE TABLE customers (id serial PRIMARY KEY, email text UNIQUE)
+ALTER TABLE customers ENABLE ROW LEVEL SECURITY
+SELECT relrowsecurity FROM pg_class WHERE relname = 'customers'
+CREATE FUNCTION pg_temp.add(OUT response customers, OUT caught text) RETURNS record LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO customers (email) VALUES ('a') RETURNING * INTO response; EXCEPTION WHEN unique_violation THEN GET STACKED DIAGNOSTICS caught = PG_EXCEPTION_DETAIL; END $$
+SELECT (add.response).id, add.caught FROM pg_temp.add()
+SELECT (add.response).id, add.caught FROM pg_temp.add()
+SELECT add()
+DROP FUNCTION IF EXISTS pg_temp.add()
+DROP FUNCTION pg_temp.add()
+CREATE FUNCTION first_customer() RETURNS customers LANGUAGE plpgsql AS $$ DECLARE c customers; BEGIN SELECT * INTO c FROM customers; RETURN c; END $$
+SELECT (first_customer()).email, to_jsonb(first_customer()), first_customer() IS NULL
+SELECT (first_customer()).*
+CREATE TYPE spec AS (tries int, name text)
+ALTER TYPE spec ALTER ATTRIBUTE tries TYPE smallint
+ALTER TYPE spec ALTER ATTRIBUTE absent TYPE smallint
+SELECT ('(1,a)'::spec).tries
+SELECT ARRAY(SELECT json_populate_recordset(NULL::spec, '[{"tries": 2}, {"name": "it''s"}, {}]'))

@@ -86,7 +86,8 @@ INSERT INTO t SELECT generate_series(1, 2)
 SELECT * FROM t ORDER BY n
 CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = n + 1 WHERE id = 2; RETURN OLD; END'
 CREATE TRIGGER meddle BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION meddle()
-DELETE FROM t WHERE id < 3
+? DELETE FROM t WHERE id < 3
+DELETE FROM t WHERE id = 2
 DELETE FROM t WHERE id = 1
 CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '% is not allowed', TG_OP USING ERRCODE = 'BB002'; END $$
 CREATE TRIGGER forbid BEFORE UPDATE OR TRUNCATE ON t EXECUTE FUNCTION forbid()
@@ -124,11 +125,110 @@ UPDATE t SET v = 1 WHERE id = 1
 INSERT INTO t VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET v = 5
 MERGE INTO t USING (VALUES (1)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET v = 5
 UPDATE deed SET sql = 'DELETE FROM t WHERE id = $1 + 1; INSERT INTO t VALUES (2, 0) ON CONFLICT DO NOTHING'
-UPDATE t SET v = 1
+? UPDATE t SET v = 1
 UPDATE deed SET sql = 'UPDATE t SET v = 7 WHERE id = $1 + 1', goes_on = false
-UPDATE t SET v = 1
+? UPDATE t SET v = 1
 UPDATE deed SET event = 'DELETE', sql = 'UPDATE t SET v = 8 WHERE id = $1'
-DELETE FROM t
+? DELETE FROM t
+DELETE FROM t WHERE id = 1
 UPDATE deed SET sql = 'UPDATE t SET v = 9 WHERE id = $1; SELECT 1 / (v - 9) FROM t', goes_on = true
 DELETE FROM t WHERE id = 2
 SELECT * FROM t ORDER BY id
+
+## Entries must balance when their transaction ends (connected to it)
+CREATE TABLE entries (id serial PRIMARY KEY, journal int, cents int)
+CREATE TABLE seen (n serial, said text)
+CREATE FUNCTION balanced() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO seen (said) VALUES (concat_ws(' ', TG_NAME, TG_OP, OLD.cents, NEW.cents, now() > '2020-01-01', (SELECT count(*) FROM entries)));
+  IF (SELECT sum(cents) FROM entries WHERE journal = coalesce(NEW.journal, OLD.journal)) <> 0 THEN RAISE 'unbalanced' USING ERRCODE = '23514'; END IF; RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER balanced AFTER INSERT OR UPDATE OR DELETE ON entries DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION balanced()
+CREATE CONSTRAINT TRIGGER large AFTER INSERT ON entries DEFERRABLE FOR EACH ROW WHEN (NEW.cents > 99) EXECUTE FUNCTION balanced()
+CREATE CONSTRAINT TRIGGER huge AFTER INSERT ON entries FOR EACH ROW WHEN (NEW.cents > 999) EXECUTE FUNCTION balanced()
+INSERT INTO entries (journal, cents) VALUES (1, 5)
+INSERT INTO entries (journal, cents) VALUES (1, 5), (1, -5)
+BEGIN
+INSERT INTO entries (journal, cents) VALUES (2, 7)
+SAVEPOINT s
+INSERT INTO entries (journal, cents) VALUES (3, 1)
+ROLLBACK TO s
+INSERT INTO entries (journal, cents) VALUES (2, -7)
+COMMIT
+BEGIN
+DELETE FROM entries WHERE cents = 7
+COMMIT
+BEGIN; INSERT INTO entries (journal, cents) VALUES (4, 100); INSERT INTO entries (journal, cents) VALUES (4, -100); COMMIT
+ROLLBACK
+BEGIN; SET CONSTRAINTS large DEFERRED; INSERT INTO entries (journal, cents) VALUES (4, 100); INSERT INTO entries (journal, cents) VALUES (4, -100);
+  SET CONSTRAINTS large IMMEDIATE; UPDATE entries SET cents = -cents WHERE journal = 1; COMMIT
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO entries (journal, cents) VALUES (5, 200); INSERT INTO entries (journal, cents) VALUES (5, -200); COMMIT
+BEGIN; SET CONSTRAINTS huge DEFERRED
+ROLLBACK
+BEGIN; INSERT INTO entries (journal, cents) VALUES (6, 1); SET CONSTRAINTS ALL IMMEDIATE
+ROLLBACK
+BEGIN; INSERT INTO entries (journal, cents) VALUES (6, 1); TRUNCATE entries
+ROLLBACK
+BEGIN; INSERT INTO entries (journal, cents) VALUES (6, 0); SET CONSTRAINTS ALL IMMEDIATE; TRUNCATE entries; ROLLBACK
+DO $$ BEGIN BEGIN INSERT INTO entries (journal, cents) VALUES (7, 1); SET CONSTRAINTS balanced IMMEDIATE; EXCEPTION WHEN check_violation THEN END; END $$
+SELECT said FROM seen ORDER BY n
+SELECT journal, cents FROM entries ORDER BY id
+SELECT pg_get_triggerdef(t.oid), tgdeferrable, tginitdeferred, contype, pg_get_constraintdef(c.oid) FROM pg_trigger t JOIN pg_constraint c ON c.oid = tgconstraint ORDER BY tgname
+
+## Transition tables (connected to it)
+CREATE TABLE parents (id int PRIMARY KEY, gone int, name text)
+ALTER TABLE parents DROP gone
+CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents ON DELETE CASCADE, older int REFERENCES children ON DELETE CASCADE)
+CREATE TABLE seen (n serial, said text)
+CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE was text; BEGIN
+  IF TG_OP <> 'INSERT' THEN EXECUTE 'SELECT string_agg(o::text, '' '' ORDER BY id) FROM before o' INTO was; END IF;
+  IF TG_OP = 'DELETE' THEN INSERT INTO seen (said) VALUES (concat_ws(' ', TG_NAME, TG_TABLE_NAME, was));
+  ELSE INSERT INTO seen (said) SELECT concat_ws(' ', TG_NAME, was, jsonb_agg(to_jsonb(a) ORDER BY id)) FROM after a; END IF; RETURN NULL; END $$
+CREATE TRIGGER added AFTER INSERT ON parents REFERENCING NEW TABLE AS after EXECUTE FUNCTION tell()
+CREATE TRIGGER added AFTER INSERT ON children REFERENCING NEW TABLE after FOR EACH ROW EXECUTE FUNCTION tell()
+CREATE TRIGGER changed AFTER UPDATE ON parents REFERENCING NEW TABLE AS after OLD TABLE AS before EXECUTE FUNCTION tell()
+CREATE TRIGGER gone AFTER DELETE ON parents REFERENCING OLD TABLE AS before EXECUTE FUNCTION tell()
+CREATE TRIGGER gone AFTER DELETE ON children REFERENCING OLD TABLE AS before EXECUTE FUNCTION tell()
+CREATE TRIGGER wrong AFTER DELETE ON children REFERENCING NEW TABLE AS after EXECUTE FUNCTION tell()
+CREATE TRIGGER wrong BEFORE UPDATE ON children REFERENCING NEW TABLE AS after EXECUTE FUNCTION tell()
+CREATE TRIGGER wrong AFTER UPDATE ON children REFERENCING NEW TABLE AS a OLD TABLE AS a EXECUTE FUNCTION tell()
+INSERT INTO parents VALUES (1, 'a'), (2, 'b')
+INSERT INTO parents VALUES (2, 'c'), (3, 'd') ON CONFLICT (id) DO UPDATE SET name = excluded.name
+COPY parents FROM STDIN \data 4	e|5	f
+UPDATE parents SET name = 'none' WHERE false
+WITH one AS (INSERT INTO parents VALUES (6, 'g')) INSERT INTO parents VALUES (7, 'h')
+INSERT INTO children VALUES (1, 1, NULL), (2, 2, NULL), (3, 3, 1), (4, 3, 3)
+DELETE FROM parents WHERE id < 3
+SELECT said FROM seen ORDER BY n
+SELECT pg_get_triggerdef(oid), tgoldtable, tgnewtable FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1
+
+## Triggers on a view (connected to it)
+CREATE TABLE people (id serial PRIMARY KEY, name text)
+CREATE TABLE purses (person int, cents int)
+CREATE TABLE seen (n serial, said text)
+CREATE VIEW accounts AS SELECT id, name, cents FROM people JOIN purses ON person = id
+CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO seen (said) VALUES (concat_ws(' ', TG_WHEN, TG_LEVEL, TG_OP, TG_TABLE_NAME, OLD, NEW));
+  IF TG_LEVEL = 'STATEMENT' OR NEW.name = 'skip' THEN RETURN NULL;
+  ELSIF TG_OP = 'INSERT' THEN INSERT INTO people (name) VALUES (NEW.name) RETURNING id INTO NEW.id; INSERT INTO purses VALUES (NEW.id, NEW.cents);
+  ELSIF TG_OP = 'UPDATE' THEN UPDATE purses SET cents = NEW.cents WHERE person = OLD.id;
+  ELSE DELETE FROM purses WHERE person = OLD.id; RETURN OLD; END IF; RETURN NEW; END $$
+CREATE TRIGGER keep INSTEAD OF INSERT OR UPDATE ON accounts FOR EACH ROW EXECUTE FUNCTION keep()
+CREATE TRIGGER last AFTER INSERT OR UPDATE OR DELETE ON accounts EXECUTE FUNCTION keep()
+CREATE TRIGGER wrong BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION keep()
+CREATE TRIGGER wrong INSTEAD OF INSERT ON people FOR EACH ROW EXECUTE FUNCTION keep()
+INSERT INTO accounts (name, cents) VALUES ('ann', 5), ('skip', 6), ('bob', 7) RETURNING *
+INSERT INTO accounts (name, cents) SELECT name || '2', cents FROM accounts WHERE id = 1
+COPY accounts (name) FROM STDIN \data cy
+UPDATE accounts a SET cents = a.cents + 1 WHERE name < 'c' RETURNING id, cents
+UPDATE accounts SET cents = v FROM (VALUES (1, 50)) more (who, v) WHERE id = who RETURNING name, v
+DELETE FROM accounts WHERE id = 2
+CREATE TRIGGER remove INSTEAD OF DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION keep()
+CREATE OR REPLACE VIEW accounts AS SELECT id, name, cents, 2 * cents AS twice FROM people JOIN purses ON person = id
+ALTER VIEW accounts RENAME TO holders
+DELETE FROM holders WHERE id = 2 RETURNING *
+SELECT * FROM holders ORDER BY id
+SELECT said FROM seen ORDER BY n
+SELECT pg_get_triggerdef(oid, true), tgtype FROM pg_trigger ORDER BY 1
+SELECT is_updatable, is_trigger_updatable, is_trigger_deletable FROM information_schema.views WHERE table_name = 'holders'
+DROP FUNCTION keep
+DROP FUNCTION keep CASCADE
+DELETE FROM holders

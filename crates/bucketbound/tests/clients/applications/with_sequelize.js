@@ -28,6 +28,10 @@ Customer.hasMany(Invoice, { onDelete: "CASCADE" });
   await Customer.upsert({ id: 1, email: "b@example.com" });
   const { count, rows } = await Customer.findAndCountAll({ where: { "details.plan": "gold" }, include: Invoice, limit: 1 });
   console.log(count, rows[0].email, await Invoice.sum("total"));
+  for (const defaults of [{ details: {} }, {}, { id: 1 }]) {
+    const found = Customer.findOrCreate({ where: { email: `${defaults.id ?? "c"}@example.com` }, defaults });
+    console.log(await found.then(([customer, isNew]) => [customer.email, isNew], (error) => [error.name, error.fields]));
+  }
   await sequelize.drop();
   await sequelize.close();
 })();

@@ -11,10 +11,10 @@ use crate::{
 
 /// What else PostgreSQL can do to a relation.
 const OTHER_OPERATIONS: &str = "attach partition, depends on, detach partition, enable always rule, \
-    enable replica rule, enable row level security, enable rule, disable rule, force row level security, inherit, \
+    enable replica rule, enable rule, disable rule, force row level security, inherit, \
     no depends on, no inherit, not of, of, options, replica identity using, set access method, set tablespace";
 /// These ask for what every table is anyway.
-const NO_OPERATIONS: &str = "disable row level security, no force row level security, \
+const NO_OPERATIONS: &str = "no force row level security, \
     set without oids";
 const SWITCHES: [(&str, char); 4] = [
     ("enable trigger", 'O'),
@@ -79,6 +79,8 @@ impl Reader<'_, '_> {
         } else if self.eat("replica identity") {
             let identity = self.eat_any("default, full, nothing").ok_or_else(|| self.unexpected())?;
             Operation::SetReplicaIdentity(identity.chars().next().filter(|_| identity != "default"))
+        } else if let Some(words) = self.eat_any("enable row level security, disable row level security") {
+            Operation::SetRowSecurity(words.starts_with("enable"))
         } else if self.eat("set without cluster") {
             Operation::ClusterOn(None)
         } else if self.eat("cluster on") {

@@ -134,6 +134,11 @@ impl Reader<'_, '_> {
                     side.map(|side| self.text().map(|label| (label, side == "after"))).transpose()?;
                 ObjectChange::AddLabel { label, if_not_exists, beside }
             }
+            Object::Type if self.eat("alter attribute") => {
+                let name = self.name()?;
+                self.either("type", "set data type")?;
+                ObjectChange::RetypeField(name, self.data_type()?)
+            }
             Object::Type if self.eat("rename value") => {
                 let old = self.text()?;
                 self.expect("to")?;

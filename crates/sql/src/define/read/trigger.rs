@@ -1,6 +1,9 @@
 //! Statements about triggers.
 
-use catalog::trigger::{Event, Moment};
+use catalog::{
+    Deferral,
+    trigger::{Event, Moment},
+};
 use values::{Result, fail};
 
 use super::Reader;
@@ -8,11 +11,12 @@ use crate::define::tree::{Definition, NewTrigger, TriggerChange};
 
 impl Reader<'_, '_> {
     pub(super) fn about_trigger(&mut self) -> Result<Option<Definition>> {
-        const VERBS: &str = "create trigger, create or replace trigger, alter trigger, drop trigger if exists, drop trigger, comment on trigger";
+        const VERBS: &str = "create trigger, create or replace trigger, create constraint trigger, \
+            alter trigger, drop trigger if exists, drop trigger, comment on trigger";
         let Some(verb) = self.eat_any(VERBS) else { return Ok(None) };
         let name = self.name()?;
         if verb.starts_with("create") {
-            return self.create_trigger(name, verb.contains("replace")).map(Some);
+            return self.create_trigger(name, verb).map(Some);
         }
         self.expect("on")?;
         let table = self.relation()?;
@@ -26,9 +30,39 @@ impl Reader<'_, '_> {
         Ok(Some(Definition::Trigger { name, table, change }))
     }
 
-    fn create_trigger(&mut self, name: String, or_replace: bool) -> Result<Definition> {
-        self.refuse_any("a trigger that is", "instead of")?;
-        let (is_before, mut events, mut columns) = (self.either("before", "after")?, Vec::new(), Vec::new());
+    fn deferral_of_trigger(&mut self) -> Result<Deferral> {
+        let words = Vec::from_iter(std::iter::from_fn(|| {
+            self.eat_any("deferrable, not deferrable, initially deferred, initially immediate")
+        }));
+        let deferred = words.contains(&"initially deferred");
+        let deferrable = deferred || words.contains(&"deferrable");
+        if deferrable && words.contains(&"not deferrable")
+            || deferred && words.contains(&"initially immediate")
+        {
+            fail!(SYNTAX_ERROR, "conflicting constraint properties");
+        }
+        Ok(Deferral { deferrable, deferred })
+    }
+
+    fn transitions(&mut self) -> Result<[Option<String>; 2]> {
+        let mut names = [None, None];
+        while let Some(words) = self.eat_any("old table as, old table, new table as, new table") {
+            if names[usize::from(words.starts_with("new"))].replace(self.name()?).is_some()
+                || names[0] == names[1]
+            {
+                fail!(
+                    INVALID_OBJECT_DEFINITION,
+                    "OLD TABLE and NEW TABLE must each have one name of its own"
+                );
+            }
+        }
+        self.refuse_any("REFERENCING", "old row, new row").map(|()| names)
+    }
+
+    fn create_trigger(&mut self, name: String, verb: &str) -> Result<Definition> {
+        let (or_replace, is_instead) = (verb.contains("replace"), self.eat("instead of"));
+        let (is_before, mut events, mut columns) =
+            (is_instead || self.either("before", "after")?, Vec::new(), Vec::new());
         while events.is_empty() || self.eat("or") {
             let event = Event::ALL
                 .into_iter()
@@ -42,7 +76,9 @@ impl Reader<'_, '_> {
         }
         self.expect("on")?;
         let table = self.relation()?;
-        self.refuse_any("a trigger with", "referencing")?;
+        self.refuse_any("a constraint trigger with", "from")?;
+        let constraint = verb.contains("constraint").then(|| self.deferral_of_trigger()).transpose()?;
+        let transitions = self.after("referencing", Self::transitions)?.unwrap_or_default();
         let is_per_row = self
             .eat_any("for each row, for row, for each statement, for statement")
             .is_some_and(|it| it.ends_with("row"));
@@ -50,7 +86,18 @@ impl Reader<'_, '_> {
         self.either("execute function", "execute procedure")?;
         let (function, arguments) = (self.relation()?, self.list_or_none(Self::value)?);
         let moment = Moment { is_before, is_per_row };
-        let trigger = NewTrigger { or_replace, moment, events, columns, condition, function, arguments };
+        let trigger = NewTrigger {
+            or_replace,
+            moment,
+            is_instead,
+            constraint,
+            transitions,
+            events,
+            columns,
+            condition,
+            function,
+            arguments,
+        };
         Ok(Definition::Trigger { name, table, change: TriggerChange::Create(trigger) })
     }
 }

@@ -1,0 +1,45 @@
+//! What a transaction has yet to do when it commits.
+//!
+//! It is a [note](Image::note) on the transaction's private image. So savepoints, replays and rehearsals keep or drop it just as
+//! they do the rows, and whoever commits the image finds it there. It is never stored.
+
+use std::sync::Arc;
+
+use pages::Image;
+
+use crate::{Arguments, Notifications, Statement};
+
+#[derive(Clone, Default)]
+pub struct Owed {
+    pub notifications: Option<Notifications>,
+    /// The last statement that has deferred a trigger. COMMIT brings no rights, settings or time for one to run with.
+    pub(crate) deferred_by: Option<Arc<Statement>>,
+}
+
+impl Owed {
+    pub fn of(image: &Image) -> Option<&Self> {
+        image.note()?.downcast_ref()
+    }
+
+    pub fn size_in_bytes(image: &Image) -> usize {
+        Self::of(image).and_then(|owed| owed.notifications.as_ref()).map_or(0, Notifications::size_in_bytes)
+    }
+
+    pub(crate) fn put_on(self, image: Image) -> Image {
+        match self {
+            Self { notifications: None, deferred_by: None } => image,
+            owed => image.with_note(Some(Arc::new(owed))),
+        }
+    }
+
+    /// The statement that fires the triggers which are still deferred.
+    pub(crate) fn last_statement(&self) -> Option<Statement> {
+        let deferring = self.deferred_by.as_deref()?;
+        Some(Statement {
+            template: "SET CONSTRAINTS ALL IMMEDIATE".into(),
+            arguments: Arguments::default(),
+            seed: !deferring.seed,
+            ..deferring.clone()
+        })
+    }
+}
