@@ -3,8 +3,10 @@
 //! | Module | Does |
 //! |---|---|
 //! | `server` | Connects, and sends a query again until it is answered |
+//! | `replication` | Reads a slot of PostgreSQL's, which the driver cannot |
 //! | `url`, `tls` | Read `--url`, and check certificates, as libpq would |
 
+pub mod replication;
 mod server;
 mod tls;
 mod url;

@@ -26,7 +26,7 @@ use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow, error::SqlState
 use super::url::Target;
 
 /// A node gives a client as long to log in.
-const LOGIN_TIME: Duration = Duration::from_secs(10);
+pub(super) const LOGIN_TIME: Duration = Duration::from_secs(10);
 /// A file may run for hours, so no answer is ever late. But this often we check that its node is still there.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 /// How long a node that did not answer is passed over, if there are others.
@@ -62,9 +62,14 @@ impl From<tokio_postgres::Error> for Error {
         let Some(refusal) = error.as_db_error() else {
             return Self::Unavailable(format!("{:#}", anyhow::Error::new(error)));
         };
-        let code = refusal.code().clone();
-        let message = format!("{} ({})", refusal.message(), code.code());
-        let more = [refusal.detail(), refusal.hint()].into_iter().flatten();
+        Self::new(refusal.code().clone(), refusal.message(), [refusal.detail(), refusal.hint()])
+    }
+}
+
+impl Error {
+    pub(super) fn new(code: SqlState, message: &str, more: [Option<&str>; 2]) -> Self {
+        let message = format!("{message} ({})", code.code());
+        let more = more.into_iter().flatten();
         let message = printable(&more.fold(message, |message, more| format!("{message} {more}")));
         match code.code() {
             "40001" | "40003" | "40P01" | "53300" | "57P01" | "57P02" | "57P03" => Self::Unavailable(message),
@@ -97,7 +102,7 @@ impl Row {
 }
 
 pub struct Server {
-    target: Target,
+    pub(super) target: Target,
     patience: Duration,
     turn: AtomicUsize,
     silences: Mutex<Vec<Option<Silence>>>,

@@ -14,7 +14,7 @@ use tokio_postgres::error::SqlState;
 
 use super::{
     Import, definitions,
-    marker::{self, Found},
+    marker::{self, Found, State},
     source::Snapshot,
     survey::Tenant,
     target::{Target, patiently},
@@ -35,8 +35,12 @@ const MISSING: [SqlState; 4] = [
 
 pub(super) async fn refusals(import: &Import, tenant: &Tenant) -> Result<Vec<String>> {
     let mut refusals = tenant.refusals.clone();
-    if let Found::Foreign = marker::read(&import.cluster, &tenant.name, &tenant.origin).await? {
-        refusals.push(marker::FOREIGN.into());
+    match marker::read(&import.cluster, &tenant.name, &tenant.origin).await? {
+        Found::Foreign => refusals.push(marker::FOREIGN.into()),
+        Found::Ours(marker) if import.args.follow && marker.state == State::Finished => {
+            refusals.push("its import has finished, so it may be in use. To follow it, drop it".into());
+        }
+        _ => {}
     }
     let rehearsal = import.rehearsals.lock().entry(tenant.definitions.hash()).or_default().clone();
     let refused = rehearsal.get_or_try_init(|| patiently(import, || rehearse(import, tenant))).await;

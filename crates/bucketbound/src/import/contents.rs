@@ -10,11 +10,13 @@ use anyhow::{Context, Result, ensure};
 use super::{
     definitions,
     inventory::{IS_USERS, Relation, qualified},
-    marker,
+    marker::{self, Marker},
     source::Snapshot,
     survey::Tenant,
 };
 use crate::client::Connection;
+
+const OF_SEQUENCE: &str = "last_value, is_called";
 
 /// By the relation's name in the cluster.
 pub type Summaries = BTreeMap<String, [String; 2]>;
@@ -39,6 +41,32 @@ impl Contents {
     pub async fn at_source(reader: &Connection<'_>, snapshot: &Snapshot, tenant: &Tenant) -> Result<Self> {
         let contents = Self::read(reader, snapshot, named(&tenant.tables), named(&tenant.sequences));
         contents.await.context("cannot sum up the source's tables")
+    }
+
+    /// What the cluster holds, and the first way in which the source differs.
+    pub async fn compare(
+        cluster: &Connection<'_>,
+        reader: &Connection<'_>,
+        snapshot: &Snapshot,
+        tenant: &Tenant,
+        marker: &Marker,
+    ) -> Result<(Self, Option<String>)> {
+        let (ours, theirs) =
+            tokio::try_join!(Self::in_cluster(cluster, snapshot), Self::at_source(reader, snapshot, tenant))?;
+        let is_redefined = marker.definitions != tenant.definitions.hash();
+        let difference =
+            ours.difference(&theirs).or(is_redefined.then(|| "the source has other definitions".into()));
+        Ok((ours, difference))
+    }
+
+    /// Only the sequences, which takes no time however large the tables are.
+    pub async fn sequences(
+        from: &Connection<'_>,
+        tenant: &Tenant,
+        name: fn(&Relation) -> String,
+    ) -> Result<Self> {
+        let named = tenant.sequences.iter().map(|it| (it.in_cluster(), name(it))).collect();
+        Ok(Self { tables: Summaries::new(), sequences: summaries(from, OF_SEQUENCE, named).await? })
     }
 
     /// Of all that the database has, whether or not it was imported.
@@ -67,7 +95,7 @@ impl Contents {
             false => "md5(convert_to(bucketbound_row::text, 'UTF8'))",
         };
         let tables = summaries(from, &format!("count(*), sum(hashtextextended({text}, 0))"), tables).await?;
-        Ok(Self { tables, sequences: summaries(from, "last_value, is_called", sequences).await? })
+        Ok(Self { tables, sequences: summaries(from, OF_SEQUENCE, sequences).await? })
     }
 
     pub fn rows(&self) -> u64 {

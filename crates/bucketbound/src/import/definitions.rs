@@ -71,14 +71,23 @@ pub struct Definitions {
     pub after_rows: Vec<Vec<String>>,
     last_only_builds: bool,
     pub refreshes: Vec<String>,
+    /// Those of the statements that have a trigger fire on a replica.
+    pub replica_triggers: Vec<String>,
 }
 
 impl Definitions {
     /// `sql` is the statement as it is to be sent.
     pub fn add(&mut self, statement: &Statement, sql: String, follows_rows: bool) {
+        // It only says what the source writes to its log.
+        if statement.has("replica identity using") {
+            return;
+        }
         // A table is stored in the order of its primary key, so adding that later would copy it.
         if !follows_rows || statement.begins("alter table") && statement.has("primary key") {
             return self.before_rows.push(sql);
+        }
+        if statement.has("enable always trigger") || statement.has("enable replica trigger") {
+            self.replica_triggers.push(sql.clone());
         }
         let builds =
             ["create index", "create unique index", "alter table"].iter().any(|it| statement.begins(it));

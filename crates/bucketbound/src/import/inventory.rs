@@ -34,6 +34,8 @@ pub struct Relation {
     pub name: String,
     pub bytes: u64,
     pub is_readable: bool,
+    /// Whether the source's log says which row was changed.
+    pub has_identity: bool,
     /// Without the generated ones.
     pub columns: Vec<Column>,
 }
@@ -45,6 +47,10 @@ pub struct Column {
     pub key: Option<u16>,
     pub is_text: bool,
     pub is_array: bool,
+    /// `GENERATED ALWAYS AS IDENTITY`, which no UPDATE may set.
+    pub is_fixed: bool,
+    /// The oid and the modifier.
+    pub data_type: (u32, i32),
 }
 
 impl Relation {
@@ -88,14 +94,19 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
              'oid', c.oid::int8, 'kind', relkind, 'schema', nspname, 'new_schema', {new_schema}, 'name', relname,
              'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
              'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
+             'has_identity', relreplident = 'f' OR EXISTS (
+                 SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND NOT indkey::int2[] && generated
+                 AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
              'columns', ARRAY(
                  SELECT json_build_object(
                      'name', attname, 'key', array_position(k.conkey, attnum), 'is_text', attcollation <> 0,
+                     'is_fixed', attidentity = 'a', 'data_type', ARRAY[atttypid::int8, atttypmod],
                      'is_array', (SELECT typcategory = 'A' FROM pg_type WHERE oid = atttypid))
                  FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
                  ORDER BY attnum))
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-         LEFT JOIN pg_constraint k ON conrelid = c.oid AND contype = 'p'
+         CROSS JOIN LATERAL (SELECT ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')) g (generated)
+         LEFT JOIN pg_constraint k ON conrelid = c.oid AND contype = 'p' AND NOT conkey && generated
          WHERE relkind IN ('r', 'S', 'm') AND relispopulated AND {is_wanted} AND {} ORDER BY nspname, relname",
         is_no_extensions("c.oid")
     );

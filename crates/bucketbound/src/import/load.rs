@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use super::{
     Import,
     contents::{Contents, Summaries},
+    definitions::hash,
     inventory::Relation,
     marker::{self, Found, Marker, State},
     report::Outcome,
@@ -32,6 +33,8 @@ struct Load<'a> {
     import: &'a Import,
     snapshot: &'a Snapshot,
     tenant: &'a Tenant,
+    /// See [`Marker::feed`].
+    feed: String,
     bar: ProgressBar,
     /// How much of the bar is this tenant's doing.
     shown: AtomicU64,
@@ -41,10 +44,14 @@ pub(super) async fn bring(
     import: &Import,
     snapshot: &Snapshot,
     tenant: &Tenant,
+    slot: Option<&str>,
     bar: ProgressBar,
 ) -> Result<Outcome> {
     ensure!(tenant.refusals.is_empty(), "{}", tenant.refusals.join("; "));
-    let load = Load { import, snapshot, tenant, bar, shown: AtomicU64::new(0) };
+    // A table that was dropped and made again has another oid, and was not published in between.
+    let oids = Vec::from_iter(tenant.tables.iter().map(|table| table.oid));
+    let feed = slot.map_or(String::new(), |slot| hash(&format!("{slot} {oids:?}")));
+    let load = Load { import, snapshot, tenant, feed, bar, shown: AtomicU64::new(0) };
     let outcome = patiently(import, || load.attempt()).await;
     load.show(u64::MAX);
     outcome
@@ -58,6 +65,11 @@ impl Load<'_> {
             Found::Ours(marker) => Some(marker),
             Found::Foreign => bail!(marker::FOREIGN),
         };
+        if let Some(old) = old.as_ref().filter(|old| self.can_catch_up(old)) {
+            let marker = Marker { attempt: marker::new_attempt(), ..old.clone() };
+            marker::set_loaded(&import.cluster, &tenant.name, &old.attempt, &marker).await?;
+            return Ok(Outcome::Kept { rows: 0, marker });
+        }
         let reader = snapshot.reader(&import.source, &tenant.tables).await?;
         if let Some(old) = old.as_ref().filter(|old| old.state != State::Loading)
             && let Some(kept) = self.keep(&reader, old).await?
@@ -70,42 +82,40 @@ impl Load<'_> {
         if let Some(difference) = ours.difference(&theirs) {
             bail!("after loading, {difference}");
         }
-        self.mark(&target.attempt, &target.attempt, &ours).await?;
-        Ok(Outcome::Imported { rows: ours.rows(), attempt: target.attempt })
+        let marker = self.mark(&target.attempt, &target.attempt, &ours).await?;
+        Ok(Outcome::Imported { rows: ours.rows(), marker })
+    }
+
+    fn can_catch_up(&self, old: &Marker) -> bool {
+        !self.feed.is_empty() && old.feed == self.feed && old.definitions == self.tenant.definitions.hash()
     }
 
     /// What an earlier run has loaded stays if it equals our snapshot. It may go only if nobody has written to it.
     async fn keep(&self, reader: &Connection<'_>, old: &Marker) -> Result<Option<Outcome>> {
         let Self { import, snapshot, tenant, .. } = *self;
         let connection = target::connect(&import.cluster, &tenant.name).await?;
-        let (ours, theirs) = tokio::try_join!(
-            Contents::in_cluster(&connection, snapshot),
-            Contents::at_source(reader, snapshot, tenant)
-        )?;
-        let redefined =
-            (old.definitions != tenant.definitions.hash()).then(|| "the source has other definitions".into());
-        let attempt = match (ours.difference(&theirs).or(redefined), old.state) {
-            (None, State::Finished) => old.attempt.clone(),
-            (None, _) => {
-                let attempt = marker::new_attempt();
-                self.mark(&old.attempt, &attempt, &ours).await?;
-                attempt
-            }
+        let (ours, difference) = Contents::compare(&connection, reader, snapshot, tenant, old).await?;
+        let marker = match (difference, old.state) {
+            (None, State::Finished) => old.clone(),
+            (None, _) => self.mark(&old.attempt, &marker::new_attempt(), &ours).await?,
             (Some(how), State::Finished) => bail!("its import was finished, and now {how}. {LEFT_ALONE}"),
             (Some(_), _) if ours.hash() == old.contents => return Ok(None),
             (Some(how), _) => bail!("it has been written since it was loaded, and {how}. {LEFT_ALONE}"),
         };
-        Ok(Some(Outcome::Kept { rows: ours.rows(), attempt }))
+        Ok(Some(Outcome::Kept { rows: ours.rows(), marker }))
     }
 
-    async fn mark(&self, old_attempt: &str, attempt: &str, contents: &Contents) -> Result<()> {
+    async fn mark(&self, old_attempt: &str, attempt: &str, contents: &Contents) -> Result<Marker> {
         let marker = Marker {
             attempt: attempt.into(),
             state: State::Loaded,
             definitions: self.tenant.definitions.hash(),
             contents: contents.hash(),
+            feed: self.feed.clone(),
+            horizon: self.snapshot.horizon.clone(),
         };
-        marker::set_loaded(&self.import.cluster, &self.tenant.name, old_attempt, &marker).await
+        marker::set_loaded(&self.import.cluster, &self.tenant.name, old_attempt, &marker).await?;
+        Ok(marker)
     }
 
     /// Returns what the source holds. The source reads ahead, and sums its tables up while the cluster indexes them.

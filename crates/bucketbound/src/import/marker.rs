@@ -11,7 +11,7 @@ use tokio_postgres::error::SqlState;
 use crate::client::Server;
 
 pub const TABLE: &str = "bucketbound_import";
-const COLUMNS: [&str; 5] = ["origin", "attempt", "state", "definitions", "contents"];
+const COLUMNS: [&str; 7] = ["origin", "attempt", "state", "definitions", "contents", "feed", "horizon"];
 pub const TAKEN: &str = "another import has taken this database over";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -23,6 +23,7 @@ pub enum State {
     Finished,
 }
 
+#[derive(Clone)]
 pub struct Marker {
     /// A random name for the last try at this database, by any run.
     pub attempt: String,
@@ -30,6 +31,10 @@ pub struct Marker {
     /// Hashes of what it was loaded with.
     pub definitions: String,
     pub contents: String,
+    /// Stands for the slot and the tables that have had every change since. Empty if none has.
+    pub feed: String,
+    /// That of the snapshot which it equalled.
+    pub horizon: String,
 }
 
 pub enum Found {
@@ -62,14 +67,15 @@ pub async fn read(cluster: &Server, database: &str, origin: &str) -> Result<Foun
         rows => rows?,
     };
     let [row] = &rows[..] else { return Ok(Found::Foreign) };
-    let [made_from, attempt, state, definitions, contents] = std::array::from_fn(|at| row.exact(at));
+    let [made_from, attempt, state, definitions, contents, feed, horizon] =
+        std::array::from_fn(|at| row.exact(at));
     let state = match &*state {
         _ if made_from != signature(origin, database) => return Ok(Found::Foreign),
         "loading" => State::Loading,
         "loaded" => State::Loaded,
         _ => State::Finished,
     };
-    Ok(Found::Ours(Marker { attempt, state, definitions, contents }))
+    Ok(Found::Ours(Marker { attempt, state, definitions, contents, feed, horizon }))
 }
 
 /// It has the database's name, since a copy of a database has its marker too.
@@ -77,13 +83,17 @@ fn signature(origin: &str, database: &str) -> String {
     format!("{origin}/{database}")
 }
 
+/// A statement that fails its transaction unless the database is still this attempt's to change.
+pub fn guard(database: &str, attempt: &str) -> String {
+    let (table, attempt) = (table(database), escape_literal(attempt));
+    format!("SELECT 1 / count(*) FROM {table} WHERE attempt = {attempt} AND state <> 'finished';")
+}
+
 /// Makes an empty database, in place of the one that has the marker `old`. Returns the new attempt.
 pub async fn create(cluster: &Server, database: &str, origin: &str, old: Option<&Marker>) -> Result<String> {
     let (name, table, attempt) = (escape_identifier(database), table(database), new_attempt());
-    let drop_old = old.map_or(String::new(), |old| {
-        let attempt = escape_literal(&old.attempt);
-        format!("SELECT 1 / count(*) FROM {table} WHERE attempt = {attempt} AND state <> 'finished'; DROP DATABASE {name};")
-    });
+    let drop_old =
+        old.map_or(String::new(), |old| format!("{} DROP DATABASE {name};", guard(database, &old.attempt)));
     let create = format!(
         "{drop_old} CREATE DATABASE {name}; CREATE TABLE {table} ({} text);
          INSERT INTO {table} (origin, attempt, state) VALUES ({}, '{attempt}', 'loading')",
@@ -100,16 +110,24 @@ pub async fn create(cluster: &Server, database: &str, origin: &str, old: Option<
 
 /// Records that the database equals this run's snapshot. `marker` names a new attempt, if the load was another run's.
 pub async fn set_loaded(cluster: &Server, database: &str, old_attempt: &str, marker: &Marker) -> Result<()> {
-    let [attempt, definitions, contents] =
-        [&marker.attempt, &marker.definitions, &marker.contents].map(|it| escape_literal(it));
-    let changes =
-        format!("state = 'loaded', attempt = {attempt}, definitions = {definitions}, contents = {contents}");
+    let [attempt, definitions, contents, feed, horizon] =
+        [&marker.attempt, &marker.definitions, &marker.contents, &marker.feed, &marker.horizon]
+            .map(|it| escape_literal(it));
+    let changes = format!(
+        "state = 'loaded', attempt = {attempt}, definitions = {definitions}, contents = {contents},
+         feed = {feed}, horizon = {horizon}"
+    );
     let guard = format!("attempt IN ({}, {attempt}) AND state <> 'finished'", escape_literal(old_attempt));
     update(cluster, database, &changes, &guard).await
 }
 
 pub async fn finish(cluster: &Server, database: &str, attempt: &str) -> Result<()> {
     update(cluster, database, "state = 'finished'", &format!("attempt = {}", escape_literal(attempt))).await
+}
+
+/// Has the next run compare the database, and not trust that it has had every change.
+pub async fn doubt(cluster: &Server, database: &str, attempt: &str) -> Result<()> {
+    update(cluster, database, "feed = ''", &format!("attempt = {}", escape_literal(attempt))).await
 }
 
 async fn update(cluster: &Server, database: &str, changes: &str, guard: &str) -> Result<()> {

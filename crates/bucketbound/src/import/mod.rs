@@ -12,12 +12,14 @@
 //! | `check` | Finds what would be refused, by trying the definitions in a scratch database |
 //! | `target`, `marker` | Claim a database in the cluster, and write to it |
 //! | `load`, `contents` | Fill one database, and compare it with its source |
+//! | `follow` | Applies what the source commits afterwards, and cuts over |
 //! | `report` | Says how it all ended |
 
 mod check;
 mod contents;
 mod definitions;
 mod dump;
+mod follow;
 mod inventory;
 mod load;
 mod marker;
@@ -36,7 +38,6 @@ use tokio::{sync::Semaphore, task::JoinSet};
 
 use self::{
     report::{Outcome, Report},
-    source::Snapshot,
     survey::{Survey, Tenant},
 };
 use crate::{
@@ -75,6 +76,12 @@ pub struct Args {
     /// List all that would be refused, and import nothing
     #[arg(long, env = "BUCKETBOUND_CHECK")]
     check: bool,
+    /// Then keep up with the source. Stop its writers and send SIGUSR1 to cut over
+    #[arg(long, env = "BUCKETBOUND_FOLLOW")]
+    follow: bool,
+    /// Give up a --follow that was stopped: drop its slot and its publication. The databases stay
+    #[arg(long, env = "BUCKETBOUND_ABANDON", conflicts_with = "check")]
+    abandon: bool,
     /// How many databases to fill at once. Each takes a connection to the source, or with --databases up to three
     #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value = "24", value_name = "N")]
     concurrency: NonZeroUsize,
@@ -110,52 +117,45 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Import {
     async fn work(self: &Arc<Self>) -> Result<()> {
-        if self.args.schemas.is_empty() {
-            self.import_databases().await?;
+        let Args { schemas, databases, check, follow, abandon, .. } = &self.args;
+        let sources = match schemas.is_empty() {
+            true => source::databases(&self.source, databases).await?,
+            false => vec![self.source.named_database().into()],
+        };
+        ensure!(!sources.is_empty(), "no database but postgres matches {}", databases.join(","));
+        if *check {
+            return self.check_all(&sources).await.map(drop);
+        } else if *abandon {
+            return follow::abandon(self, &sources).await;
+        } else if *follow {
+            return follow::run(self, &sources).await;
+        } else if let [only] = &sources[..] {
+            let survey = Survey::take(self, only).await?;
+            let bytes = self.check(&survey).await?;
+            self.report.lock().verdict()?;
+            self.load(&survey, None, &progress::bar("Importing", "bytes", bytes)).await;
         } else {
-            self.import_schemas().await?;
-        }
-        self.report.lock().verdict()?;
-        if self.args.check { Ok(()) } else { self.finish().await }
-    }
-
-    async fn import_schemas(self: &Arc<Self>) -> Result<()> {
-        let survey = Survey::take(self, self.source.named_database()).await?;
-        let bytes = self.check(&survey).await?;
-        self.report.lock().verdict()?;
-        if !self.args.check {
-            let bar = progress::bar("Importing", "bytes", bytes);
-            self.load(&survey, &bar).await;
-            bar.finish_and_clear();
-        }
-        Ok(())
-    }
-
-    /// Databases cannot share a snapshot, and each snapshot takes a connection. So none is kept from the check to the load.
-    async fn import_databases(self: &Arc<Self>) -> Result<()> {
-        let names = source::databases(&self.source, &self.args.databases).await?;
-        ensure!(!names.is_empty(), "no database but postgres matches {}", self.args.databases.join(","));
-        let bar = progress::bar("Checking", "pos", names.len() as u64);
-        let sizes =
-            self.each(names.iter().map(|name| (name.clone(), bar.clone())), async |import, (name, bar)| {
-                import.check(&Survey::take(&import, &name).await?).await.inspect(|_| bar.inc(1))
-            });
-        let bytes = sizes.await.into_iter().sum::<Result<u64>>()?;
-        bar.finish_and_clear();
-        drop(bar);
-        self.report.lock().verdict()?;
-        if self.args.check {
-            return Ok(());
-        }
-        let bar = progress::bar("Importing", "bytes", bytes);
-        let loads =
-            self.each(names.into_iter().map(|name| (name, bar.clone())), async |import, (name, bar)| {
-                import.load(&Survey::take(&import, &name).await?, &bar).await;
+            let bar = progress::bar("Importing", "bytes", self.check_all(&sources).await?);
+            let sources = sources.into_iter().map(|name| (name, bar.clone()));
+            let loads = self.each(sources, async |import, (name, bar)| {
+                import.load(&Survey::take(&import, &name).await?, None, &bar).await;
                 Ok(())
             });
-        let loaded = loads.await.into_iter().collect();
-        bar.finish_and_clear();
-        loaded
+            loads.await.into_iter().collect::<Result<()>>()?;
+        }
+        self.report.lock().verdict()?;
+        self.finish().await
+    }
+
+    /// Each database's snapshot takes a connection, so none is kept for the load.
+    async fn check_all(self: &Arc<Self>, sources: &[String]) -> Result<u64> {
+        let bar = progress::bar("Checking", "pos", sources.len() as u64);
+        let sources = sources.iter().map(|name| (name.clone(), bar.clone()));
+        let sizes = self.each(sources, async |import, (name, bar)| {
+            import.check(&Survey::take(&import, &name).await?).await.inspect(|_| bar.inc(1))
+        });
+        let bytes = sizes.await.into_iter().sum::<Result<u64>>()?;
+        self.report.lock().verdict().map(|()| bytes)
     }
 
     /// Reports what would be refused, and says how many bytes there are to load.
@@ -173,14 +173,14 @@ impl Import {
         sizes.await.into_iter().sum()
     }
 
-    async fn load(self: &Arc<Self>, survey: &Survey<'_>, bar: &ProgressBar) {
+    async fn load(self: &Arc<Self>, survey: &Survey<'_>, slot: Option<&str>, bar: &ProgressBar) {
         let mut tenants = survey.tenants.clone();
         // The largest must not be left to run alone at the end.
         tenants.sort_by_key(|tenant| std::cmp::Reverse(tenant.bytes()));
         let loads = self.each(tenants, |import, tenant: Arc<Tenant>| {
-            let (snapshot, bar): (Snapshot, _) = (survey.snapshot.clone(), bar.clone());
+            let (snapshot, slot, bar) = (survey.snapshot.clone(), slot.map(String::from), bar.clone());
             async move {
-                let outcome = load::bring(&import, &snapshot, &tenant, bar).await;
+                let outcome = load::bring(&import, &snapshot, &tenant, slot.as_deref(), bar).await;
                 import.report.lock().set(&tenant, outcome.unwrap_or_else(Outcome::from));
             }
         });
@@ -189,9 +189,9 @@ impl Import {
 
     /// From now on the databases are their users', and no run replaces them.
     async fn finish(self: &Arc<Self>) -> Result<()> {
-        let attempts = self.report.lock().attempts();
-        let marked = self.each(attempts, |import, (name, attempt)| async move {
-            marker::finish(&import.cluster, &name, &attempt).await
+        let markers = self.report.lock().markers();
+        let marked = self.each(markers, |import, (name, marker)| async move {
+            marker::finish(&import.cluster, &name, &marker.attempt).await
         });
         marked.await.into_iter().collect()
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use super::survey::Tenant;
+use super::{marker::Marker, survey::Tenant};
 use crate::client::printable;
 
 /// Of those that share a line. `--json` has them all.
@@ -22,13 +22,13 @@ pub enum Outcome {
     Imported {
         rows: u64,
         #[serde(skip)]
-        attempt: String,
+        marker: Marker,
     },
     /// An earlier run had imported it.
     Kept {
         rows: u64,
         #[serde(skip)]
-        attempt: String,
+        marker: Marker,
     },
     Failed {
         reasons: Vec<String>,
@@ -69,15 +69,15 @@ impl Report {
         self.0.insert(tenant.name.clone(), Line { outcome, tables, sequences, notes: tenant.notes.clone() });
     }
 
-    /// Each database that equals its source, with the attempt that found so.
-    pub fn attempts(&self) -> Vec<(String, String)> {
-        let attempts = self.0.iter().filter_map(|(name, line)| match &line.outcome {
-            Outcome::Imported { attempt, .. } | Outcome::Kept { attempt, .. } => {
-                Some((name.clone(), attempt.clone()))
+    /// Of each database that equals its source.
+    pub fn markers(&self) -> BTreeMap<String, Marker> {
+        let markers = self.0.iter().filter_map(|(name, line)| match &line.outcome {
+            Outcome::Imported { marker, .. } | Outcome::Kept { marker, .. } => {
+                Some((name.clone(), marker.clone()))
             }
             _ => None,
         });
-        attempts.collect()
+        markers.collect()
     }
 
     fn totals(&self) -> Totals {

@@ -47,6 +47,8 @@ pub struct Snapshot {
     pub origin: String,
     pub is_utf8: bool,
     pub collation: String,
+    /// Which transactions it sees, as `xmin:xmax:running:end of the log`.
+    pub horizon: String,
 }
 
 impl Snapshot {
@@ -54,13 +56,14 @@ impl Snapshot {
     pub async fn take(holder: &Connection<'_>) -> Result<Self> {
         let select = format!(
             "{BEGIN}; SELECT datname, pg_export_snapshot(), system_identifier || '/' || oid,
-                 pg_encoding_to_char(encoding), datcollate
+                 pg_encoding_to_char(encoding), datcollate, concat(txid_current_snapshot(), ':',
+                     CASE WHEN NOT pg_is_in_recovery() THEN pg_current_wal_insert_lsn() - '0/0' END)
              FROM pg_control_system(), pg_database WHERE datname = current_database()"
         );
         let rows = holder.query(&select).await.context("cannot take a snapshot of the source")?;
         let row = rows.first().context("the source does not list its own database")?;
-        let [database, name, origin, encoding, collation] = std::array::from_fn(|at| row.exact(at));
-        Ok(Self { database, name, origin, is_utf8: encoding == "UTF8", collation })
+        let [database, name, origin, encoding, collation, horizon] = std::array::from_fn(|at| row.exact(at));
+        Ok(Self { database, name, origin, is_utf8: encoding == "UTF8", collation, horizon })
     }
 
     /// A connection on which these tables are as the snapshot saw them.

@@ -54,6 +54,21 @@ impl Tenant {
         }
     }
 
+    fn refuse_what_cannot_be_followed(&mut self) {
+        for table in self.tables.iter().filter(|table| !table.has_identity) {
+            self.refusals.push(format!(
+                "to be followed, {} needs a primary key or REPLICA IDENTITY FULL",
+                table.in_cluster()
+            ));
+        }
+        let again = self
+            .definitions
+            .replica_triggers
+            .iter()
+            .map(|sql| format!("{sql}: following would fire it a second time"));
+        self.refusals.extend(again);
+    }
+
     fn define(&mut self, statement: &Statement, sql: String, follows_rows: bool) {
         self.definitions.add(statement, sql, follows_rows);
         if statement.begins("create materialized view")
@@ -94,7 +109,11 @@ impl<'a> Survey<'a> {
             true => whole(import, &holder, &snapshot).await.map(|tenant| vec![tenant]),
             false => schemas(import, &holder, &snapshot).await,
         };
-        let tenants = tenants.with_context(|| format!("in the source's database {}", printable(database)))?;
+        let mut tenants =
+            tenants.with_context(|| format!("in the source's database {}", printable(database)))?;
+        if import.args.follow {
+            tenants.iter_mut().for_each(Tenant::refuse_what_cannot_be_followed);
+        }
         Ok(Self { snapshot, tenants: tenants.into_iter().map(Arc::new).collect(), _holder: holder })
     }
 }

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::{
+    io::AsyncReadExt,
     process::{Child, Command},
     time::timeout,
 };
@@ -20,6 +21,20 @@ impl Run {
 
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_raw(self.0.id().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Reads its standard error up to this text.
+    pub async fn until_it_says(&mut self, text: &str) {
+        let (stderr, mut said) = (self.0.stderr.as_mut().unwrap(), Vec::new());
+        while !said.ends_with(text.as_bytes()) {
+            let byte = timeout(120 * SECOND, stderr.read_u8()).await.ok().and_then(Result::ok);
+            if byte.is_none() {
+                self.0.kill().await.ok();
+                self.0.stdout.take().unwrap().read_to_end(&mut said).await.ok();
+                panic!("{text:?} is not in:\n{}", String::from_utf8_lossy(&said));
+            }
+            said.extend(byte);
+        }
     }
 
     pub async fn kill(mut self) {

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod following;
 mod usage;
 
 use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};

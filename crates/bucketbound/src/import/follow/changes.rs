@@ -1,0 +1,265 @@
+//! Turns the slot's messages into statements for a connection to `postgres`, and gathers whole transactions of them.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+
+use super::{
+    horizon::Horizon,
+    pgoutput::{Field, Message, Shape},
+};
+use crate::{
+    client::printable,
+    import::{inventory::Relation, survey::Tenant},
+};
+
+/// A transaction across databases may write 64 MiB of pages in each, and a row may change several pages.
+const ROWS_IN_ONE_DATABASE: usize = 2000;
+const BATCH_BYTES: usize = 4 << 20;
+/// The cluster would refuse more, so there is no use in holding it.
+const TRANSACTION_BYTES: usize = 64 << 20;
+pub const START_OVER: &str = "Drop that database in the cluster, and run this again";
+
+#[derive(Default)]
+pub struct Statements {
+    pub sql: String,
+    /// For each, whether it must change exactly one row.
+    pub hits_one: Vec<bool>,
+}
+
+/// No statement touches two databases, so only the order within each matters.
+#[derive(Default)]
+pub struct Batch<'a> {
+    pub databases: BTreeMap<&'a str, Statements>,
+    pub transactions: u64,
+    /// How far the log has been read.
+    pub end: u64,
+    /// When its first transaction committed.
+    pub time: Option<u64>,
+    bytes: usize,
+    most_rows: usize,
+}
+
+impl<'a> Batch<'a> {
+    pub fn is_full(&self) -> bool {
+        self.bytes >= BATCH_BYTES || self.most_rows >= ROWS_IN_ONE_DATABASE
+    }
+
+    fn add(&mut self, database: &'a str, sql: &str, hits_one: &[bool]) {
+        let statements = self.databases.entry(database).or_default();
+        statements.sql += sql;
+        statements.hits_one.extend(hits_one);
+        self.bytes += sql.len();
+        self.most_rows = self.most_rows.max(statements.hits_one.len());
+    }
+}
+
+pub struct Followed<'a> {
+    pub tenant: &'a Tenant,
+    pub attempt: &'a str,
+    pub horizon: Arc<Horizon>,
+}
+
+/// It lasts as long as one connection to the slot.
+pub struct Changes<'a> {
+    tables: HashMap<u32, (&'a str, &'a Relation, Arc<Horizon>)>,
+    shapes: HashMap<u32, Shape>,
+    /// The id of the transaction that is arriving, and where it committed.
+    open: Option<(u32, u64)>,
+    arriving: Batch<'a>,
+    pub whole: Batch<'a>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(followed: &BTreeMap<&'a str, Followed<'a>>) -> Self {
+        let tables = followed.iter().flat_map(|(&name, it)| {
+            it.tenant.tables.iter().map(move |table| (table.oid, (name, table, it.horizon.clone())))
+        });
+        Self {
+            tables: tables.collect(),
+            shapes: HashMap::new(),
+            open: None,
+            arriving: Batch::default(),
+            whole: Batch::default(),
+        }
+    }
+
+    pub fn reach(&mut self, position: u64) {
+        if self.open.is_none() {
+            self.whole.end = self.whole.end.max(position);
+        }
+    }
+
+    pub fn take(&mut self, message: Message) -> Result<()> {
+        match message {
+            Message::Begin { committed_at, id } => self.open = Some((id, committed_at)),
+            Message::Commit { end, time } => self.commit(end, time),
+            Message::Relation(oid, shape) => drop(self.shapes.insert(oid, shape)),
+            Message::Insert(oid, new) => self.change(oid, |table| Ok((table.insert(&new)?, vec![true])))?,
+            Message::Update(oid, old, new) => {
+                self.change(oid, |table| table.update(old.as_deref().unwrap_or(&new), &new))?
+            }
+            Message::Delete(oid, old) => {
+                self.change(oid, |table| Ok((table.delete(&old)?, vec![table.has_key()])))?
+            }
+            Message::Truncate(oids) => {
+                // Tables that refer to each other can only be emptied together.
+                let mut names = BTreeMap::<_, Vec<_>>::new();
+                for (database, table) in oids.into_iter().filter_map(|oid| self.lacking(oid)) {
+                    names.entry(database).or_default().push(full_name(database, table));
+                }
+                for (database, names) in names {
+                    self.arriving.add(database, &format!("TRUNCATE {};", names.join(", ")), &[false]);
+                }
+            }
+            Message::Other => {}
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, end: u64, time: u64) {
+        let databases = std::mem::take(&mut self.arriving).databases;
+        if !databases.is_empty() {
+            self.whole.transactions += 1;
+            self.whole.time.get_or_insert(time);
+        }
+        for (database, statements) in databases {
+            self.whole.add(database, &statements.sql, &statements.hits_one);
+        }
+        self.open = None;
+        self.reach(end);
+    }
+
+    /// The table and its database, unless that was loaded with the arriving transaction in it.
+    fn lacking(&self, oid: u32) -> Option<(&'a str, &'a Relation)> {
+        let ((database, table, horizon), (id, committed_at)) = self.tables.get(&oid).zip(self.open)?;
+        (!horizon.saw(id, committed_at)).then_some((database, table))
+    }
+
+    fn change(&mut self, oid: u32, write: impl Fn(Table) -> Result<(String, Vec<bool>)>) -> Result<()> {
+        let Some((database, relation)) = self.lacking(oid) else { return Ok(()) };
+        let shape = self.shapes.get(&oid).context("pgoutput has sent a row before its table")?;
+        let (name, now) =
+            (full_name(database, relation), shape.columns.iter().map(|it| (&it.name, it.data_type)));
+        ensure!(
+            now.eq(relation.columns.iter().map(|it| (&it.name, it.data_type))),
+            "the columns of {} have changed at the source. {START_OVER}",
+            printable(&name)
+        );
+        let (sql, hits_one) = write(Table { name, relation, shape })?;
+        self.arriving.add(database, &sql, &hits_one);
+        ensure!(
+            self.arriving.bytes <= TRANSACTION_BYTES,
+            "a transaction in {} is too large to be applied whole. {START_OVER}",
+            printable(database)
+        );
+        Ok(())
+    }
+}
+
+fn full_name(database: &str, relation: &Relation) -> String {
+    format!("{}.{}", escape_identifier(database), relation.in_cluster())
+}
+
+struct Table<'a> {
+    name: String,
+    relation: &'a Relation,
+    shape: &'a Shape,
+}
+
+impl Table<'_> {
+    fn is_key(&self, at: usize) -> bool {
+        if self.shape.is_full {
+            self.relation.columns[at].key.is_some()
+        } else {
+            self.shape.columns[at].is_key
+        }
+    }
+
+    fn has_key(&self) -> bool {
+        (0..self.shape.columns.len()).any(|at| self.is_key(at))
+    }
+
+    /// Each field, with its place and its column's quoted name.
+    fn fields<'f>(&self, row: &[Field<'f>]) -> impl Iterator<Item = (usize, String, Field<'f>)> {
+        self.shape
+            .columns
+            .iter()
+            .zip(row)
+            .enumerate()
+            .map(|(at, (column, &field))| (at, escape_identifier(&column.name), field))
+    }
+
+    fn insert(&self, new: &[Field]) -> Result<String> {
+        let values = new.iter().copied().map(literal).collect::<Result<Vec<_>>>()?.join(", ");
+        Ok(format!(
+            "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({values});",
+            self.name,
+            self.relation.column_list()
+        ))
+    }
+
+    fn update(&self, old: &[Field], new: &[Field]) -> Result<(String, Vec<bool>)> {
+        if !self.has_key() {
+            let whole = Vec::from_iter(
+                old.iter().zip(new).map(|(&old, &new)| if new == Field::Unchanged { old } else { new }),
+            );
+            return Ok((self.delete(old)? + &self.insert(&whole)?, vec![false, true]));
+        }
+        let (mut settings, mut condition) = (Vec::new(), self.condition(old)?);
+        for (at, name, field) in self.fields(new) {
+            if field == Field::Unchanged || self.is_key(at) && old.get(at) == Some(&field) {
+                continue;
+            }
+            let equation = format!("{name} = {}", literal(field)?);
+            // If such a column has drawn a new value, no row is found, which is reported.
+            match self.relation.columns[at].is_fixed {
+                true => condition += &format!(" AND {equation}"),
+                false => settings.push(equation),
+            }
+        }
+        let sql = match settings.is_empty() {
+            true => format!("SELECT FROM {} WHERE {condition};", self.name),
+            false => format!("UPDATE {} SET {} WHERE {condition};", self.name, settings.join(", ")),
+        };
+        Ok((sql, vec![true]))
+    }
+
+    fn delete(&self, old: &[Field]) -> Result<String> {
+        let (name, columns) = (&self.name, self.relation.column_list());
+        let delete = format!("DELETE FROM {name} WHERE {}", self.condition(old)?);
+        Ok(match self.has_key() {
+            true => delete + ";",
+            // Only one of several equal rows is to go.
+            false => format!(
+                "WITH gone AS ({delete} RETURNING {columns})
+                 INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE SELECT * FROM gone OFFSET 1;"
+            ),
+        })
+    }
+
+    /// Without a key, rows are told apart by their text: `json` has no `=`, and 1.0 equals 1.00.
+    fn condition(&self, old: &[Field]) -> Result<String> {
+        let has_key = self.has_key();
+        let terms = self.fields(old).filter(|it| !has_key || self.is_key(it.0)).map(|(_, name, field)| {
+            Ok(match field {
+                _ if has_key => format!("{name} = {}", literal(field)?),
+                Field::Null => format!("{name}::text IS NULL"),
+                _ => format!("{name}::text IS NOT NULL AND concat({name}) = {}", literal(field)?),
+            })
+        });
+        Ok(terms.collect::<Result<Vec<_>>>()?.join(" AND "))
+    }
+}
+
+fn literal(field: Field) -> Result<String> {
+    match field {
+        Field::Null => Ok("NULL".into()),
+        Field::Text(text) => Ok(escape_literal(text)),
+        Field::Unchanged => bail!("pgoutput has left out a value that is needed"),
+    }
+}

@@ -1,0 +1,208 @@
+//! `--follow`, and the cutover.
+
+use crate::*;
+
+const FOLLOW: &str = "--schemas m* --follow";
+const LEFT_AT_SOURCE: &str = "SELECT count(*) FROM pg_replication_slots; SELECT count(*) FROM pg_publication";
+
+impl Move {
+    async fn follow(&self, flags: &str) -> Run {
+        let mut run = self.spawn(flags);
+        run.until_it_says("Following.").await;
+        run
+    }
+}
+
+async fn cut_over(run: Run) -> Ended {
+    run.signal(Signal::USR1);
+    run.ended().await
+}
+
+#[tokio::test]
+async fn every_kind_of_change_arrives() -> Result<()> {
+    let both = Move::start().await?;
+    let schema = r#""m ""1"".'""#;
+    let more = "SET search_path = @, public;
+        ALTER TABLE log REPLICA IDENTITY FULL; ALTER TABLE kinds REPLICA IDENTITY FULL;
+        CREATE TABLE files (a int, b text, place int UNIQUE DEFERRABLE, body text, PRIMARY KEY (b, a));
+        CREATE TABLE tags (a int NOT NULL UNIQUE, b text, FOREIGN KEY (b, a) REFERENCES files ON UPDATE CASCADE ON DELETE CASCADE);
+        ALTER TABLE tags REPLICA IDENTITY USING INDEX tags_a_key; ALTER TABLE files ALTER body SET STORAGE external;
+        CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (id int PRIMARY KEY REFERENCES parents);
+        ALTER TABLE parents REPLICA IDENTITY FULL; INSERT INTO parents VALUES (1)";
+    both.there(
+        &["CREATE EXTENSION citext;", include_str!("merchant.sql"), more].concat().replace('@', schema),
+    )
+    .await?;
+    let mut run = both.follow(FOLLOW).await;
+    for change in [
+        r#"INSERT INTO m1 (email) VALUES (E'it''s\\'); INSERT INTO "In""voices" (customer, total) VALUES (3, 5)"#,
+        r#"UPDATE "In""voices" SET state = 'paid', total = 1 WHERE id > 15; DELETE FROM "In""voices" WHERE id < 3"#,
+        "INSERT INTO kinds TABLE kinds; UPDATE kinds SET c = 2 WHERE ctid > '(0,3)'; DELETE FROM kinds WHERE e",
+        "INSERT INTO log VALUES ('a'), ('a'), (''), (NULL); DELETE FROM log WHERE ctid = '(0,22)' OR what = ''",
+        "INSERT INTO files SELECT n, 'x', n, repeat('y', 9000) FROM generate_series(1, 3) n; INSERT INTO tags SELECT a, b FROM files",
+        "UPDATE files SET place = 4 - place; UPDATE files SET a = 9 WHERE a = 1; DELETE FROM files WHERE a = 2",
+        "INSERT INTO children VALUES (1); TRUNCATE parents CASCADE; INSERT INTO parents VALUES (2); UPDATE parents SET id = id",
+        "BEGIN; UPDATE parents SET id = 3; SAVEPOINT s; DELETE FROM log; ROLLBACK TO s; COMMIT",
+        "BEGIN; INSERT INTO m1 DEFAULT VALUES; ROLLBACK",
+    ] {
+        both.there(&format!("SET search_path = {schema}, public; {change}")).await?;
+    }
+    run.signal(Signal::USR1);
+    run.until_it_says("Cut over").await;
+    // The comparison is still to come, and must not mind this.
+    assert_eq!(both.here("m \"1\".'", "INSERT INTO m1 DEFAULT VALUES RETURNING id").await?, "5");
+    run.ended().await.exits(0).says("1 imported").says("54 rows equal");
+    assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
+    both.import(FOLLOW).await.exits(1).says("its import has finished");
+    Ok(())
+}
+
+#[tokio::test]
+async fn each_payment_arrives_whole_and_once_whatever_is_killed() -> Result<()> {
+    const MERCHANTS: usize = 5;
+    let both = Move::with_merchants(MERCHANTS).await?;
+
+    both.there(&for_merchants(MERCHANTS, "ALTER TABLE @.entries REPLICA IDENTITY FULL")).await?;
+    both.there("CREATE SCHEMA idle CREATE SEQUENCE entries_id_seq").await?;
+    let pay = async |step: usize| -> Result<()> {
+        let payer = both.source_client("postgres").await?;
+        for n in 0.. {
+            // Some are open at every snapshot.
+            answer(
+                &payer,
+                &(payment(1 + n % MERCHANTS, 1 + (n + step) % MERCHANTS, n as i64)
+                    + "SELECT pg_sleep(0.005)"),
+            )
+            .await?;
+        }
+        unreachable!()
+    };
+    let books = for_merchants(MERCHANTS, "SELECT count(*), coalesce(sum(cents), 0) FROM @.entries");
+    let until_more_arrive = async || {
+        let mut first = None;
+        let has_more = async || {
+            let answers = insist(&mut connect(&both.cluster, 0).await?, &books).await?;
+            let total = |at| {
+                answers.iter().map(|it| it.rows[0].text(at).unwrap().parse::<i64>().unwrap()).sum::<i64>()
+            };
+            assert_eq!(total(1), 0, "a payment is torn");
+            Ok(total(0) > *first.get_or_insert(total(0)) + 200)
+        };
+        eventually("payments arrive", has_more).await
+    };
+    let trouble = async {
+        // The new slot waits for the blocker.
+        let (run, blocker) = both.stall_at("idle", FOLLOW).await?;
+        run.kill().await;
+        drop(blocker);
+        both.follow(FOLLOW).await.kill().await;
+        // So one database is from a later snapshot than the others, and ahead of them until they catch up.
+        both.here("postgres", "DROP DATABASE m2").await?;
+        let run = both.follow(FOLLOW).await;
+        both.there("INSERT INTO m1.balances VALUES (2, 0)").await?;
+        eventually("it catches up", async || {
+            Ok(both.here("m1", "SELECT count(*) FROM balances").await? == "2")
+        })
+        .await?;
+        until_more_arrive().await?;
+        run.kill().await;
+        let overtaken = both.follow(FOLLOW).await;
+        until_more_arrive().await?;
+        let mut run = both.follow(FOLLOW).await;
+        overtaken.ended().await.exits(1).says("another run has taken over");
+        until_more_arrive().await?;
+        both.there("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots").await?;
+        until_more_arrive().await?;
+        both.cluster.node(1).kill().await;
+        until_more_arrive().await?;
+        run.signal(Signal::USR1);
+        run.until_it_says("is still being written").await;
+        anyhow::Ok(run)
+    };
+    let run = tokio::select! {
+        run = trouble => run?,
+        paid = futures::future::try_join(pay(1), pay(2)) => return paid.map(drop),
+    };
+    run.ended().await.exits(0);
+    assert_eq!(both.here("postgres", &books).await?, both.there(&books).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_the_slot_cannot_carry_stops_it_before_the_cutover() -> Result<()> {
+    let both = Move::with_merchants(2).await?;
+    both.import(FOLLOW).await.exits(1).says("needs a primary key");
+    assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
+    both.there(&for_merchants(2, "ALTER TABLE @.entries ADD PRIMARY KEY (id)")).await?;
+
+    let run = both.follow(FOLLOW).await;
+    both.there("ALTER TABLE m1.balances ADD note text; UPDATE m1.balances SET note = 'x'").await?;
+    run.ended().await.exits(1).says("have changed at the source");
+    both.here("postgres", "DROP DATABASE m1").await?;
+
+    let run = both.follow(FOLLOW).await;
+    both.here("m2", "DELETE FROM balances").await?;
+    both.there(&payment(1, 2, 7)).await?;
+    run.ended().await.exits(1).says("m2 lacks a row");
+    both.import(FOLLOW).await.exits(1).says("written since it was loaded");
+    both.here("postgres", "DROP DATABASE m2").await?;
+
+    let run = both.follow(FOLLOW).await;
+    both.there("CREATE SCHEMA m3 CREATE TABLE t (id int PRIMARY KEY)").await?;
+    cut_over(run).await.exits(1).says("it has not cut over");
+
+    let run = both.follow(FOLLOW).await;
+    both.there("INSERT INTO m3.t VALUES (1)").await?;
+    cut_over(run).await.exits(0).says("3 imported").says("5 rows equal");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_to_the_source_after_the_cutover_is_reported_and_not_applied() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE SCHEMA m1 CREATE TABLE t (id serial PRIMARY KEY)").await?;
+    let (mut run, straggler) = (both.follow(FOLLOW).await, both.source_client("postgres").await?);
+    // The lock is on a catalog that only pg_dump reads, so it holds up the comparison and not the cutover.
+    answer(&straggler, "BEGIN; INSERT INTO m1.t VALUES (7); LOCK pg_transform").await?;
+    run.signal(Signal::USR1);
+    run.until_it_says("Cut over").await;
+    run.kill().await;
+    answer(&straggler, "COMMIT").await?;
+    both.here("m1", "INSERT INTO t DEFAULT VALUES").await?;
+    both.import(FOLLOW)
+        .await
+        .exits(1)
+        .says("written after the cutover")
+        .says("0 rows in the cluster, and 1 at");
+    assert_eq!(both.here("m1", "INSERT INTO t DEFAULT VALUES; TABLE t").await?, "1,2");
+    assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
+    Ok(())
+}
+
+#[tokio::test]
+async fn databases_are_followed_afresh_once_their_slots_are_gone() -> Result<()> {
+    const FOLLOW: &str = "--databases shop? --follow";
+    let both = Move::start().await?;
+    let in_each = async |sql| {
+        answer(&both.source_client("shop1").await?, sql).await?;
+        answer(&both.source_client("shop2").await?, sql).await
+    };
+    both.there("CREATE DATABASE shop1").await?;
+    both.there("CREATE DATABASE shop2 TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'").await?;
+    in_each("CREATE SCHEMA a CREATE TABLE t (id serial PRIMARY KEY, word text DEFAULT 'é')").await?;
+    let insert = "INSERT INTO a.t DEFAULT VALUES";
+
+    both.follow(FOLLOW).await.kill().await;
+    both.import(&format!("{FOLLOW} --abandon")).await.exits(0);
+    assert_eq!(in_each(LEFT_AT_SOURCE).await?, "0,0");
+    in_each(insert).await?;
+    both.follow(FOLLOW).await.kill().await;
+    let drop_slots = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    eventually("the slots are free", async || Ok(both.there(drop_slots).await.is_ok())).await?;
+    in_each(insert).await?;
+    let run = both.follow(FOLLOW).await;
+    in_each(insert).await?;
+    cut_over(run).await.exits(0).says("6 rows equal");
+    assert_eq!(both.here("postgres", "SELECT count(*) FROM pg_database WHERE datname LIKE 'b%'").await?, "0");
+    Ok(())
+}
