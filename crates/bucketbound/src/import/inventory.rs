@@ -95,7 +95,7 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
              'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
              'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
              'has_identity', relreplident = 'f' OR EXISTS (
-                 SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND NOT indkey::int2[] && generated
+                 SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indkey::int2[] <@ sent
                  AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
              'columns', ARRAY(
                  SELECT json_build_object(
@@ -105,8 +105,11 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
                  FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
                  ORDER BY attnum))
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-         CROSS JOIN LATERAL (SELECT ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '')) g (generated)
-         LEFT JOIN pg_constraint k ON conrelid = c.oid AND contype = 'p' AND NOT conkey && generated
+         CROSS JOIN LATERAL (
+             SELECT array_agg(attnum) FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = '') s (sent)
+         CROSS JOIN LATERAL (
+             SELECT min(conkey) FILTER (WHERE contype = 'p' AND conkey <@ sent) FROM pg_constraint
+             WHERE conrelid = c.oid) k (conkey)
          WHERE relkind IN ('r', 'S', 'm') AND relispopulated AND {is_wanted} AND {} ORDER BY nspname, relname",
         is_no_extensions("c.oid")
     );
@@ -134,7 +137,7 @@ pub async fn names(source: &Connection<'_>) -> Result<Names> {
 pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(String, String)>> {
     let select = format!(
         "WITH homes (class, object, home, whole) AS (
-             SELECT tableoid, oid, relnamespace, oid FROM pg_class WHERE relkind <> 'i' OR oid NOT IN (SELECT conindid FROM pg_constraint)
+             SELECT tableoid, oid, relnamespace, oid FROM pg_class
              UNION ALL SELECT tableoid, oid, typnamespace, coalesce(nullif(typelem, 0), oid) FROM pg_type
              UNION ALL SELECT tableoid, oid, pronamespace, oid FROM pg_proc
              UNION ALL SELECT tableoid, oid, connamespace, oid FROM pg_constraint

@@ -46,6 +46,9 @@ use crate::{
     progress,
 };
 
+/// By default. Each database that is being filled holds up to 16 MiB of rows here.
+const MOST_AT_ONCE: usize = 64;
+
 #[derive(clap::Args)]
 #[command(
     after_help = "Exits with 0 if every database equals its source, and otherwise with 1. If anything would be \
@@ -83,8 +86,9 @@ pub struct Args {
     #[arg(long, env = "BUCKETBOUND_ABANDON", conflicts_with = "check")]
     abandon: bool,
     /// How many databases to fill at once. Each takes a connection to the source, or with --databases up to three
-    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value = "24", value_name = "N")]
-    concurrency: NonZeroUsize,
+    /// [default: as many as take half of the source's free connections, up to 64]
+    #[arg(long, env = "BUCKETBOUND_CONCURRENCY", value_name = "N")]
+    concurrency: Option<NonZeroUsize>,
     /// The pg_dump to run. It must be at least as new as the source
     #[arg(long, env = "BUCKETBOUND_PG_DUMP", default_value = "pg_dump", value_name = "PATH")]
     pg_dump: PathBuf,
@@ -98,14 +102,28 @@ struct Import {
     args: Args,
     source: Server,
     cluster: Server,
+    concurrency: usize,
     rehearsals: check::Rehearsals,
     report: Mutex<Report>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let (source, cluster) = args.cluster.connect_beside(&args.from, "import").await?;
-    let import =
-        Arc::new(Import { args, source, cluster, rehearsals: Default::default(), report: Mutex::default() });
+    let concurrency = match args.concurrency {
+        Some(chosen) => chosen.get(),
+        None => {
+            let connections_each = if args.schemas.is_empty() { 3 } else { 1 };
+            (source::free_connections(&source).await? / 2 / connections_each).clamp(1, MOST_AT_ONCE)
+        }
+    };
+    let import = Arc::new(Import {
+        args,
+        source,
+        cluster,
+        concurrency,
+        rehearsals: Default::default(),
+        report: Mutex::default(),
+    });
     let stop = stop_signal()?;
     let ended = tokio::select! {
         ended = import.work() => ended,
@@ -205,7 +223,7 @@ impl Import {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let (room, mut tasks) = (Arc::new(Semaphore::new(self.args.concurrency.get())), JoinSet::new());
+        let (room, mut tasks) = (Arc::new(Semaphore::new(self.concurrency)), JoinSet::new());
         let jobs = Vec::from_iter(items.into_iter().map(|item| Box::pin(work(self.clone(), item))));
         Box::pin(async move {
             for job in jobs {

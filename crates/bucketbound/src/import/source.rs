@@ -8,7 +8,7 @@ use super::inventory::Relation;
 use crate::client::{Connection, Server, matches};
 
 /// Values must be spelled as the cluster spells them, no row may be hidden, and nothing may time out.
-pub const SETTINGS: [(&str, &str); 11] = [
+pub const SETTINGS: [(&str, &str); 12] = [
     ("DateStyle", "ISO"),
     ("IntervalStyle", "postgres"),
     ("TimeZone", "UTC"),
@@ -17,6 +17,7 @@ pub const SETTINGS: [(&str, &str); 11] = [
     ("lc_monetary", "C"),
     ("standard_conforming_strings", "on"),
     ("search_path", "pg_catalog"),
+    ("jit", "off"),
     ("row_security", "off"),
     ("statement_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
@@ -25,8 +26,19 @@ const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 pub async fn connect<'a>(source: &'a Server, database: &str) -> Result<Connection<'a>> {
     let connection = source.open(database).await.context("cannot connect to the source")?;
-    connection.query(&SETTINGS.map(|(name, value)| format!("SET {name} = '{value}';")).concat()).await?;
+    let settings = SETTINGS.map(|(name, value)| format!("SET {name} = '{value}';")).concat();
+    // We join whole catalogs. With stale statistics, the planner would read one for each row of another.
+    connection.query(&(settings + "SET enable_nestloop = off")).await?;
     Ok(connection)
+}
+
+pub async fn value(source: &Connection<'_>, sql: &str) -> Result<String> {
+    Ok(source.query(sql).await?.first().context("the source gave no answer")?.exact(0))
+}
+
+pub async fn free_connections(source: &Server) -> Result<usize> {
+    let select = "SELECT greatest(current_setting('max_connections')::int - sum(numbackends), 0) FROM pg_stat_database";
+    Ok(value(&connect(source, source.named_database()).await?, select).await?.parse()?)
 }
 
 pub async fn databases(source: &Server, patterns: &[String]) -> Result<Vec<String>> {

@@ -188,7 +188,7 @@ async fn batches<'a>(
 ) -> Result<Vec<Vec<&'a str>>> {
     let select =
         "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int";
-    let room: usize = source.query(select).await?.first().context("no answer")?.exact(0).parse()?;
+    let room: usize = source::value(source, select).await?.parse()?;
     let (mut batches, mut locks) = (Vec::<Vec<&str>>::new(), 0);
     for schema in schemas {
         let tables = tenants[schema].tables.len().max(1);

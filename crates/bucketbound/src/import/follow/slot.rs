@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
 use super::bookmark::Bookmark;
@@ -11,7 +11,7 @@ use crate::{
     import::{
         Import,
         inventory::{self, Kind},
-        source,
+        source::{self, value},
         target::PAUSE,
     },
 };
@@ -112,8 +112,4 @@ pub async fn release(source: &Connection<'_>, slot: &str) -> Result<()> {
 
 fn row_of(slot: &str) -> String {
     format!("FROM pg_replication_slots WHERE slot_name = '{slot}'")
-}
-
-async fn value(source: &Connection<'_>, sql: &str) -> Result<String> {
-    Ok(source.query(sql).await?.first().context("the source gave no answer")?.exact(0))
 }
