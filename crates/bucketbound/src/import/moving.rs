@@ -126,7 +126,7 @@ mod tests {
     use super::*;
 
     fn moved(sql: &str) -> String {
-        let names = [("shop", &["shop", "t", "s", "f", "total"][..]), ("public", &["rates"])];
+        let names = [("shop", &["shop", "t", "s", "f", "kind", "total"][..]), ("public", &["rates"])];
         let names = Names::from(
             names.map(|(schema, all)| (schema.into(), all.iter().map(|&it| it.into()).collect())),
         );
