@@ -36,12 +36,12 @@ mean a new slot and a whole new load. Here the slot comes first, and each databa
 
 ## Where the time goes
 
-| 100 schemas, 1.0 GB, 7.9 million rows, 24 at a time | |
-|---|---|
-| Elapsed | 31 s |
-| Processor time: nodes, PostgreSQL, the command with `pg_dump`, the bucket | 68 s, 14 s, 3.6 s, 2.2 s |
+| 100 schemas, 1.0 GB, 7.9 million rows | 24 at a time | 49 at a time |
+|---|---|---|
+| Elapsed | 31 s | 20 s |
+| Processor time: nodes, PostgreSQL, the command with `pg_dump`, the bucket | 68 s, 14 s, 3.6 s, 2.2 s | 88 s, 19 s, 6.5 s, 2.2 s |
 
-That is 88 s for each GB, so 10 GB need 28 s of 32 cores. The profile of the nodes is flat: no function has 4%.
+That is 88 to 115 s for each GB, so 10 GB need 28 to 36 s of 32 cores. The profile of the nodes is flat: no function has 4%.
 
 | One node's processor time for 420,000 rows, three runs | |
 |---|---|

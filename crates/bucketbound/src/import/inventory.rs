@@ -151,7 +151,7 @@ pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(S
          JOIN homes other ON (other.class, other.object) = (refclassid, refobjid)
          JOIN pg_namespace n ON n.oid = own.home
          WHERE deptype = 'n' AND other.home NOT IN (own.home, 'pg_catalog'::regnamespace, 'information_schema'::regnamespace)
-             AND {} AND {} ORDER BY 1, 2, 3",
+             AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = refobjid) AND {} AND {} ORDER BY 1, 2, 3",
         is_chosen(patterns),
         is_no_extensions("other.whole")
     );
