@@ -29,7 +29,7 @@ and from acting (`court.rs`, `probation.rs`). Findings go to every peer, but onl
 | Observers try a request only once the brake is off | 1 of 20 seeds kept a node that stayed sick after an outage for 20 s | They begin 4 s after the others' last complaint |
 | Only observers who reach most nodes may depose a sequencer | With two of four vanished, its payments stayed in doubt for 14 s, and 1 of 150 seeds missed a limit | Two who hear each other may, after 1.5 s |
 | A node gives way the moment that its lease seems to have lapsed while most peers are silent | In 1 of 12,600 storms, a jump of its clock made the survivor of a pair turn its clients away | Not in the second after a pause or a jump |
-| A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | Still open. We had it hold back while the bucket dates its heartbeats too close together. But a bucket whose clock stands looks the same, and two vanished nodes then kept their databases for over 30 s, so that was taken out |
+| A lone observer replaces a node after 14 s by its own clock | In 1 of 600 storms, a node that was cut off while its clock raced replaced all three peers | [Cured later](the-judges-loose-ends.md). We had it hold back while the bucket dates its heartbeats too close together. But a bucket whose clock stands looks the same, and two vanished nodes then kept their databases for over 30 s, so that was taken out |
 | A node counts as cut off if its peers were silent for 1.5 s when it was fenced | In 1 of 60 seeds they had begun to wait first, so it came back uncordoned, and its databases were out for 3.2 s | Half of that |
 | Only a ping of over 400 ms is late | In 1 of 6,400 storms of short terms, a node 380 ms away kept its databases, and a payment waited 20 s for their locks | After a ping that was nearly late, half as long counts |
 | Probation after limping is as short as after a pause | 13 seeds came back while still limping | 8 s, and half the lateness |
@@ -43,7 +43,7 @@ Dev builds of 18e2d771 and 83518944 ran alternately, three times each, on 32 cor
 | Longest wait of any other | 5.0, 3.0, 1.9 s | 1.05, 1.06, 0.83 s |
 | Refusals, and their median time | 18,009 to 39,425, in 108 to 166 ms | 1,736 to 1,986, in 32 ms |
 
-[The backlog commits](one-judge-pause.svg) with a p99 of 2.6 to 3.0 s. A second spike comes at 5 s, which is the client's timeout. We take it for requests that were sent to the paused node itself, but have not traced them.
+[The backlog commits](one-judge-pause.svg) with a p99 of 2.6 to 3.0 s. A second spike comes at 5 s, which is the client's timeout. Those were sent to the paused node itself, and [they are also the table's 5.1 s](the-judges-loose-ends.md).
 With five idle nodes, a login, `SELECT now()` and an advisory lock waited 2.6 to 2.8 s for a paused node, in one run.
 
 **Healthy nodes replaced.** `sim` and `chaos` now count nodes that lose their lease though no fault named them. That was 2 in 500 seeds of `storm`, 12 in 920 of `storm_of_sick_nodes`, and 4 in 320 of `storm_of_lasting_faults`.
@@ -54,7 +54,4 @@ Three came from the racing clock above. Of two others whose cause we saw, one ca
 **Not done.**
 
 - Nothing has run on 200 nodes, at 60,000 tx/s, or in a restart of real processes at size. The brake for a restart is tested only by the table.
-- A refusal takes 32 ms, mostly because the gateway retries for 20 ms even when the owner is known to be silent.
-- A node that is cut from its peers comes back cordoned, and by the code `SELECT now()` then waits 15 s for it (`HOLDS_NOTHING_AFTER`).
-- A node whose clock has stopped makes no complaint, so it comes back with no probation. If its creates also fail, it is replaced twice, which took over 20 s in 1 of 920 seeds of `storm_of_sick_nodes`. Probation could begin from any request that was overdue at the fence.
 - Every node with a payment in doubt seals the term itself. Among 200, the observers could do that, and the rest read the final copy.

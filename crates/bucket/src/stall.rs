@@ -155,6 +155,10 @@ impl Bucket {
     /// How long a request has waited beyond what its size explains. It is zero once the request has ended.
     pub fn stalled_for(&self, request: &Unanswered) -> Duration {
         let (now, Likeness { verb, bytes, .. }) = (self.host.now(), &request.request);
+        // Delete markers explain any wait for a listing, and its copies are held back. Only a trial can show a stall.
+        if *verb == Verb::List {
+            return Duration::ZERO;
+        }
         let sounding = self.scheduler.state().timing.sounding(*verb, now);
         let outstanding = self.outstanding.lock();
         let Some(request) = outstanding.requests.get(&request.serial) else { return Duration::ZERO };

@@ -72,8 +72,12 @@ fn no_stall_follows_a_cut_of_the_last_owner() {
             let is_home = cluster.until(10 * SECOND, async || cluster.owner(0) == Some(home)).await;
             is_home.then_some(()).ok_or(Halt::Astray)?;
             cluster.sleep(SECOND).await;
+            // A login may wait for the roles, if those are at the node that is cut off.
+            let mut client = cluster.log_in(gateway).await.map_err(|_| Halt::Astray)?;
             cluster.set_isolated(stand_in, true);
-            within(cluster, SECOND / 2, "a write to a healthy owner", write(cluster, gateway, 0)).await
+            let create = async || client.query("CREATE TABLE IF NOT EXISTS d0.late (n int)").await.is_ok();
+            within(cluster, SECOND / 2, "a write to a healthy owner", cluster.until(60 * SECOND, create))
+                .await
         })
     });
 }
@@ -201,10 +205,9 @@ fn known_bug_a_stall_of_large_writes_outlasts_an_outage_of_the_bucket() {
 }
 
 /// The link is sounded while it is narrow. The next upload fails once, so the link is not sounded again, and its retry is
-/// lost. The old sounding then holds its copy back, until the judges of its stall have filled the link with their trials.
+/// lost. The old sounding must not hold its copy back.
 #[test]
-#[should_panic(expected = "a write after a squeeze took over 10s")]
-fn known_bug_a_stall_follows_a_squeeze_if_an_upload_fails_and_is_then_lost() {
+fn no_stall_follows_a_squeeze_if_an_upload_fails_and_is_then_lost() {
     let finite = |setup: &mut Setup| {
         (Story::named("storm_on_a_finite_bucket").unwrap().prepare)(setup);
         (setup.running, setup.shape.nodes) = (3, 3);
@@ -322,7 +325,7 @@ fn pause_after_an_overload(cluster: &Cluster, limit: Duration) -> LocalBoxFuture
     Box::pin(spare_bystanders_after_an_overload(cluster, 2 * SECOND, limit, pause))
 }
 
-/// The nodes that were slow still set their deadlines partly by what their requests took then. Few seeds show it.
+/// The nodes that were slow still set their deadlines partly by what their requests took then. About one seed in five shows it.
 #[test]
 #[should_panic(expected = "a bystander's payment took over 1s")]
 fn known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails() {

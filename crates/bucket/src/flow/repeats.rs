@@ -204,6 +204,8 @@ impl Repeats {
             is_lost
         } else if let Some(sounding) = timing.sounding(request.verb, now)
             && now - flight.last_sent < sounding.explains(request.bytes)
+// The link is not sounded for a transfer that has failed, so nothing would replace an earlier result.
+&& (flight.failures == 0 || sounding.at > flight.first_sent)
         {
             false
         } else {

@@ -175,7 +175,12 @@ impl Court {
             let is_urgent = |it: &Complaint| {
                 it.symptom == Symptom::CutFromBucket && it.stuck_for.abs_diff(SILENT_FOR) < SLOW
             };
-            let every = if testimony.complaints.iter().any(is_urgent) { Duration::ZERO } else { FRESH / 5 };
+            let has_just_counted = |&(_, symptom, time): &Finding| {
+                symptom == Symptom::Silent && (SILENT_FOR..SILENT_FOR + (now - told_at)).contains(&time)
+            };
+            let is_urgent =
+                testimony.complaints.iter().any(is_urgent) || testimony.findings.iter().any(has_just_counted);
+            let every = if is_urgent { Duration::ZERO } else { FRESH / 5 };
             if gist != told || !gist.is_empty() && now - told_at > every {
                 self.peers.tell_all(&Notice::Testimony(Arc::new(testimony)));
                 (told, told_at) = (gist, now);
@@ -198,8 +203,11 @@ impl Court {
                 old.subject == node && !testimony.complaints.iter().any(|it| it.symptom == old.symptom)
             });
             kept.extend(new);
-            // What has only lasted longer can wait for our own next look.
-            if node == self.me || kept.len() > before {
+            // What has only lasted longer can wait for our own next look, unless that is just long enough.
+            let may_convict = |it: &Report| {
+                it.symptom == Symptom::Silent && (SILENT_FOR..SILENT_FOR + TICK).contains(&it.stuck_for)
+            };
+            if node == self.me || kept.len() > before || kept.iter().any(may_convict) {
                 self.news.notify_one();
             }
         }

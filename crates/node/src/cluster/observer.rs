@@ -71,7 +71,7 @@ pub struct Observer {
     subjects: BTreeMap<IncarnationId, Subject>,
     unwell_until: Instant,
     alone_until: Instant,
-    /// Whether a sequencer that we observe is about to be reported.
+    /// Whether a finding is about to count.
     is_uneasy: bool,
 }
 
@@ -146,6 +146,7 @@ impl Observer {
             self.is_uneasy |= load.is_sequencer
                 && (is_nearly(self.peers.silent_for(node, now), patience)
                     || !lags && load.lag() > tolerable_lag * 3 / 5);
+            self.is_uneasy |= (SILENT_FOR - 2 * TICK..SILENT_FOR).contains(&self.peers.silent_for(node, now));
             subject.lagging_since = lags.then(|| subject.lagging_since.unwrap_or(now));
             findings.extend(subject.lagging_since.map(|since| (node, Symptom::Lagging, now - since)));
         }

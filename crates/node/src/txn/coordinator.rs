@@ -239,7 +239,7 @@ impl Coordinator {
         let votes = try_join_all(held.iter_mut().rev().map(vote));
         // The prepares that have been appended hold up their shards, so we do not wait for a voter that is lost.
         let given_up = async {
-            let step = usual / 12;
+            let step = (usual / 12).min(host::TICK / 2);
             self.host.sleep(4 * step).await;
             for _ in 4..deadline.div_duration_f64(step).round() as u32 {
                 if voters.iter().any(|&node| self.peers.is_unresponsive(node)) {

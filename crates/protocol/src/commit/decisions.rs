@@ -340,12 +340,12 @@ impl Decisions {
         }
     }
 
-    /// Builds a query for each term in which a decision is late. If `is_gone` says that the sequencer or
+    /// Builds a query for each term in which a decision is late. If `is_lost` says that the sequencer or
     /// the coordinator is dead, we ask without waiting.
     /// A late transaction is to expire as soon as its coordinator `is_unresponsive`.
     pub(super) fn queries(
         &self,
-        is_gone: impl Fn(IncarnationId) -> bool,
+        is_lost: impl Fn(IncarnationId) -> bool,
         is_unresponsive: impl Fn(IncarnationId) -> bool,
     ) -> Vec<DecisionQuery> {
         let (deadline, late_after) = (self.vote_deadline(), self.prompt_deadline() * 2 / 5);
@@ -363,9 +363,9 @@ impl Decisions {
         for (&txn @ TxnId { term, .. }, InDoubt { outcome, is_inherited }) in &state.in_doubt {
             let waited = now - outcome.since();
             let is_late = waited > late_after;
-            let is_orphaned = is_gone(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));
+            let is_orphaned = is_lost(txn.coordinator) || (is_late && is_unresponsive(txn.coordinator));
             let is_overdue = waited > deadline || *is_inherited || is_orphaned;
-            if is_overdue || is_late || is_gone(term.sequencer) {
+            if is_overdue || is_late || is_lost(term.sequencer) {
                 let new = || DecisionQuery { term, late: Vec::new(), overdue: Vec::new() };
                 let query = queries.entry(term).or_insert_with(new);
                 if is_overdue { &mut query.overdue } else { &mut query.late }.push(txn);

@@ -116,10 +116,11 @@ impl Resolver {
         loop {
             self.decisions.some_in_doubt().await;
             self.host.sleep(TICK / 2).await;
-            for query in self
-                .decisions
-                .queries(|node| sequencers.is_gone(node), |node| sequencers.is_unresponsive(node))
-            {
+            // The judge's word counts at once. Our own deadlines may still be as long as an overload has made them.
+            let is_lost = |node| {
+                sequencers.is_gone(node) || sequencers.is_unresponsive(node) && sequencers.is_avoided(node)
+            };
+            for query in self.decisions.queries(is_lost, |node| sequencers.is_unresponsive(node)) {
                 if self.state.lock().asking.insert(query.term) {
                     self.host.duty(self.clone().query(query, sequencers.clone()));
                 }
