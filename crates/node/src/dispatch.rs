@@ -133,6 +133,7 @@ impl Handler for Incarnation {
             Notice::HandedOver(group, holder) => self.router.set_holder(group, Some(holder)),
             Notice::Testimony(testimony) => self.court.hear(&testimony),
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
+            Notice::StandBy(shard, name, head_bytes) => self.standbys.hear(shard, name, head_bytes),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
                 self.host.duty(async move { drop(retention.newest().await) });

@@ -37,8 +37,8 @@ use crate::{
     shard::{
         backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
         handover::Handovers, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
-        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, unowned::UnownedGroups,
-        uploads::Uploads, write::Writer,
+        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, standby::Standbys,
+        unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
@@ -82,6 +82,7 @@ pub struct Incarnation {
     purger: Arc<Purger>,
     pub backpressure: Arc<Backpressure>,
     pub shards: Arc<Shards>,
+    pub standbys: Arc<Standbys>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
     pub lanes: Lanes<(Request, Caller)>,
@@ -201,6 +202,7 @@ impl Incarnation {
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             resolver,
+            standbys: Standbys::new(cx, &peers, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
             lanes: Lanes::new(shared.config.tuning.lanes.unwrap_or(host.threads())),
@@ -248,6 +250,7 @@ impl Incarnation {
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedGroups::new(&cx, &self.recovery, &self.shards).keep_claiming());
         host.duty(Closer::new(&cx, &self.snapshotter, &self.shards).keep_closing());
+        host.duty(self.standbys.clone().keep_telling());
         host.duty(self.backpressure.clone().serve_writers());
         host.duty(self.clone().tick());
         host.duty(self.clone().balance_memory());

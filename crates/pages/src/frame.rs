@@ -10,11 +10,15 @@
 //! miss inflates only what it needs and compaction inflates nothing. Checksums are seeded with the object's nonce
 //! and the number of the frame or page: the right bytes in the wrong place are corrupt too.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::RefCell, ops::Range, sync::Arc};
 
 use bucket::envelope::{self, FORMAT};
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zstd::{
+    bulk::{Compressor, Decompressor},
+    zstd_safe::MAGICNUMBER,
+};
 
 use crate::page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of};
 
@@ -46,7 +50,13 @@ impl Span {
     }
 }
 
-/// A page as stored: compressed, unless that is no smaller.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("that is a level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// A page as stored: compressed, unless that is no smaller. No LZ4 block begins as a Zstandard frame does, since its
+/// first match would then lie before its start.
 #[derive(Clone)]
 pub struct Packed {
     pub number: PageNumber,
@@ -58,7 +68,17 @@ impl Packed {
         let mut room = [0; lz4_flex::block::get_maximum_output_size(PAGE_SIZE)];
         let length =
             lz4_flex::block::compress_into(&page[..], &mut room).expect("there is room for the worst");
-        let bytes = if length < PAGE_SIZE { &room[..length] } else { &page[..] };
+        Self::of(number, page, &room[..length])
+    }
+
+    /// Smaller, and slower. It is for snapshots, which no commit waits for.
+    pub fn tightly(number: PageNumber, page: &Page) -> Self {
+        let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(&page[..]));
+        Self::of(number, page, packed.as_deref().unwrap_or(&page[..]))
+    }
+
+    fn of(number: PageNumber, page: &Page, packed: &[u8]) -> Self {
+        let bytes = if packed.len() < PAGE_SIZE { packed } else { &page[..] };
         Self { number, bytes: Bytes::copy_from_slice(bytes) }
     }
 
@@ -67,7 +87,11 @@ impl Packed {
             return Some(copy_of(&self.bytes));
         }
         let mut page = copy_of(&ZEROS[..]);
-        let length = lz4_flex::block::decompress_into(&self.bytes, Arc::get_mut(&mut page)?).ok()?;
+        let room = &mut Arc::get_mut(&mut page)?[..];
+        let length = match self.bytes.starts_with(&MAGICNUMBER.to_le_bytes()) {
+            true => DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(&self.bytes, room)).ok()?,
+            false => lz4_flex::block::decompress_into(&self.bytes, room).ok()?,
+        };
         (length == PAGE_SIZE).then_some(page)
     }
 }
@@ -135,6 +159,13 @@ pub fn unpack(nonce: u64, first: usize, bytes: &Bytes) -> Result<Vec<Packed>, St
     }
     let ordered = pages.is_sorted_by(|earlier, later| earlier.number < later.number);
     if ordered { Ok(pages) } else { Err("its pages are out of order".into()) }
+}
+
+/// Every page that is in the object at `key`, live or dead, for those who search the bucket. None if it is no page object.
+pub fn pages_in(key: &str, body: &Bytes) -> Vec<u8> {
+    let nonce = key.rsplit('-').next().and_then(|last| u64::from_str_radix(last.get(..16)?, 16).ok());
+    let stored = nonce.and_then(|nonce| unpack(nonce, 0, body).ok()).unwrap_or_default();
+    stored.iter().filter_map(Packed::inflate).flat_map(|page| *page).collect()
 }
 
 fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {

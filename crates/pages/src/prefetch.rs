@@ -134,6 +134,10 @@ impl Prefetcher {
         state.reserved_bytes -= shelf.reserved_bytes.load(Relaxed);
     }
 
+    pub fn reserved_bytes(&self) -> u64 {
+        self.state.lock().reserved_bytes
+    }
+
     /// The waiting databases, those that have missed most often last.
     fn rank(&self) -> Vec<Weak<Shelf>> {
         // Dropping a shelf takes the lock, so none is upgraded under it.

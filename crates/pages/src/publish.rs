@@ -269,7 +269,7 @@ async fn compress(
 ) -> Result<Vec<(Packed, Page)>, PageError> {
     let pages: Vec<_> = numbers.iter().copied().zip(image.read(numbers).await?).collect();
     let compress =
-        move || pages.into_iter().map(|(number, page)| (Packed::new(number, &page), page)).collect();
+        move || pages.into_iter().map(|(number, page)| (Packed::tightly(number, &page), page)).collect();
     Ok(shelf.store.compute(numbers.len() * PAGE_SIZE, compress).await)
 }
 

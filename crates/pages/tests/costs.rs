@@ -475,3 +475,25 @@ async fn that_holds_in_a_large_database_and_for_the_pages_that_a_snapshot_needs(
     owner.publish().await;
     assert!(fetched() < 500 * PAGE_SIZE as u64, "{} bytes for 400 pages", fetched());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_stood_by_fetches_next_to_nothing_and_one_without_room_does_not_stand_by() {
+    let world = World::new(1, Tuning::default());
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [roomy, cramped] = [(0, 1 << 30), (1, 64 << 10)].map(|(folder, bytes): (usize, u64)| {
+        let disk = Some((folders[folder].path().into(), Some(bytes)));
+        world.node_with(CacheConfig { memory_bytes: 64 * MIB, disk })
+    });
+    let (mut owner, mut standby) = (world.load(64 * MIB, 20_000).await, None);
+    for _ in 0..2 {
+        owner.write("DELETE FROM t WHERE id % 50 = (SELECT count(*) FROM t) % 7").await;
+        owner.publish().await;
+        let newest = (owner.archive.newest().unwrap(), owner.archive.head_bytes());
+        standby = roomy.stand_by(PREFIX, newest, standby).await;
+        assert!(cramped.stand_by(PREFIX, newest, None).await.is_none());
+        world.host.sleep(Duration::from_secs(30)).await;
+    }
+    let before = roomy.stats().bucket_bytes_read;
+    assert_eq!(world.open(&roomy, 2).await.unwrap().ask("PRAGMA integrity_check").await.unwrap(), "ok");
+    assert_eq!(roomy.stats().bucket_bytes_read - before, 16, "only the manifest's checksum is fetched");
+}

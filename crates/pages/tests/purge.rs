@@ -60,7 +60,13 @@ async fn a_purge_leaves_only_the_rows_that_are_there() {
         assert_eq!(successor.ask("PRAGMA integrity_check").await.unwrap(), "ok");
         assert_eq!(successor.ask(ROWS).await.unwrap(), rows);
         successor.audit().await.unwrap();
-        let stored: Vec<_> = world.objects.objects().values().flat_map(|body| body.to_vec()).collect();
+        let both =
+            |(key, body): (&String, &bytes::Bytes)| [body.to_vec(), pages::pages_in(key, body)].concat();
+        let stored: Vec<_> = world.objects.objects().iter().flat_map(both).collect();
+        assert!(
+            ids_in(&stored).len() > ids_in(rows.as_bytes()).len() * 9 / 10,
+            "the search misses live rows"
+        );
         let (kept, found) = (ids_in(rows.as_bytes()), ids_in(&[exported(&successor).await, stored].concat()));
         assert_eq!(Vec::from_iter(found.difference(&kept)), [&0; 0], "seed {seed}");
     }

@@ -213,6 +213,8 @@ pub fn group_folders() -> impl Iterator<Item = String> {
     (0..GroupId::COUNT >> 4).map(|first| format!("{first:02x}/lease/"))
 }
 
+pub const GROUPS_IN_A_FOLDER: usize = 1 << 4;
+
 pub fn group(group: GroupId) -> String {
     format!("{:02x}/lease/{group}/", group.0 >> 4)
 }

@@ -46,7 +46,11 @@ fn is_in(cluster: &Cluster, folder: &str) -> bool {
         envelope::inflate("", body.get(4..u32::from_le_bytes(*body.first_chunk()?) as usize)?).ok()
     };
     let holds = |body: &[u8]| holds(body) || head(body).is_some_and(|head| holds(&head));
-    cluster.bucket.content().iter().any(|(key, body)| key.contains(folder) && holds(body))
+    cluster
+        .bucket
+        .content()
+        .iter()
+        .any(|(key, body)| key.contains(folder) && (holds(body) || holds(&pages::pages_in(key, body))))
 }
 
 /// The merchant's payment, among so many of others.

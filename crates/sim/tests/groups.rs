@@ -238,3 +238,14 @@ fn no_revision_outnumbers_the_lease_of_a_slow_handover() {
         join!(cluster.shut_down(0), meanwhile);
     });
 }
+
+#[test]
+fn a_name_is_listed_though_the_log_that_created_it_is_damaged() {
+    on_one_node(3600 * SECOND, async |cluster| {
+        create_neighbours(cluster, 3).await;
+        cluster.sleep(10 * SECOND).await;
+        cluster.bucket.plant(&cluster.bucket.keys("/truncation/").pop().unwrap());
+        restart(cluster).await;
+        assert_eq!(listed(cluster).await, "6");
+    });
+}

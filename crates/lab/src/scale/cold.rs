@@ -143,3 +143,42 @@ impl Takeover {
         Ok(())
     }
 }
+
+#[derive(clap::Args)]
+pub struct Successor {
+    /// The database. Each of three nodes has a quarter of that as memory, and at least 256 MiB
+    #[arg(long, env = "BUCKETBOUND_LARGE", default_value = "4GB", value_parser = size)]
+    large: u64,
+    /// Transactions offered per second, on rows anywhere in it. Half of them write
+    #[arg(long, env = "BUCKETBOUND_RATE", default_value_t = 1_000)]
+    rate: u32,
+    /// How long the owner serves before it is killed. Its successor is measured for a quarter of that
+    #[arg(long, env = "BUCKETBOUND_DURATION", default_value = "2m", value_parser = duration)]
+    duration: Duration,
+}
+
+impl Successor {
+    pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
+        let databases: Arc<[_]> = [Database::new(self.large, 0)].into();
+        let flags = format!("--memory {} --cache-size 100GB", (self.large / 4).max(256 << 20));
+        let cluster = site.cluster(3, &flags).await?;
+        load(&cluster, &databases, findings).await?;
+        let pool = site::connect(&cluster, self.rate as usize).await?;
+        let traffic = Traffic { pool, databases, rate: self.rate, reads: 0.5, skew: 0.0 };
+        findings.note_latency("under its owner", traffic.run(self.duration).await?.latency, None);
+
+        let (owner, grace) =
+            (site::owner_of(&cluster, &traffic.databases[0].name).await?, Duration::from_secs(5));
+        let before = census(&cluster).await?;
+        owner.kill().await;
+        let later = async {
+            sleep(grace).await;
+            traffic.run(self.duration / 4).await
+        };
+        let (first, later) = tokio::try_join!(traffic.run(grace), later)?;
+        findings.note_latency("for 5 s after the kill", first.latency, None);
+        findings.note_latency("from then on", later.latency, Some(250.0));
+        findings.note_traffic("since the kill: ", &census_since(&cluster, &before).await?);
+        documents::audit(&traffic.pool, &traffic.databases).await.map(drop)
+    }
+}

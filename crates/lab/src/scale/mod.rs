@@ -48,6 +48,8 @@ enum Case {
     Cold(cold::Cold),
     /// Kill the owner of a large database under load
     Takeover(cold::Takeover),
+    /// The same, where the next owner has had the time and the disk to get warm
+    Successor(cold::Successor),
     /// Load one very large database, serve it, index it, backfill it, move it and take it over, beside neighbours
     Large(large::Large),
     /// Serve far more data than the caches hold, beside a scan, and while the caches are damaged
@@ -72,6 +74,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,
         Case::Takeover(case) => case.run(&site, &mut findings).await,
+        Case::Successor(case) => case.run(&site, &mut findings).await,
         Case::Large(case) => case.run(&site, &mut findings).await,
         Case::Serve(case) => case.run(&site, &mut findings).await,
         Case::Soak(case) => case.run(&site, &mut findings).await,

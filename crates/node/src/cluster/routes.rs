@@ -5,10 +5,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bucket::Bucket;
 use front::{Cancel, no_room};
 use host::{Host, Instant, Map};
 use parking_lot::RwLock;
-use protocol::{GroupId, IncarnationId, Members, ShardId};
+use protocol::{GroupId, IncarnationId, Members, ShardId, keys};
 
 use crate::{
     rpc::{
@@ -56,6 +57,8 @@ pub struct Router {
     peers: Arc<Peers>,
     hints: RwLock<Map<GroupId, Hint>>,
     heats: RwLock<Map<ShardId, Heat>>,
+    /// The folders in which every group has a directory. They always will have.
+    full_folders: RwLock<Map<String, Vec<GroupId>>>,
 }
 
 impl Router {
@@ -68,6 +71,7 @@ impl Router {
             peers: peers.clone(),
             hints: RwLock::default(),
             heats: RwLock::default(),
+            full_folders: RwLock::default(),
         })
     }
 
@@ -77,6 +81,18 @@ impl Router {
             Some(holder) => hints.insert(group, Hint { holder, checked_at: self.host.now() }),
             None => hints.remove(&group),
         };
+    }
+
+    /// As [`protocol::groups_in`], but a large fleet needs no request.
+    pub async fn groups_in(&self, bucket: &Bucket, folder: String) -> Vec<GroupId> {
+        if let Some(groups) = self.full_folders.read().get(&folder) {
+            return groups.clone();
+        }
+        let groups = protocol::groups_in(bucket, folder.clone()).await;
+        if groups.len() == keys::GROUPS_IN_A_FOLDER {
+            self.full_folders.write().insert(folder, groups.clone());
+        }
+        groups
     }
 
     pub fn set_heat(&self, shard: &ShardId, heat: Heat) {

@@ -4,9 +4,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use front::Cancel;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use host::{Map, TICK};
-use protocol::{GroupId, ShardId};
+use protocol::{GroupId, ShardId, keys};
 
 use super::client::{Client, why_canceled};
 use crate::rpc::{
@@ -62,12 +65,13 @@ impl Client {
     /// Every name, and whether it holds a database.
     pub(super) async fn list_all(&self, survey: Survey, cancel: &Cancel) -> Result<Listed, Refusal> {
         let incarnation = self.node.current();
-        let listed = async {
-            let groups =
-                incarnation.health.within_deadline(protocol::all_groups(&incarnation.bucket)).await?;
-            let lists = stream::iter(groups).map(|group| self.list_group(group, survey, cancel));
-            lists.buffer_unordered(GroupId::COUNT.into()).try_concat().await
+        let list_folder = async |folder| {
+            let groups = incarnation.router.groups_in(&incarnation.bucket, folder);
+            let groups = incarnation.health.within_deadline(groups).await?;
+            let lists = groups.into_iter().map(|group| self.list_group(group, survey, cancel));
+            FuturesUnordered::from_iter(lists).try_concat().await
         };
+        let listed = FuturesUnordered::from_iter(keys::group_folders().map(list_folder)).try_concat();
         tokio::select! {
             biased;
             _ = cancel.wait() => Err(why_canceled(cancel)),

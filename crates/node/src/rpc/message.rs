@@ -322,6 +322,8 @@ pub enum Notice {
     Replaced(IncarnationId, Symptom),
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
+    /// You would succeed us, and this is the newest snapshot, with the size of its head.
+    StandBy(ShardId, pages::SnapshotName, u32),
     /// Answers a renewal of precedence, while a statement of that transaction is running at length.
     AtWork(Token),
 }

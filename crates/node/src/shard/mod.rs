@@ -26,6 +26,7 @@ pub mod readers;
 pub mod row_locks;
 pub mod run;
 pub mod snapshots;
+pub mod standby;
 pub mod state;
 pub mod storage;
 pub mod unowned;

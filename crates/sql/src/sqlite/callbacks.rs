@@ -251,7 +251,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     scalar!(names::SYSTEM, steady, |call, context| system::shelve(text(call, 0), context).map(context::list));
     scalar!(names::CELL, steady, |call, context| match (call.get_raw(0), call.get_raw(1)) {
         (ValueRef::Integer(row), ValueRef::Integer(at)) =>
-            Ok(context.shelf.cells[context.shelf.rows[row as usize] + at as usize].clone()),
+            Ok(context.shelf.cell(row as usize, at as usize).clone()),
         _ => Ok(Held::Null),
     });
     scalar!(names::KEPT, volatile, |call, context| Ok(context.shelf.kept.get(text(call, 0)).copied()));

@@ -260,6 +260,8 @@ pub struct Shelf {
     /// Where each row begins among the cells. Millions of separate rows would take long to free.
     pub rows: Vec<usize>,
     pub cells: Vec<Held>,
+    /// The first row of each table of the system's, in order. The others leave out the last cells that are the same as its.
+    pub patterns: Vec<usize>,
     /// The handles of each WITH member's rows.
     pub members: Vec<String>,
     /// Likewise, of each transition table in sight, once it has been read.
@@ -272,6 +274,29 @@ pub struct Shelf {
     pub lock_calls: usize,
     /// Why a collation could not order two cells.
     pub disorder: Option<SqlError>,
+}
+
+impl Shelf {
+    pub fn cell(&self, row: usize, at: usize) -> &Held {
+        let end = self.rows.get(row + 1).copied().unwrap_or(self.cells.len());
+        self.cells[self.rows[row]..end].get(at).unwrap_or_else(|| {
+            let pattern = self.patterns[self.patterns.partition_point(|&first| first < row) - 1];
+            &self.cells[self.rows[pattern] + at]
+        })
+    }
+
+    /// Shortens the newest row, which is of the table that begins at `pattern`.
+    pub fn abridge(&mut self, pattern: usize) {
+        let (first, own) = (self.rows[pattern], self.rows[self.rows.len() - 1]);
+        if first == own {
+            return self.patterns.push(pattern);
+        }
+        while self.cells.len() > own
+            && self.cells.last() == self.cells.get(first + self.cells.len() - 1 - own)
+        {
+            self.cells.pop();
+        }
+    }
 }
 
 pub fn list(handles: impl IntoIterator<Item = usize>) -> String {

@@ -218,6 +218,7 @@ pub fn shelve_rows(columns: &[SystemColumn], rows: Vec<Row>, context: &mut Conte
             }
         }
         context.shelve_values(&types, &row)?;
+        context.shelf.abridge(first);
     }
     Ok(first..context.shelf.rows.len())
 }
