@@ -24,6 +24,7 @@ use crate::{
         former::{self, FormerLease},
     },
     retention::Record,
+    stored::Stored,
     wal::{Entry, entry::Parcel, rolls, segment, truncation::TruncationPoint},
 };
 
@@ -34,6 +35,8 @@ struct Trace {
     positions: BTreeMap<Position, bool>,
     newest_point: Option<TruncationPoint>,
     has_segments: bool,
+    /// The most that a batch says of those before it.
+    stored: Stored,
 }
 
 /// What the bucket says about the owners of one shard.
@@ -135,6 +138,7 @@ impl Audit {
                 trace.positions.insert(Position(number), parcel.is_none());
                 if let Some(parcel @ Parcel { batch, .. }) = &parcel {
                     parcel.carried()?;
+                    trace.stored = trace.stored.max(batch.stored);
                     self.note_entries(owner, &batch.entries);
                     self.terms.extend(batch.terms.clone());
                     self.prepares
@@ -227,6 +231,18 @@ impl Audit {
     }
 
     fn check_trace(&self, owner: IncarnationId, trace: &Trace, need: &mut impl FnMut(String, &str)) {
+        // Recovery does not miss a position whose batch a later one has carried.
+        let (start, is_final) = trace
+            .newest_point
+            .as_ref()
+            .map(|it| (it.position, it.sealed_index.is_some()))
+            .unwrap_or_default();
+        let found = trace.positions.range(start..).map(|(position, _)| *position).filter(|_| !is_final);
+        for next in
+            found.map(|it| Position(it.0.saturating_add(1))).filter(|&next| trace.stored.contains(next))
+        {
+            need(keys::position(owner, next), "a later batch says that it was stored");
+        }
         if let Some(point) = &trace.newest_point {
             point
                 .segments
