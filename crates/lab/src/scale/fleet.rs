@@ -82,6 +82,10 @@ impl Fleet {
         site::await_collection(cluster).await?;
         self.list(cluster, findings).await?;
         if self.back_up {
+            site::connect(cluster, 1)
+                .await?
+                .insist("ALTER SYSTEM SET bucketbound.retention = '1 day'")
+                .await?;
             for which in ["first backup", "backup with nothing changed"] {
                 back_up(cluster, which, findings).await?;
             }
