@@ -61,6 +61,9 @@ pub struct Policy {
     pub fixed: Timestamp,
 }
 
+/// Enough that none waits long for a turn.
+const SHARED_AT_ONCE: usize = 2;
+
 pub struct Retention {
     host: Host,
     bucket: Bucket,
@@ -71,6 +74,9 @@ pub struct Retention {
     checked_at: tokio::sync::Mutex<Option<Instant>>,
     /// The same for changes, which would otherwise race each other for every number.
     changing: tokio::sync::Mutex<()>,
+    shared_turns: tokio::sync::Semaphore,
+    /// How many shared readings have begun, and the number of the last to begin that has ended.
+    shared: Mutex<(u64, u64)>,
 }
 
 impl Retention {
@@ -83,6 +89,8 @@ impl Retention {
             known: Mutex::default(),
             checked_at: Default::default(),
             changing: Default::default(),
+            shared_turns: tokio::sync::Semaphore::new(SHARED_AT_ONCE),
+            shared: Mutex::default(),
         })
     }
 
@@ -133,6 +141,24 @@ impl Retention {
             self.learn_newest(number, self.read(number).await).await?;
         }
         Ok(self.known())
+    }
+
+    /// The same for a crowd, which shares each reading that begins after they have asked.
+    pub async fn newest_for_many(&self) -> Result<Policy, Corrupt> {
+        let (too_early, _) = *self.shared.lock();
+        let _turn = self.shared_turns.acquire().await;
+        let number = {
+            let (begun, ended) = &mut *self.shared.lock();
+            if *ended > too_early {
+                return Ok(self.known());
+            }
+            *begun += 1;
+            *begun
+        };
+        let policy = self.newest().await?;
+        let (_, ended) = &mut *self.shared.lock();
+        *ended = number.max(*ended);
+        Ok(policy)
     }
 
     async fn read(&self, number: u64) -> Result<Record, Corrupt> {

@@ -173,3 +173,12 @@ fn points_stay_small_after_a_burst_and_either_copy_of_a_roll_is_enough() {
         assert!(rolls.iter().all(|key| cluster.bucket.keys(key).is_empty()));
     });
 }
+
+#[test]
+fn databases_that_are_created_together_share_their_readings_of_the_retention() {
+    on_one_node(150 * SECOND, async |cluster| {
+        let before = requests(cluster, Verb::List, "");
+        create(cluster, &Vec::from_iter(neighbours_of("shop").take(60))).await;
+        assert!(requests(cluster, Verb::List, "") - before < 20);
+    });
+}

@@ -323,7 +323,7 @@ impl Shards {
         if version == Version::default() {
             // Before the name was filed, a reader may have been told that there was none. The retention record moves our
             // clock past its moment.
-            self.shared.retention.newest().await.map_err(|error| unreadable(id, error))?;
+            self.shared.retention.newest_for_many().await.map_err(|error| unreadable(id, error))?;
         }
         let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
         let waited = changes.first().map(|oldest| self.shared.clock.now().since(oldest.stamp));
