@@ -152,7 +152,7 @@ pub struct Successor {
     /// Transactions offered per second, on rows anywhere in it. Half of them write
     #[arg(long, env = "BUCKETBOUND_RATE", default_value_t = 1_000)]
     rate: u32,
-    /// How long the owner serves before it is killed. Its successor is measured for a quarter of that
+    /// How long the owner serves before it is killed, and its successor afterwards
     #[arg(long, env = "BUCKETBOUND_DURATION", default_value = "2m", value_parser = duration)]
     duration: Duration,
 }
@@ -173,7 +173,7 @@ impl Successor {
         owner.kill().await;
         let later = async {
             sleep(grace).await;
-            traffic.run(self.duration / 4).await
+            traffic.run(self.duration).await
         };
         let (first, later) = tokio::try_join!(traffic.run(grace), later)?;
         findings.note_latency("for 5 s after the kill", first.latency, None);

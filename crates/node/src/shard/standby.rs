@@ -18,6 +18,8 @@ use crate::{
 
 const TELL_EVERY: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = TELL_EVERY.saturating_mul(15);
+/// A takeover needs the link for itself.
+const AFTER_ARRIVAL: Duration = FORGET_AFTER;
 /// A smaller shard, of 64 MiB, is fetched in a few seconds.
 const FEWEST_PAGES: u32 = 16 << 10;
 /// Transactions a second. Following a quieter shard's snapshots would take more requests than its misses would.
@@ -66,6 +68,7 @@ impl Standbys {
     }
 
     fn tell_of(&self, shard: &Shard, now: Instant) -> Option<()> {
+        (now - shard.group.arrived_at > AFTER_ARRIVAL).then_some(())?;
         let state = shard.state.lock();
         (state.history.tip_state().page_count() >= FEWEST_PAGES && state.traffic.rate(now) >= LEAST_RATE)
             .then_some(())?;
