@@ -1,4 +1,4 @@
-//! Closing idle shards, when more are open than the node has memory for.
+//! Closing idle shards, when more are open than the node has memory for, or than it can cheaply go through.
 //!
 //! > **A shard is closed only if its record says all that it holds, and nobody has a hold on it.**
 //!
@@ -11,6 +11,11 @@ use host::Host;
 
 use super::{open::Shards, snapshots::Snapshotter};
 use crate::{budget::OPEN_SHARD_BYTES, shared::Context};
+
+/// Placement looks at every open shard each second. Beyond so many, those that have long been idle are closed.
+const MANY_OPEN: usize = 8192;
+/// That is five minutes.
+const LONG_IDLE_IN_RESTS: u32 = 600;
 
 pub struct Closer {
     host: Host,
@@ -35,7 +40,10 @@ impl Closer {
 
     pub async fn keep_closing(self) {
         loop {
-            self.shards.outnumber(self.most_open).await;
+            self.shards.outnumber(self.most_open.min(MANY_OPEN)).await;
+            self.host
+                .timeout(self.rest * LONG_IDLE_IN_RESTS / 10, self.shards.outnumber(self.most_open))
+                .await;
             self.close_idlest().await;
             self.host.sleep(self.rest).await;
         }
@@ -45,10 +53,11 @@ impl Closer {
     async fn close_idlest(&self) {
         let (now, mut shards) = (self.host.now(), self.shards.all());
         shards.sort_by_cached_key(|shard| shard.state.lock().traffic.used_at);
-        let excess = shards.len().saturating_sub(self.most_open - self.most_open / 8);
+        let excess = shards.len().checked_sub(self.most_open).map_or(0, |over| over + self.most_open / 8);
         let mut closed = 0;
         for (rank, shard) in shards.into_iter().enumerate() {
-            if closed == excess || now - shard.state.lock().traffic.used_at < self.rest {
+            let least_idle = if closed < excess { self.rest } else { self.rest * LONG_IDLE_IN_RESTS };
+            if now - shard.state.lock().traffic.used_at < least_idle {
                 break;
             } else if shard.state.lock().snapshot_due.is_none() {
                 closed += usize::from(self.shards.close(shard));
