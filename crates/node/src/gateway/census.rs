@@ -1,14 +1,17 @@
 //! Asking which databases exist. The bucket says which groups have ever had a name, and each one's
 //! [owner](crate::txn::catalog) which of its names hold a database.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use front::Cancel;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
-use host::{Map, TICK};
+use host::TICK;
 use protocol::{GroupId, ShardId, keys};
 
 use super::client::{Client, why_canceled};
@@ -25,7 +28,36 @@ const MOVES_WITHIN: Duration = Duration::from_secs(8);
 const PASSES_WITHIN: Duration = Duration::from_secs(1);
 
 /// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
-pub type Census = Map<ShardId, Existence>;
+/// Each group's are in order, so that a million are compared without a search.
+#[derive(Default)]
+pub struct Census(BTreeMap<GroupId, Listed>);
+
+impl Census {
+    pub fn count(&self) -> usize {
+        self.0.values().map(Vec::len).sum()
+    }
+
+    /// Those of our shards of which `other` does not say the same.
+    pub fn unlike<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a ShardId> {
+        self.0.iter().filter(|(group, ours)| other.0.get(group) != Some(ours)).flat_map(|(group, ours)| {
+            let theirs = other.0.get(group).map_or(&[][..], Vec::as_slice);
+            let find = |shard| theirs.binary_search_by_key(&shard, |it| &it.0).ok().map(|at| theirs[at].1);
+            ours.iter().filter(move |(shard, it)| find(shard) != Some(*it)).map(|(shard, _)| shard)
+        })
+    }
+
+    pub fn into_listed(self) -> Listed {
+        self.0.into_values().flatten().collect()
+    }
+}
+
+/// The names that hold a database. Sorting by their first bytes first saves a cache miss for each comparison.
+pub(super) fn existing(listed: Listed) -> BTreeSet<ShardId> {
+    let mut names = Vec::from_iter(listed.into_iter().filter_map(|(name, it)| it.exists.then_some(name)));
+    let start = |name: &ShardId| std::array::from_fn(|at| name.0.as_bytes().get(at).copied().unwrap_or(0));
+    names.sort_by_cached_key(|name| u128::from_be_bytes(start(name)));
+    BTreeSet::from_iter(names)
+}
 
 impl Client {
     pub(super) async fn existence(&self, shard: &ShardId, cancel: &Cancel) -> Result<Existence, Refusal> {
@@ -59,7 +91,10 @@ impl Client {
             None => self.list_all(Survey::Present { new_names_wait }, cancel).await?,
         };
         found.retain(|(_, existence)| *existence != Existence::default());
-        Ok(Census::from_iter(found))
+        let mut census = Census::default();
+        found.into_iter().for_each(|it| census.0.entry(it.0.group()).or_default().push(it));
+        census.0.values_mut().for_each(|listed| listed.sort_by(|a, b| a.0.cmp(&b.0)));
+        Ok(census)
     }
 
     /// Every name, and whether it holds a database.

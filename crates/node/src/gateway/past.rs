@@ -96,15 +96,9 @@ impl Client {
             None => {
                 self.fix_names(moment, cancel).await?;
                 let always = ShardId(ALWAYS_THERE.into());
-                let found = self
-                    .list_all(Survey::At(moment), cancel)
-                    .await?
-                    .into_iter()
-                    .filter(|(name, it)| it.exists && *name != always);
-                return Ok(BTreeSet::from_iter(found.map(|(name, _)| name))
-                    .into_iter()
-                    .chain([always])
-                    .collect());
+                let mut found = super::census::existing(self.list_all(Survey::At(moment), cancel).await?);
+                found.remove(&always);
+                return Ok(found.into_iter().chain([always]).collect());
             }
         };
         let always = names.take(&ShardId(ALWAYS_THERE.into()));

@@ -19,7 +19,7 @@ use sql::{ALWAYS_THERE, Statement};
 use values::SqlError;
 
 use crate::{
-    gateway::interactive::Interactive,
+    gateway::{census::existing, interactive::Interactive},
     rpc::refusal::{Cause, Refusal},
 };
 
@@ -130,14 +130,14 @@ impl Interactive {
         self.is_outdated = self.listing.is_some();
         for attempt in 0..ATTEMPTS {
             let began = host.now();
-            let mut found = self.probe_jointly(&probed, beside, cancel).await?;
+            let there = self.probe_jointly(&probed, beside, cancel).await?;
             let after = self.client.census(among.as_ref(), new_names_wait, cancel).await?;
-            let has_changed =
-                |shard: &&ShardId| before.get(*shard) != after.get(*shard) && !probed.contains(*shard);
-            let changed: Names = before.keys().chain(after.keys()).filter(has_changed).cloned().collect();
+            let mut changed: Names = before.unlike(&after).chain(after.unlike(&before)).cloned().collect();
+            changed.retain(|shard| !probed.contains(shard));
             if changed.is_empty() {
-                let steady = after.into_iter().filter(|(shard, it)| it.exists && !probed.contains(shard));
-                found.extend(steady.map(|(shard, _)| shard));
+                let mut found = existing(after.into_listed());
+                probed.iter().for_each(|shard| _ = found.remove(shard));
+                found.extend(there);
                 if self.listing.as_ref().is_some_and(|told| within(&found, told.among.as_ref()) != told.found)
                 {
                     break;
@@ -146,7 +146,7 @@ impl Interactive {
                 return Ok(found);
             }
             let can_probe = probed.len() + changed.len() <= MOST_PROBES;
-            if (attempt > 0 || !can_probe) && changed.iter().any(|shard| !before.contains_key(shard)) {
+            if (attempt > 0 || !can_probe) && after.count() > before.count() {
                 new_names_wait = 2 * (host.now() - began);
             }
             if can_probe {
