@@ -19,6 +19,15 @@ The read that takes a lock, and the commit that ends it, cap the gap before the 
 | Goal | 120 | 180 | 11, as PostgreSQL with a log as slow |
 
 These are on the simulator's clock, with three nodes and a bucket of 20-80 ms (`sim/tests/row_locks.rs`, one seed).
+Three real nodes of a dev build, with a Python client on a machine under a load of 25 to 60, gave less. Each cell has three runs of 8 s, and no job was given out twice.
+
+| Longest gap | Jobs a second | With leased reads | One contended row |
+|---|---:|---:|---:|
+| 60 ms | 85-86 | 150-158 | 10.9-12.8 |
+| 20 ms | 116-118 | 206-216 | 13.8-14.9 |
+| **15 ms** | 116-119 | 198-208 | 13.9-14.3 |
+
+So there the first goal is still just missed, and 15 ms is no better than 20.
 
 ## What it costs
 

@@ -71,8 +71,7 @@ pub fn guard(check: Vec<Hold>) -> Statement {
 
 /// A database gets the table with its first lock.
 pub(crate) fn has_table(connection: &Connection) -> Result<bool> {
-    let mut query = connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?")?;
-    query.exists([LOCKS.trim_matches('"')]).map_err(failure)
+    connection.has_object(LOCKS)
 }
 
 pub(crate) fn create_table(connection: &Connection) -> Result<()> {

@@ -22,10 +22,19 @@ fn open(path: &Path) -> rusqlite::Result<Connection> {
     Ok(sqlite)
 }
 
+/// SQLite on an image, with our collations and functions at hand.
+pub fn reader_of(image: &pages::Image) -> rusqlite::Result<pages::Connection> {
+    let mut connection = pages::Connection::open()?;
+    connection.configure(|sqlite| crate::sqlite::configure(sqlite, &Default::default()))?;
+    connection.attach(image, pages::OnMiss::Stop);
+    Ok(connection)
+}
+
 /// What SQLite's integrity check finds wrong, with our collations and functions at hand.
 pub fn check_integrity(path: &Path) -> Vec<String> {
     let check = || {
         let sqlite = open(path)?;
+        drop_unfinished(&sqlite)?;
         let mut check = sqlite.prepare(&format!("PRAGMA integrity_check({MOST_FINDINGS})"))?;
         check.query_map((), |row| row.get(0))?.collect::<rusqlite::Result<Vec<String>>>()
     };
@@ -46,6 +55,7 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     let calls_us =
         |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
 
+    drop_unfinished(&sqlite)?;
     // Our estimates are made up, and another program can gather true ones.
     sqlite.execute_batch("DROP TABLE IF EXISTS sqlite_stat1; DROP TABLE IF EXISTS sqlite_stat4")?;
     let mut dropped = 0;
@@ -69,6 +79,17 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     remove_dropped_columns(&sqlite)?;
     sqlite.execute("VACUUM INTO CAST(? AS TEXT)", [to.as_os_str().as_encoded_bytes()])?;
     Ok(dropped)
+}
+
+/// An index that is half built is no sound table, and nothing that a client has stored.
+fn drop_unfinished(sqlite: &Connection) -> rusqlite::Result<()> {
+    for kind in ["trigger", "table"] {
+        let filter = format!("type = '{kind}' AND name LIKE ? || '%'");
+        for (name, _) in objects(sqlite, &filter, crate::define::online::PREFIX)? {
+            sqlite.execute_batch(&format!("DROP {kind} \"{name}\""))?;
+        }
+    }
+    Ok(())
 }
 
 fn remove_dropped_columns(sqlite: &Connection) -> rusqlite::Result<()> {

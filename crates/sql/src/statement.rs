@@ -113,7 +113,7 @@ pub enum Flow {
     RollBack,
 }
 
-/// Which of a COPY's rows a statement stands for.
+/// Which of a COPY's rows a statement stands for, or which part of a definition's work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
     /// Its arguments, which the next statement continues. Foreign keys are not due yet.
@@ -121,6 +121,7 @@ pub enum Piece {
     Last,
     /// All of them, which have been set aside in the database.
     Staged(Staging),
+    Slice(crate::Slice),
 }
 
 /// What a statement may do, as far as its words tell.
@@ -448,14 +449,34 @@ impl Statement {
         if let Piece::Staged(_) = self.piece {
             return true;
         }
-        let starts = |phrase: &[&str]| {
+        self.slice().is_none() && self.defines(&["create index", "create unique index", "alter table"])
+    }
+
+    /// Whether it may be one that is sent in [slices](crate::Slice).
+    pub fn lets_writers_go_on(&self) -> bool {
+        let last_words = || self.template.split_ascii_whitespace().rev().skip(1);
+        let only_validates = || {
+            !self.template.contains(',')
+                && last_words()
+                    .zip(["constraint", "validate"])
+                    .all(|(word, it)| word.eq_ignore_ascii_case(it))
+        };
+        self.defines(&["create index concurrently", "create unique index concurrently"])
+            || self.defines(&["alter table"]) && only_validates()
+    }
+
+    pub(crate) fn slice(&self) -> Option<(crate::Slice, u64)> {
+        if let Piece::Slice(slice) = self.piece { Some((slice, self.seed)) } else { None }
+    }
+
+    /// Whether it begins with one of these phrases, each of which begins with CREATE or ALTER.
+    fn defines(&self, phrases: &[&str]) -> bool {
+        let starts = |phrase: &&str| {
             let mut words = self.template.split_ascii_whitespace();
-            phrase.iter().all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
+            phrase.split(' ').all(|word| words.next().is_some_and(|it| it.eq_ignore_ascii_case(word)))
         };
         matches!(self.template.as_bytes().first(), Some(b'a' | b'A' | b'c' | b'C'))
-            && [&["create", "index"][..], &["create", "unique", "index"], &["alter", "table"]]
-                .into_iter()
-                .any(starts)
+            && phrases.iter().any(starts)
     }
 
     /// Whether any of the client's parameters comes without a type.

@@ -257,9 +257,10 @@ impl<'a> Transaction<'a> {
             Work::Define(_) => {
                 self.begin_defining()?;
                 let answer;
-                (answer, self.schema) = define::carry_out(runner, &self.schema, plan, |encoded, catalog| {
-                    self.caches.schema(encoded, || Ok(catalog))
-                })?;
+                (answer, self.schema) =
+                    define::carry_out(runner, &self.schema, plan, statement.slice(), |encoded, catalog| {
+                        self.caches.schema(encoded, || Ok(catalog))
+                    })?;
                 answer
             }
             Work::Do(body) => {

@@ -27,6 +27,8 @@ pub struct File {
     pub isolation: Option<&'static str>,
     /// It has nothing but CREATE INDEX and ALTER TABLE, which a node can run at any size.
     pub only_builds: bool,
+    /// It is one statement that lets writers go on, and does no harm if it is sent twice.
+    pub runs_alone: bool,
 }
 
 /// In order. Numbers may have gaps, since many teams use the date.
@@ -75,10 +77,19 @@ impl File {
             checksum,
             isolation: None,
             only_builds: true,
+            runs_alone: false,
         };
 
         let mut statements = Vec::new();
         Scanner::default().seeing_schemas(true).scan(text, 0, &mut statements).map_err(explain)?;
+        if let [Ok(Scanned::Query(query))] = &statements[..] {
+            let words = Vec::from_iter(query.template.split_ascii_whitespace().take(7))
+                .join(" ")
+                .to_ascii_lowercase();
+            file.runs_alone = Statement::new(query.template.clone(), Arguments::default(), query.effect)
+                .lets_writers_go_on()
+                && (words.starts_with("alter") || words.contains("concurrently if not exists"));
+        }
         let (count, mut is_open) = (statements.len(), false);
         for (number, statement) in (1..).zip(statements) {
             is_open = match statement {
@@ -96,7 +107,7 @@ impl File {
     fn check(&mut self, statement: &Scanned, is_last: bool) -> Result<()> {
         match statement {
             Scanned::Query(query) => {
-                check_query(query)?;
+                check_query(query, self.runs_alone)?;
                 let statement = Statement::new(query.template.clone(), Arguments::default(), query.effect);
                 self.only_builds &= statement.may_build();
             }
@@ -126,16 +137,16 @@ impl File {
     }
 }
 
-fn check_query(query: &Query) -> Result<()> {
+fn check_query(query: &Query, runs_alone: bool) -> Result<()> {
     ensure!(!query.manages_database, "a file cannot create, alter or drop a database");
     if let Some(database) = &query.names.qualifier {
         bail!("it names the database \"{database}\", but a file runs in each database alone");
     }
     match query.placement {
         Placement::Alone("VACUUM") => bail!("VACUUM cannot be part of a transaction"),
-        Placement::Alone(command) => {
+        Placement::Alone(command) if !runs_alone => {
             bail!(
-                "{command} cannot be part of a transaction. Leave out CONCURRENTLY, which changes nothing here"
+                "{command} cannot be part of a transaction. Leave out CONCURRENTLY, or give CREATE INDEX CONCURRENTLY IF NOT EXISTS a file of its own"
             )
         }
         _ => sql::check_syntax(query.template.clone()).map_err(explain),

@@ -153,6 +153,10 @@ pub async fn apply_large(session: &mut Session<'_>, file: &File, before: &[File]
 }
 
 async fn run_claimed(session: &mut Session<'_>, claim: &str, file: &File) -> Result<(), Error> {
+    if file.runs_alone {
+        session.query(&file.text).await?;
+        return session.query(claim).await.map(drop);
+    }
     // The file's own BEGIN does nothing, and its COMMIT, which can only come last, takes the place of ours.
     // The line break ends a last comment.
     let level = file.isolation.map_or(String::new(), |level| format!("ISOLATION LEVEL {level}"));

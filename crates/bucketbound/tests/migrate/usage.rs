@@ -284,3 +284,19 @@ async fn what_undoes_a_migration_is_not_run() -> Result<()> {
     assert_eq!(fleet.balances().await?, [3; 2]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_file_may_build_an_index_concurrently() -> Result<()> {
+    let fleet = Fleet::small(2).await?;
+    fleet.sql("INSERT INTO m01.balances SELECT n, n FROM generate_series(2, 20000) n").await?;
+    fleet
+        .write("1_index.sql", "CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS by_cents ON balances (cents);");
+    fleet.migrate("").await.exits(0).says("2 current");
+    assert_eq!(
+        fleet
+            .sql("SELECT count(*) FROM m01.balances, pg_class WHERE relname = 'by_cents' AND cents = 7")
+            .await?,
+        "1"
+    );
+    Ok(())
+}

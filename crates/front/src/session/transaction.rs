@@ -287,8 +287,18 @@ impl<B: Backend> Session<'_, B> {
         let mut outcome = if let Some(launched) = self.launched.take() {
             Box::pin(self.resume(*launched, statements, time)).await
         } else {
+            // A limit that nobody chose holds for each slice of such work, and not for all of them.
+            let is_in_slices = statements.len() <= 1 + usize::from(check.is_some())
+                && statements.first().is_some_and(|it| {
+                    it.statement.lets_writers_go_on()
+                        && self.access.is_default(
+                            Limit::StatementTimeout,
+                            &it.database,
+                            &self.settings.current.limits,
+                        )
+                });
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
-            self.watch.limit(time.limit(), &self.cancel, whole).await
+            self.watch.limit(time.limit().filter(|_| !is_in_slices), &self.cancel, whole).await
         };
         if let Some(statements) = spare.filter(|_| outcome.error.is_some()) {
             outcome = self.run_audited(Batch { statements, time }, ending, outcome).boxed().await;

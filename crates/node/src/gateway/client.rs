@@ -421,6 +421,8 @@ impl Backend for Client {
                 Ending::Commit => Box::pin(self.begin().commit(statements, cancel)).await,
                 Ending::Rollback => Box::pin(self.begin().run(statements, false, cancel)).await,
             };
+        } else if ending == Ending::Commit && super::slices::go_in_slices(&statements) {
+            return outcome(Box::pin(self.define_in_slices(statements, cancel)).await);
         }
         let mut draft = Draft::default();
         draft.add(statements);

@@ -11,4 +11,5 @@ pub mod pacing;
 pub mod past;
 mod promotion;
 mod reservations;
+mod slices;
 mod tries;

@@ -89,6 +89,24 @@ impl Connection {
         unsafe { self.statements.take(&self.sqlite, text) }
     }
 
+    /// Runs a CREATE TABLE that only gives a name to the tree at `root`, until the schema is next read. Its key may hold NULLs.
+    pub fn lay_table_over(&self, root: u32, definition: &str) -> rusqlite::Result<()> {
+        // SAFETY: the handle is open, and these are the arguments that this operation reads.
+        let pretend = |is_on: i32, root: u32| unsafe {
+            rusqlite::ffi::sqlite3_test_control(
+                rusqlite::ffi::SQLITE_TESTCTRL_IMPOSTER,
+                self.sqlite.handle(),
+                c"main".as_ptr(),
+                is_on,
+                root,
+            )
+        };
+        pretend(1, root);
+        let created = self.sqlite.execute_batch(definition);
+        pretend(0, 0);
+        created
+    }
+
     pub fn forget_statements(&self) {
         self.statements.clear();
     }

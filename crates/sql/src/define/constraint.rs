@@ -222,17 +222,12 @@ impl Definer<'_> {
     /// Checks the rows against the CHECK or foreign key of this name, and notes that it has.
     pub(super) fn validate(&mut self, id: Id, name: &str) -> Result<()> {
         let table = self.catalog.table(id);
-        if let Some(check) = table.checks.iter().find(|check| check.name == name) {
+        let (breaks, error) = if let Some(check) = table.checks.iter().find(|check| check.name == name) {
             let condition = self.binder().stored_condition(&check.condition, table, STORED)?;
-            if self.any_row(table, &format!("NOT {}", condition.sql))? {
-                let message = format!(
-                    "check constraint \"{name}\" of relation \"{}\" is violated by some row",
-                    table.name
-                );
-                return Err(SqlError::new(SqlState::CHECK_VIOLATION, message)
-                    .with_table(&table.name)
-                    .with_constraint(name));
-            }
+            let message =
+                format!("check constraint \"{name}\" of relation \"{}\" is violated by some row", table.name);
+            let error = SqlError::new(SqlState::CHECK_VIOLATION, message);
+            (format!("NOT {}", condition.sql), error.with_table(&table.name).with_constraint(name))
         } else if let Some(key) = table.foreign_keys.iter().find(|key| key.name == name) {
             let refers = self.binder().refers((table, STORED), key, Place::Source("p"))?.sql;
             let whole: String = key
@@ -241,13 +236,16 @@ impl Definer<'_> {
                 .map(|&at| format!("{} IS NOT NULL AND ", STORED.value(table, at).sql))
                 .collect();
             let parent = layout::table(self.catalog.table(key.parent));
-            if self.any_row(table, &format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"))? {
-                return Err(orphan(table, key));
-            }
+            (format!("{whole}NOT EXISTS (SELECT 1 FROM {parent} p WHERE {refers})"), orphan(table, key))
         } else if table.has_constraint(name) {
             fail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key or check constraint");
         } else {
             return Err(no_constraint(table, name));
+        };
+        match self.slice {
+            Some(_) if !self.validate_in_slices(table, name, &breaks, &error)? => return Ok(()),
+            None if self.any_row(table, &breaks)? => return Err(error),
+            _ => {}
         }
         let table = self.catalog.table_mut(id);
         table.checks.iter_mut().for_each(|check| check.validated |= check.name == name);

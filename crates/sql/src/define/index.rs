@@ -60,7 +60,16 @@ impl Definer<'_> {
             return Ok(());
         };
         (index.id, index.name) = (self.catalog.new_id(), name);
-        self.store_index(self.catalog.table(table), &index)?;
+        let own = self.catalog.table(table);
+        if self.slice.is_none() {
+            self.store_index(own, &index)?;
+        } else if !self.build_in_slices(
+            own,
+            &index,
+            self.index_definition(own, &index, 0)?.filter(|_| !index.is_probed()),
+        )? {
+            return Ok(());
+        }
         if !method.is_built() {
             let message =
                 format!("index \"{}\" is recorded, but not built: queries will not use it", index.name);
@@ -154,8 +163,16 @@ impl Definer<'_> {
         table.indexes.iter().try_for_each(|index| self.store_index(table, index))
     }
 
-    /// A primary key is its table's own order, and needs no index.
     pub(super) fn store_index(&self, table: &Table, index: &Index) -> Result<()> {
+        if let Some(definition) = self.index_definition(table, index, index.id)? {
+            self.runner.connection.offer_root()?;
+            self.sqlite(&definition).map_err(|error| duplicated(error, table, index))?;
+        }
+        if index.kind == IndexKind::PrimaryKey { Ok(()) } else { self.check_rivals(table, index) }
+    }
+
+    /// What creates it in SQLite under this id. A primary key is its table's own order, and needs no index.
+    fn index_definition(&self, table: &Table, index: &Index, id: Id) -> Result<Option<String>> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
         let filter = binder.index_filter(table, index, Place::Bare)?;
@@ -177,11 +194,8 @@ impl Definer<'_> {
         // Of an exclusion constraint, the keys that must be equal are built, to find a row's rivals by.
         let is_built = |(_, key): &(_, &Key)| index.method.is_built() || key.operator.as_deref() == Some("=");
         let keys = Vec::from_iter(keys.iter().zip(&index.keys).filter(is_built));
-        if keys.is_empty() {
-            return self.check_rivals(table, index);
-        }
-        if index.kind == IndexKind::PrimaryKey {
-            return Ok(());
+        if keys.is_empty() || index.kind == IndexKind::PrimaryKey {
+            return Ok(None);
         }
         let spell = |(value, key): (&Typed, &Key)| {
             // SQLite would take a lone string for the name of a column.
@@ -191,14 +205,11 @@ impl Definer<'_> {
         };
         let keys = keys.into_iter().map(spell).collect::<Vec<_>>().join(", ");
         let unique = if index.is_unique() && !index.deferral.deferrable { "UNIQUE " } else { "" };
-        self.runner.connection.offer_root()?;
-        self.sqlite(&format!(
+        Ok(Some(format!(
             "CREATE {unique}INDEX {} ON {} ({keys}){filter}",
-            layout::index(index.id),
+            layout::index(id),
             layout::table(table)
-        ))
-        .map_err(|error| duplicated(error, table, index))?;
-        self.check_rivals(table, index)
+        )))
     }
 
     /// Checks the rows against a constraint that SQLite's index does not keep.

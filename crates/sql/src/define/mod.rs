@@ -13,6 +13,7 @@ mod materialized;
 mod method;
 mod moments;
 mod objects;
+pub mod online;
 mod parameters;
 pub mod read;
 mod regclass;
@@ -27,16 +28,19 @@ mod trigger;
 mod types;
 mod view;
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use sqlparser::ast::Expr;
 use syntax::walk::{Met, Walk};
 use values::{Level, MAX_NAME_BYTES, Notice, Result, SqlError, SqlState, Type, Volatility, Zone, fail};
 
-use self::tree::{Commented, Definition};
 pub use self::{
     objects::objects_in,
     regclass::{each_name, relations_in, rename_objects},
+};
+use self::{
+    online::{Headway, Slice},
+    tree::{Commented, Definition},
 };
 use crate::{
     Answer,
@@ -62,6 +66,9 @@ pub struct Definer<'a> {
     pub catalog: Catalog,
     path: Path,
     pub notice: Option<SqlError>,
+    /// With its statement's seed.
+    slice: Option<(Slice, u64)>,
+    headway: Cell<Headway>,
 }
 
 /// Carries out the plan of a definition. `keep` is given the new catalog and its stored form, and makes a schema of it.
@@ -69,11 +76,21 @@ pub fn carry_out(
     runner: Runner,
     before: &Schema,
     plan: &Plan,
+    slice: Option<(Slice, u64)>,
     keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
     let (connection, mut definer) = (runner.connection, Definer::new(runner, (*before.catalog).clone()));
-    let mut answer = definer.define(definition)?.unwrap_or(Answer::counted(plan.command, 0));
+    definer.slice = slice;
+    let (answer, headway) = match slice {
+        Some((Slice::Abandon, worker)) => (None, online::abandon(connection, worker)?),
+        _ => (definer.define(definition)?, definer.headway.get()),
+    };
+    let mut answer = answer.unwrap_or(Answer::counted(plan.command, headway as u64));
+    match headway {
+        Headway::Done => online::void_disturbed(connection, &before.catalog, &definer.catalog)?,
+        _ => definer.catalog = (*before.catalog).clone(),
+    }
     answer.notices =
         definer.notice.take().map(|report| Notice { level: Level::Notice, report }).into_iter().collect();
     estimates::revise(connection, &before.catalog, &definer.catalog)?;
@@ -92,7 +109,7 @@ pub fn carry_out(
 impl<'a> Definer<'a> {
     pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
         let path = runner.connection.context().path.clone();
-        Self { runner, catalog, path, notice: None }
+        Self { runner, catalog, path, notice: None, slice: None, headway: Cell::new(Headway::Done) }
     }
 
     /// Returns an answer only if it is not the usual one.

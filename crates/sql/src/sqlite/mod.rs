@@ -119,6 +119,20 @@ impl Connection {
             .map_err(failure)
     }
 
+    /// Whether there is a table, an index or a trigger of this quoted name.
+    pub fn has_object(&self, name: &str) -> Result<bool> {
+        self.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?")?
+            .exists([name.trim_matches('"')])
+            .map_err(failure)
+    }
+
+    /// For a change that SQLite has no statement for.
+    pub fn edit_schema(&self, edit: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.execute_once("PRAGMA writable_schema = ON")?;
+        let edited = edit();
+        account::unstoppable(|| self.execute_once("PRAGMA writable_schema = RESET")).and(edited)
+    }
+
     /// Makes it as good as new, for a file of any schema.
     pub fn forget_schema(&self) -> Result<()> {
         self.file.forget_statements();

@@ -19,13 +19,13 @@ pub fn move_table(connection: &Connection, table: &Table) -> Result<()> {
         .and_then(Iterator::collect)
         .map_err(failure)?;
     // SQLite has no statement that renames an index.
-    connection.execute_once("PRAGMA writable_schema = ON")?;
-    let renamed = indexes.iter().try_for_each(|(index, definition)| {
-        let old = format!("old {index}");
-        let update = "UPDATE sqlite_schema SET name = ?, sql = ? WHERE name = ?";
-        connection.execute(update, [&old, &definition.replacen(index, &old, 1), index])
-    });
-    account::unstoppable(|| connection.execute_once("PRAGMA writable_schema = RESET")).and(renamed)?;
+    connection.edit_schema(|| {
+        indexes.iter().try_for_each(|(index, definition)| {
+            let old = format!("old {index}");
+            let update = "UPDATE sqlite_schema SET name = ?, sql = ? WHERE name = ?";
+            connection.execute(update, [&old, &definition.replacen(index, &old, 1), index])
+        })
+    })?;
     connection.execute_once(&format!("ALTER TABLE {name} RENAME TO {old}"))?;
     for definition in [layout::create_table(table)].into_iter().chain(indexes.into_iter().map(|it| it.1)) {
         connection.offer_root()?;

@@ -161,7 +161,7 @@ fn redefine(runner: Runner, schema: &Schema, plan: &Plan) -> Result<Answer> {
     connection.begin_defining()?;
     connection.context().running().has_defined = true;
     connection.context().counters.note_definition();
-    let (mut answer, schema) = define::carry_out(runner, schema, plan, |encoded, catalog| {
+    let (mut answer, schema) = define::carry_out(runner, schema, plan, None, |encoded, catalog| {
         account::spend(encoded.len() / 8)?;
         Ok(Arc::new(schema.successor(encoded, catalog)))
     })?;

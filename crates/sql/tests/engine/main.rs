@@ -6,6 +6,7 @@ mod crashes;
 mod in_place;
 mod indexes;
 mod limits;
+mod online;
 mod sequences;
 mod staging;
 mod stored;

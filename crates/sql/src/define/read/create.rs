@@ -93,7 +93,7 @@ impl Reader<'_, '_> {
     }
 
     fn create_index(&mut self, unique: bool) -> Result<NewIndex> {
-        // An index is built inside its transaction, like any other change.
+        // The client's node has seen to that, by sending slices.
         self.eat("concurrently");
         let if_not_exists = self.eat("if not exists");
         let name = (if_not_exists || !self.sees("on")).then(|| self.name()).transpose()?;

@@ -1,0 +1,167 @@
+//! Indexes that are built, and constraints that are validated, a slice at a time between writes.
+
+use sql::{Headway, Piece, Slice};
+
+use crate::support::*;
+
+const ROWS: u64 = 30_000;
+
+/// `key` is what follows the columns.
+fn loaded(key: &str) -> Database {
+    let mut database = Database::new();
+    let loaded = database.run(&format!(
+        "CREATE TABLE t (id int NOT NULL, code text NOT NULL, amount numeric NOT NULL, rate float8, note text{key});
+         INSERT INTO t SELECT n, md5(n::text), n % 977 * 1.5, n % 5, nullif('Note ' || n % 7, 'Note 0') FROM generate_series(1, {ROWS}) n"
+    ));
+    assert!(loaded.ends_with(&format!("INSERT 0 {ROWS}")), "{loaded}");
+    database
+}
+
+/// The error is its code.
+fn send(database: &mut Database, text: &str, slice: Slice, worker: u64) -> Result<Headway, String> {
+    let mut all = statements(text, 0).unwrap();
+    (all[0].piece, all[0].seed) = (Piece::Slice(slice), worker);
+    let run = attempt(&database.engine, &database.image, &all, &options(true)).unwrap();
+    database.image = run.result.map_err(|error| format!("{} {error:?}", error.state.as_str()))?;
+    Ok(Headway::of(&run.answers[0]))
+}
+
+/// `between` is told how many slices have run.
+fn define(
+    database: &mut Database,
+    text: &str,
+    mut between: impl FnMut(&mut Database, u64),
+) -> Result<u64, String> {
+    let (mut slice, mut count) = (Slice::Begin, 0);
+    loop {
+        slice = match send(database, text, slice, 1) {
+            Ok(Headway::Done) => return Ok(count),
+            Ok(Headway::Unfinished) => Slice::Continue,
+            Ok(Headway::Ready) => Slice::Finish,
+            Ok(Headway::Small) => panic!("the table is small"),
+            Err(error) => {
+                while send(database, text, Slice::Abandon, 1).unwrap() != Headway::Done {}
+                return Err(error);
+            }
+        };
+        count += 1;
+        between(database, count);
+    }
+}
+
+fn write(database: &mut Database, turn: u64) {
+    let written = database.run(&format!(
+        "UPDATE t SET amount = amount + 1, note = nullif(upper(note), 'NOTE 1') WHERE id % 499 = {turn};
+         UPDATE t SET amount = amount * 1.0 WHERE id % 503 = {turn}; UPDATE t SET rate = rate + 0.5 WHERE id % 509 = {turn};
+         UPDATE t SET id = -id WHERE id % 521 = {turn}; UPDATE t SET code = md5(code) WHERE id % 1000 = 1;
+         DELETE FROM t WHERE id % 523 = {turn};
+         INSERT INTO t SELECT n, md5(n::text), n, NULL, 'new' FROM generate_series({turn} * 100000, {turn} * 100000 + 40) n"
+    ));
+    assert!(!written.contains("ERROR"), "{written}");
+}
+
+/// SQLite's own check compares each index with its table.
+#[track_caller]
+fn assert_sound(database: &Database, indexes: usize) {
+    let connection = sql::file::reader_of(&database.image).unwrap();
+    let ask = |sql: &str| -> String { connection.sqlite().query_row(sql, (), |row| row.get(0)).unwrap() };
+    let mut check = connection.sqlite().prepare("PRAGMA integrity_check(1000)").unwrap();
+    let findings =
+        Vec::from_iter(check.query_map((), |row| row.get::<_, String>(0)).unwrap().map(Result::unwrap))
+            .join("\n");
+    let (unused, others): (Vec<_>, Vec<_>) =
+        findings.lines().skip(1).partition(|line| line.ends_with("never used"));
+    assert_eq!((unused.len() as u32, others), (database.image.spare_pages(), Vec::new()));
+    let counts = "SELECT sum(type = 'index') || ' ' || sum(name LIKE 'bucketbound job%') FROM sqlite_schema";
+    assert_eq!(ask(counts), format!("{indexes} 0"));
+}
+
+#[test]
+fn an_index_that_is_built_between_writes_is_like_its_table() {
+    for key in ["", ", PRIMARY KEY (id)", ", PRIMARY KEY (amount, code)"] {
+        let database = &mut loaded(key);
+        let indexes = [
+            "UNIQUE INDEX CONCURRENTLY ON t (code)",
+            "INDEX CONCURRENTLY ON t (rate DESC, amount, id)",
+            "UNIQUE INDEX CONCURRENTLY ON t (lower(note), (60 / rate), code) WHERE rate > 0",
+        ];
+        for (at, index) in indexes.into_iter().enumerate() {
+            assert!(define(database, &format!("CREATE {index}"), write).unwrap() > 8);
+            write(database, 400 + at as u64);
+            assert_sound(database, at + 1);
+            database.run("DELETE FROM t WHERE abs(id) >= 100000");
+        }
+        assert!(database.run("INSERT INTO t SELECT 0, min(code), -1 FROM t").starts_with("ERROR 23505"));
+    }
+}
+
+#[test]
+fn a_duplicate_fails_a_unique_index_whenever_it_comes() {
+    const CREATE: &str = "CREATE UNIQUE INDEX CONCURRENTLY ON t (code)";
+    let database = &mut loaded(", PRIMARY KEY (id)");
+    let before = database.image.clone();
+    // A key that moves to a later row is read twice, and is no duplicate.
+    let moves = |database: &mut Database, turn| {
+        database.run(&format!(
+            "DELETE FROM t WHERE id = {turn}; UPDATE t SET code = md5('{turn}') WHERE id = {ROWS} - {turn}"
+        ));
+    };
+    let slices = define(database, CREATE, moves).unwrap();
+    assert_sound(database, 1);
+    for when in [1, 2, slices / 2, slices - 2, slices] {
+        database.image = before.clone();
+        let spoil = |database: &mut Database, turn| {
+            moves(database, turn);
+            database.run(&format!("UPDATE t SET code = md5('20000') WHERE id = 999 AND {turn} = {when}"));
+        };
+        assert!(define(database, CREATE, spoil).unwrap_err().starts_with("23505"), "{when}");
+        assert_sound(database, 0);
+    }
+}
+
+#[test]
+fn a_job_is_taken_up_where_it_was_left_unless_its_table_has_changed() {
+    const CREATE: &str = "CREATE INDEX CONCURRENTLY ON t (code)";
+    let database = &mut loaded("");
+    let before = database.image.clone();
+    let slices = define(database, CREATE, |_, _| ()).unwrap();
+    database.image = before.clone();
+    for slice in [Slice::Begin, Slice::Continue, Slice::Continue] {
+        send(database, CREATE, slice, 2).unwrap();
+    }
+    let elsewhere =
+        |database: &mut Database, turn| drop(database.run(&format!("CREATE TABLE u{turn} (a int)")));
+    assert_eq!(define(database, CREATE, elsewhere), Ok(slices - 2));
+    assert_sound(database, 1);
+    for (change, code) in [
+        ("ALTER TABLE t ALTER code TYPE text USING id", "40001"),
+        ("ALTER TABLE t DROP code", "42703"),
+        ("DROP TABLE t", "42P01"),
+    ] {
+        database.image = before.clone();
+        let disturb =
+            |database: &mut Database, turn| assert!(turn != 5 || !database.run(change).contains("ERROR"));
+        assert_eq!(define(database, CREATE, disturb).unwrap_err()[..5], *code, "{change}");
+        assert_sound(database, 0);
+    }
+}
+
+#[test]
+fn every_row_is_validated() {
+    let database = &mut loaded(", PRIMARY KEY (id)");
+    database.run("ALTER TABLE t ADD parent int DEFAULT 1");
+    let before = database.image.clone();
+    for (constraint, code) in
+        [("CHECK (parent > 0)", "23514"), ("FOREIGN KEY (parent) REFERENCES t", "23503")]
+    {
+        for broken in [0, 1, ROWS / 2, ROWS] {
+            database.image = before.clone();
+            database.run(&format!("UPDATE t SET parent = 0 WHERE id = {broken}; ALTER TABLE t ADD CONSTRAINT c {constraint} NOT VALID"));
+            let error = define(database, "ALTER TABLE t VALIDATE CONSTRAINT c", |_, _| ()).err();
+            assert_eq!(error.as_ref().map(|error| &error[..5]), (broken > 0).then_some(code));
+            let shown = database.run("SELECT convalidated FROM pg_constraint WHERE conname = 'c'");
+            assert_eq!(shown.ends_with('t'), broken == 0);
+            assert_sound(database, 0);
+        }
+    }
+}
