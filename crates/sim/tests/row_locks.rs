@@ -244,7 +244,11 @@ fn pg_locks_shows_what_is_held_and_wanted_on_all_nodes() {
                 cluster.sleep(SECOND).await;
                 let list = "SELECT concat_ws(' ', locktype, mode, relation::regclass, classid, objid, objsubid) || ';' FROM pg_locks";
                 assert_eq!(
-                    watcher.say(&format!("{list} WHERE granted AND pid = {process} ORDER BY 1")).await,
+                    watcher
+                        .say(&format!(
+                            "{list} WHERE granted AND pid = {process} AND locktype <> 'virtualxid' ORDER BY 1"
+                        ))
+                        .await,
                     held
                 );
                 let here = "database = (SELECT oid FROM pg_database WHERE datname = current_database())";
@@ -262,7 +266,7 @@ fn pg_locks_shows_what_is_held_and_wanted_on_all_nodes() {
                 ("".into(), "".into())
             );
             cluster.sleep(SECOND).await;
-            assert_eq!(watcher.say("SELECT count(*) FROM pg_locks").await, "0");
+            assert_eq!(watcher.say("SELECT locktype FROM pg_locks").await, "virtualxid");
         }
         holder.say("BEGIN; LOCK balance; SELECT pg_advisory_lock(20000)").await;
         let found = "SELECT count(*) FROM pg_locks WHERE relation = 'shop.balance'::regclass OR objid::text = '20000'";

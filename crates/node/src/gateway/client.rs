@@ -19,7 +19,8 @@ use sql::{ALWAYS_THERE, Description, Effect, RunOptions};
 use values::{SqlError, SqlState};
 
 use super::{
-    flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations, tries::Tries,
+    flight::Flight, interactive::Interactive, past::moment_of, reservations::Reservations, slices,
+    tries::Tries,
 };
 use crate::{
     admin::views::is_for_views,
@@ -384,6 +385,22 @@ impl Client {
     }
 }
 
+impl slices::Committer for Client {
+    fn host(&self) -> &host::Host {
+        &self.node.shared.host
+    }
+
+    fn detached(&self) -> Self {
+        Self::new(self.node.clone())
+    }
+
+    async fn commit(&self, statements: Vec<Routed>, cancel: &Cancel) -> Result<Results, Refusal> {
+        let mut draft = Draft::default();
+        draft.add(statements);
+        self.finish(draft.plan(Goal::Commit), Duration::ZERO, cancel).await
+    }
+}
+
 impl Backend for Client {
     type Transaction = Interactive;
     type Flight = Flight;
@@ -421,8 +438,8 @@ impl Backend for Client {
                 Ending::Commit => Box::pin(self.begin().commit(statements, cancel)).await,
                 Ending::Rollback => Box::pin(self.begin().run(statements, false, cancel)).await,
             };
-        } else if ending == Ending::Commit && super::slices::go_in_slices(&statements) {
-            return outcome(Box::pin(self.define_in_slices(statements, cancel)).await);
+        } else if ending == Ending::Commit && slices::go_in_slices(&statements) {
+            return outcome(Box::pin(slices::define_in_slices(self, statements, cancel)).await);
         }
         let mut draft = Draft::default();
         draft.add(statements);

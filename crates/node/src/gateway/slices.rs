@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use front::{Cancel, Routed};
+use host::Host;
 use sql::{Headway, Piece, Slice};
 
-use super::client::{Client, Draft, why_canceled};
 use crate::rpc::{
-    plan::{Goal, Results},
+    plan::Results,
     refusal::{Cause, Refusal},
 };
 
@@ -21,66 +21,73 @@ pub fn go_in_slices(statements: &[Routed]) -> bool {
         if first.statement.lets_writers_go_on() && rest.iter().all(|it| it.statement.is_for_locks()))
 }
 
-impl Client {
-    pub(super) async fn define_in_slices(
+pub trait Committer: Send + Sync + Sized + 'static {
+    fn host(&self) -> &Host;
+
+    /// One that outlasts the client's request.
+    fn detached(&self) -> Self;
+
+    /// As one transaction.
+    fn commit(
         &self,
         statements: Vec<Routed>,
         cancel: &Cancel,
-    ) -> Result<Results, Refusal> {
-        let mut slice = Slice::Begin;
-        let sent = loop {
-            let sent = self.send_slice(&statements, Some(slice), cancel).await;
-            slice = match headway(&sent) {
-                Some(Headway::Unfinished) => Slice::Continue,
-                Some(Headway::Ready) => Slice::Finish,
-                Some(Headway::Done) if slice == Slice::Finish => return sent,
-                Some(Headway::Done | Headway::Small) => {
-                    break self.send_slice(&statements, None, cancel).await;
-                }
-                None => break sent,
-            };
+    ) -> impl Future<Output = Result<Results, Refusal>> + Send;
+}
+
+pub async fn define_in_slices(
+    client: &impl Committer,
+    statements: Vec<Routed>,
+    cancel: &Cancel,
+) -> Result<Results, Refusal> {
+    let mut slice = Slice::Begin;
+    let sent = loop {
+        let sent = send_slice(client, &statements, Some(slice), cancel).await;
+        slice = match headway(&sent) {
+            Some(Headway::Unfinished) => Slice::Continue,
+            Some(Headway::Ready) => Slice::Finish,
+            Some(Headway::Done) if slice == Slice::Finish => return sent,
+            Some(Headway::Done | Headway::Small) => {
+                break send_slice(client, &statements, None, cancel).await;
+            }
+            None => break sent,
         };
-        if slice != Slice::Begin {
-            self.node.shared.host.spawn(Client::new(self.node.clone()).abandon(statements));
-        }
-        sent
+    };
+    if slice != Slice::Begin {
+        client.host().spawn(abandon(client.detached(), statements));
     }
+    sent
+}
 
-    async fn abandon(self, statements: Vec<Routed>) {
-        let never = Cancel::default();
-        while headway(&self.send_slice(&statements, Some(Slice::Abandon), &never).await)
-            == Some(Headway::Unfinished)
-        {}
-    }
+async fn abandon(client: impl Committer, statements: Vec<Routed>) {
+    let never = Cancel::default();
+    while headway(&send_slice(&client, &statements, Some(Slice::Abandon), &never).await)
+        == Some(Headway::Unfinished)
+    {}
+}
 
-    /// With no `slice`, it is the whole definition.
-    async fn send_slice(
-        &self,
-        statements: &[Routed],
-        slice: Option<Slice>,
-        cancel: &Cancel,
-    ) -> Result<Results, Refusal> {
-        let (host, is_seen) = (&self.node.shared.host, matches!(slice, None | Some(Slice::Finish)));
-        let mut statements = statements[..if is_seen { statements.len() } else { 1 }].to_vec();
-        if let (Some(slice), statement) = (slice, &mut statements[0].statement) {
-            (statement.piece, statement.now) = (Piece::Slice(slice), host.wall_micros());
-        }
-        let mut draft = Draft::default();
-        draft.add(statements);
-        let plan = draft.plan(Goal::Commit);
-        for _ in 0..ATTEMPTS {
-            if cancel.initialized() {
-                return Err(why_canceled(cancel));
-            }
-            match self.finish(plan.clone(), Duration::ZERO, cancel).await {
-                Err(Refusal::Retry(..)) if !matches!(slice, None | Some(Slice::Begin)) => {}
-                Err(Refusal::Unknown(..)) if !is_seen => {}
-                sent => return sent,
-            }
-            host.timeout(PAUSE, cancel.wait()).await;
-        }
-        Err(Cause::Unreachable.into())
+/// With no `slice`, it is the whole definition.
+async fn send_slice(
+    client: &impl Committer,
+    statements: &[Routed],
+    slice: Option<Slice>,
+    cancel: &Cancel,
+) -> Result<Results, Refusal> {
+    let (host, is_seen) = (client.host(), matches!(slice, None | Some(Slice::Finish)));
+    let mut statements = statements[..if is_seen { statements.len() } else { 1 }].to_vec();
+    if let (Some(slice), statement) = (slice, &mut statements[0].statement) {
+        (statement.piece, statement.now) = (Piece::Slice(slice), host.wall_micros());
     }
+    for _ in 0..ATTEMPTS {
+        cancel.get().cloned().map_or(Ok(()), Err)?;
+        match client.commit(statements.clone(), cancel).await {
+            Err(Refusal::Retry(..)) if !matches!(slice, None | Some(Slice::Begin)) => {}
+            Err(Refusal::Unknown(..)) if !is_seen => {}
+            sent => return sent,
+        }
+        host.timeout(PAUSE, cancel.wait()).await;
+    }
+    Err(Cause::Unreachable.into())
 }
 
 /// `None` if it has failed.

@@ -37,7 +37,10 @@ fn rows_of(session: &Activity, moves_ids: bool) -> impl Iterator<Item = Row> {
         .waits_for
         .iter()
         .filter_map(|(lock, since, blockers)| Some((lock, *blockers.first()?, Some(*since))));
-    held.chain(wanted).map(move |(lock, holder, waits_since)| {
+    let of_transaction = session
+        .transaction_started
+        .map(|_| row![locktype: "virtualxid", pid: session.process, mode: "ExclusiveLock", granted: true]);
+    let others = held.chain(wanted).map(move |(lock, holder, waits_since)| {
         let mode = |is_shared| if is_shared { "ShareLock" } else { "ExclusiveLock" };
         let mut row = match lock {
             // A transaction has no number here, so its process stands for it.
@@ -57,6 +60,6 @@ row![locktype: "relation", database: oids::of_name(database), relation: table, m
             }
         };
         row.extend(row![pid: session.process, granted: waits_since.is_none(), waitstart: waits_since.map(moment)]);
-        row
-    })
+        row });
+    others.chain(of_transaction)
 }
