@@ -63,6 +63,11 @@ pub struct Table {
     /// There are no policies, so only a role that may change definitions may use it.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub has_row_security: bool,
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub partitioning: crate::bounds::Partitioning,
+    /// The columns in which ANALYZE found only a few values.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub categories: Vec<usize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //!
 //! This crate knows nothing of statements, of sessions or of SQLite.
 
+mod bounds;
 pub mod composite;
 mod contents;
 mod declared;
@@ -13,6 +14,7 @@ mod deferral;
 mod format;
 pub mod namespace;
 pub mod objects;
+pub mod partition;
 pub mod polymorphic;
 pub mod postgres;
 pub mod routine;

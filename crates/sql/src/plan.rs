@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use catalog::polymorphic::Routine;
+use catalog::{partition::Router, polymorphic::Routine};
 use pages::Text;
 use values::{Function, Type, Value};
 
@@ -128,6 +128,7 @@ pub enum Work {
     SetConstraints(Vec<Id>, bool),
     Explain(Box<Explained>),
     Do(String),
+    Analyze(Vec<Id>),
     /// A channel and a payload.
     Notify(String, String),
     Nothing,
@@ -338,6 +339,8 @@ pub enum NewRows {
 pub struct OnConflict {
     /// Positions among the table's unique indexes.
     pub arbiters: Vec<usize>,
+    /// It names none, and so means those that only a partition has too.
+    pub takes_any_index: bool,
     pub update: Option<Upsert>,
 }
 
@@ -350,6 +353,7 @@ pub struct Upsert {
 
 /// How to change some columns of one row.
 pub struct Assignment {
+    pub table: Id,
     pub columns: Vec<usize>,
     /// Its parameters are the new values of `stored`, then the old row's locator.
     pub sql: Text,
@@ -381,6 +385,12 @@ pub struct Writer {
     /// Whether something must see each changed row whole. All of them then pass through `Changer::apply`.
     pub is_watched: bool,
     pub triggered: Option<Triggered>,
+    /// If it is partitioned. All its changes are then [routed](crate::run) to the tables that hold its rows.
+    pub router: Option<Router>,
+    /// For each table above it, which partition its rows must be routed to.
+    pub within: Vec<(Router, Id)>,
+    /// See [`Catalog::locked_as`](crate::catalog::Catalog::locked_as).
+    pub locked_as: Id,
     pub uniques: Vec<Unique>,
     /// Its own foreign keys.
     pub parents: Vec<Link>,
@@ -394,7 +404,7 @@ pub struct Writer {
     pub weight: crate::schema::Weight,
 }
 
-/// What else is needed for a table that has triggers.
+/// What else is needed for a table that has triggers, or has to do with partitions.
 pub struct Triggered {
     pub shape: Arc<crate::variables::Shape>,
     /// Whether one comes before each row, and so may change any column.
@@ -417,6 +427,8 @@ impl Writer {
 /// A unique index, or an exclusion constraint.
 pub struct Unique {
     pub index: Id,
+    /// The indexes of partitioned tables that it is a part of.
+    pub part_of: Vec<Id>,
     /// Finds the rows whose keys clash with that of the row at hand.
     pub probe: Sql,
     pub keys: Vec<(Type, Scalar)>,

@@ -15,7 +15,7 @@ use crate::{
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
-    sqlite::{Connection, context::Shelf, moving},
+    sqlite::{Connection, context::Shelf, estimates, moving},
     stored,
     worker::{Cached, Caches},
 };
@@ -84,7 +84,7 @@ impl<'a> Transaction<'a> {
         self.check_arguments(&cached, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
         let fills_heap = matches!(&plan.work, Work::Steps(_, Step::Write(write))
-            if plan.copied.is_some() && self.schema.catalog.table(write.table.id).indexes.is_empty());
+            if plan.copied.is_some() && write.table.router.is_none() && self.schema.catalog.table(write.table.id).indexes.is_empty());
         Ok(Description {
             fills_heap,
             ..Description::new(parameter_types(plan, statement).collect(), columns)
@@ -276,6 +276,19 @@ impl<'a> Transaction<'a> {
                 .context()
                 .notify(channel, payload)
                 .map(|()| Answer::counted(plan.command, 0))?,
+            Work::Analyze(tables) => {
+                // As in PostgreSQL, it passes over the tables of a role that could not alter them.
+                if statement.may_write()
+                    && !statement.read_only
+                    && statement.privileges.contains(crate::Privileges::CREATE)
+                    && let Some(catalog) = estimates::analyze(self.connection, &self.schema.catalog, tables)?
+                {
+                    self.begin_defining()?;
+                    estimates::revise(self.connection, &self.schema.catalog, &catalog)?;
+                    self.schema = self.caches.schema(&catalog.encode(), || Ok(catalog))?;
+                }
+                Answer::counted(plan.command, 0)
+            }
             Work::Nothing => Answer::counted(plan.command, 0),
         })
     }

@@ -373,6 +373,8 @@ pub struct Named<'e> {
     pub alias: Option<&'e ast::TableAlias>,
     pub arguments: Option<&'e [FunctionArg]>,
     pub with_ordinality: bool,
+    /// It says ONLY, which leaves a table's partitions out.
+    pub is_only: bool,
 }
 
 impl<'e> Named<'e> {
@@ -389,7 +391,6 @@ impl<'e> Named<'e> {
                 json_path: None,
                 sample: None,
                 index_directives,
-                // No table inherits from another, so ONLY and `*` change nothing.
                 inheritance: _,
             } if with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty() => {
                 match args {
@@ -406,7 +407,11 @@ impl<'e> Named<'e> {
             }
             other => return refuse(format_args!("{:.60}", other.to_string())),
         };
-        Ok(Self { name, alias: alias.as_ref(), arguments, with_ordinality: *with_ordinality })
+        let is_only = matches!(
+            factor,
+            ast::TableFactor::Table { inheritance: Some(ast::TableInheritance::Only { .. }), .. }
+        );
+        Ok(Self { name, alias: alias.as_ref(), arguments, is_only, with_ordinality: *with_ordinality })
     }
 }
 

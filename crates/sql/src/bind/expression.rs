@@ -268,6 +268,17 @@ impl Binder<'_> {
 
     fn prefix(&mut self, operator: &UnaryOperator, operand: &Expr) -> Result<Typed> {
         match (operator, operand) {
+            (UnaryOperator::Not, _)
+                if let Expr::In {
+                    expr,
+                    target: target @ ast::InTarget::Subquery(_),
+                    negated,
+                    global: false,
+                } = syntax::unparenthesized(operand)
+                    && let Expr::Tuple(_) = **expr =>
+            {
+                self.membership(expr, target, !negated)
+            }
             (UnaryOperator::Not, _) => Ok(negate(self.condition(operand, "NOT")?, true)),
             (UnaryOperator::Minus, _)
                 if let Some((is_negative, digits)) = negated_number(operand, true)

@@ -24,7 +24,7 @@ use super::{
 use crate::{
     catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
     objects::Declared,
-    sqlite::{layout, names},
+    sqlite::names,
     syntax::{self, refuse},
     system,
 };
@@ -268,10 +268,10 @@ impl Binder<'_> {
                 (String::new(), source, Some(alias))
             }
             other => match Named::of(other)? {
-                Named { name, alias, arguments: None, with_ordinality: _ } => {
+                Named { name, alias, arguments: None, with_ordinality: _, is_only } => {
                     let name = syntax::object_name(name)?;
                     joining.locks = self.clauses_for(&called(&name.name, alias));
-                    let (mut source, home) = self.named(&name, joining)?;
+                    let (mut source, home) = self.named(&name, is_only, joining)?;
                     let hidden = source.fields.pop_if(|_| source.kind == Kind::System);
                     self.note_source(&source, &name.name, alias);
                     let mut names = Namespace::aliased(&name.name, source.kind, source.fields, alias)?;
@@ -282,7 +282,7 @@ impl Binder<'_> {
                         is_known && name.schema.is_none() && names.relations[0].schema.is_some();
                     return Ok((source.sql, names.movable(may_have_moved)));
                 }
-                Named { name, alias, arguments: Some(arguments), with_ordinality } => {
+                Named { name, alias, arguments: Some(arguments), with_ordinality, is_only: _ } => {
                     let (name, (arguments, names)) =
                         (syntax::object_name(name)?, named_arguments(arguments)?);
                     let of_json = name.name.strip_prefix("json_").or(name.name.strip_prefix("jsonb_"));
@@ -325,7 +325,12 @@ impl Binder<'_> {
     }
 
     /// What a name in FROM stands for, and the name of its schema if it has one.
-    fn named(&mut self, written: &Name, joining: &mut Joining) -> Result<(Source, Option<String>)> {
+    fn named(
+        &mut self,
+        written: &Name,
+        is_only: bool,
+        joining: &mut Joining,
+    ) -> Result<(Source, Option<String>)> {
         let Name { schema, name } = written;
         let is_row_by_row = self.is_row_by_row;
         if schema.is_none()
@@ -386,11 +391,15 @@ impl Binder<'_> {
         let relation = found.ok_or_else(|| no_relation(&written.to_string()))?;
         let mut source = match relation {
             Relation::Table(table) => {
-                self.reads.push(table.id);
+                self.reads.extend(self.catalog.sharing_rows(table));
                 self.note_indexes(table);
                 let source = self.new_source();
                 let fields = table_fields(table, Place::Source(&source));
-                Source { sql: format!("{} {source}", layout::table(table)), kind: Kind::Stored, fields }
+                Source {
+                    sql: format!("{} {source}", self.rows_of(table, is_only)?),
+                    kind: Kind::Stored,
+                    fields,
+                }
             }
             Relation::View(view) => self.view(view.id, joining)?,
             Relation::Sequence(_) if self.stored.is_some() => {
@@ -699,7 +708,7 @@ impl Binder<'_> {
             return Ok(self.side_by_side(&calls, &["x", "n"], with_ordinality, is_lateral));
         } else if name == "coalesce" {
             return refuse("COALESCE in FROM");
-        } else if !values::is_set_function(name) || !values::is_builtin(name) {
+        } else if !super::function::is_set_function(name) || !values::is_builtin(name) {
             return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
         }
         let from_zero = name == "generate_subscripts"

@@ -72,6 +72,10 @@ fn parameters(function: &str) -> Option<&'static [Parameter]> {
     })
 }
 
+pub fn is_set_function(name: &str) -> bool {
+    values::is_set_function(name) || name == "pg_partition_ancestors"
+}
+
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call) -> Result<Typed> {
         let name = &*call.name;
@@ -267,7 +271,7 @@ impl Binder<'_> {
                 let given = join(arguments.iter().map(|value| value.ty.to_string()), ", ");
                 fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
             }
-            _ if values::is_set_function(name) => self.generator_in_outputs(name, arguments),
+            _ if is_set_function(name) => self.generator_in_outputs(name, arguments),
             _ if system::builtin(name).is_some_and(|builtin| builtin.columns.is_none()) => {
                 self.builtin(name, arguments)
             }
@@ -399,10 +403,12 @@ impl Binder<'_> {
     pub(super) fn generator(
         &mut self,
         name: &str,
-        mut arguments: Vec<Typed>,
+        arguments: Vec<Typed>,
     ) -> Result<(SetFunction, Vec<Typed>)> {
-        if let ("pg_partition_ancestors", [relation]) = (name, &mut arguments[..]) {
-            *relation = self.cast_to_alias(relation.clone(), Alias::Class)?;
+        if let ("pg_partition_ancestors", [relation]) = (name, &arguments[..]) {
+            let relation = self.cast_to_alias(relation.clone(), Alias::Class)?;
+            let path = self.builtin("pg_partition_path", vec![relation])?;
+            return self.generator("unnest", vec![Typed { alias: Some(Alias::Class), ..path }]);
         }
         let function = values::set_function(name, &types(&arguments))?;
         self.note(function.volatility);

@@ -8,9 +8,14 @@ use values::{Result, SqlError, Type};
 
 use super::{
     Binder, Field, Place, Typed, join,
+    partitions::PARTITION_ID,
     scope::{Entry, Kind},
 };
-use crate::{catalog::Relation, sqlite::layout, syntax};
+use crate::{
+    catalog::Relation,
+    sqlite::{layout, names},
+    syntax,
+};
 
 fn misused() -> SqlError {
     SqlError::unsupported("this use of ctid", "Compare it only with another ctid, or use the primary key.")
@@ -25,17 +30,33 @@ impl Typed {
 impl Binder<'_> {
     /// `None` unless we have this column, and the entry is a table that SQLite is reading.
     pub(super) fn system_column(&self, entry: &Entry, name: &str) -> Option<Field> {
-        let first = entry
-            .fields
-            .first()
-            .filter(|_| name == "ctid" && matches!(entry.kind, Kind::Stored | Kind::Outer))?;
+        let first = entry.fields.first().filter(|_| {
+            ["ctid", "tableoid"].contains(&name) && matches!(entry.kind, Kind::Stored | Kind::Outer)
+        })?;
         let Relation::Table(table) = self.catalog.find_id(first.origin?.relation)? else { return None };
-        let place = Place::Source(first.value.sql.split_once('.')?.0);
+        let alias = first.value.sql.split_once('.')?.0;
+        let place = Place::Source(alias);
         let own = table.live_columns().map(|(at, _)| place.value(table, at).sql);
         if own.ne(entry.fields.iter().map(|field| field.value.sql.clone()))
             || (self.stored.is_some() && !self.is_in_function)
         {
             return None;
+        }
+        if name == "tableoid" {
+            let key = place.value(table, layout::locator(table)[0]).sql;
+            let is_union = self
+                .joins
+                .entries
+                .iter()
+                .any(|it| it.sql.starts_with('(') && super::joins::alias(&it.sql) == alias);
+            let id = if table.is_partitioned() {
+                is_union.then(|| format!("{alias}.{PARTITION_ID}"))?
+            } else {
+                format!("iif({key} IS NULL, NULL, {})", table.id)
+            };
+            let field =
+                Field::new(name, Typed::new(format!("{}('pg_oid_of_id', {id})", names::BUILTIN), Type::Oid));
+            return Some(Field { source: Some((table.id, -6)), ..field });
         }
         let value =
             match &Vec::from_iter(layout::locator(table).into_iter().map(|at| place.value(table, at)))[..] {

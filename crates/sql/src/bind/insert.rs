@@ -317,7 +317,11 @@ impl<'a> Binder<'a> {
             arbiters => (target.table, arbiters),
         };
         let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = &clause.action else {
-            return Ok(arbiters.map(|arbiters| OnConflict { arbiters, update: None }));
+            return Ok(arbiters.map(|arbiters| OnConflict {
+                arbiters,
+                takes_any_index: clause.conflict_target.is_none(),
+                update: None,
+            }));
         };
         let (mut names, _) = self.target_row(target, name, Place::Input(0))?;
         names.overlay(self.target_row(target, "excluded", Place::Input(layout::row_types(table).len()))?.0);
@@ -331,7 +335,11 @@ impl<'a> Binder<'a> {
                 assignment: assignment(table, columns),
             })
         })?;
-        Ok(arbiters.map(|arbiters| OnConflict { arbiters, update: Some(update) }))
+        Ok(arbiters.map(|arbiters| OnConflict {
+            arbiters,
+            takes_any_index: clause.conflict_target.is_none(),
+            update: Some(update),
+        }))
     }
 }
 

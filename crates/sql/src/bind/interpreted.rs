@@ -263,9 +263,13 @@ impl<'a> Binder<'a> {
         let (name, list, label) = match (select.outputs, select.from) {
             ([SelectItem::Wildcard(_)], [ast::TableWithJoins { relation, joins }]) if joins.is_empty() => {
                 match Named::of(relation) {
-                    Ok(Named { name, alias: None, arguments: Some(list), with_ordinality: false }) => {
-                        (name, list, None)
-                    }
+                    Ok(Named {
+                        name,
+                        alias: None,
+                        arguments: Some(list),
+                        with_ordinality: false,
+                        is_only: _,
+                    }) => (name, list, None),
                     _ => return Ok(None),
                 }
             }

@@ -244,10 +244,38 @@ impl Binder<'_> {
             if index.is_unique() && used.len() == keys.len() {
                 Some(Lookup::Narrow)
             } else {
-                used.into_iter().max()
+                // It may be a list or a range, too.
+                let is_limited = || {
+                    joins
+                        .filters_of(entry)
+                        .any(|sql| sql.contains(&keys[0].sql) && is_of(sql, alias(&entry.sql)))
+                };
+                used.into_iter().max().or_else(|| is_limited().then_some(Lookup::SameRows))
             }
         };
         self.indexes_of(entry).into_iter().filter_map(by_index).max().unwrap_or(Lookup::None)
+    }
+
+    /// Whether SQLite would read the same range of an index for each row that the entry joins. `keyed` have an index made for them.
+    fn is_rescanned(&self, entry: &Entry, joins: &Joins, keyed: &[&String]) -> bool {
+        let reads_same_rows = |it: &Entry| {
+            joins.filters_of(it).any(|sql| is_of(sql, alias(&it.sql)))
+                && self.lookup(it, joins) == Lookup::SameRows
+        };
+        if !reads_same_rows(entry) {
+            return false;
+        }
+        let mut keys = self.keys_of(entry, joins);
+        keys.retain(|(.., other)| reads_a_row(&other.sql));
+        let leads_to = |it: &Entry| {
+            keys.iter()
+                .any(|(condition, _, other)| is_of(&other.sql, alias(&it.sql)) && condition.filters(it))
+                && self.lookup(it, joins) == Lookup::Narrow
+        };
+        // One such entry is read only once, if it can be the outermost.
+        let is_rival = |it: &Entry| it.sql != entry.sql && !keyed.contains(&&it.sql) && reads_same_rows(it);
+        let may_lead = joins.entries.iter().any(leads_to) && !joins.entries.iter().any(is_rival);
+        !may_lead && !keys.iter().all(|(.., other)| joins.value_of(other).is_some())
     }
 
     /// The entry's rows that pass `filters`, with these values as further columns, which SQLite can index.
@@ -293,6 +321,7 @@ impl Binder<'_> {
 
     /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
+        self.prune_partitions(&mut texts)?;
         let joins = std::mem::take(&mut self.joins);
         if !joins.conditions.iter().any(|condition| condition.sql.ends_with("*/")) {
             return Ok(());
@@ -334,17 +363,8 @@ impl Binder<'_> {
                 self.is_indexed(entry, key) || (is_join && (is_column(key) || is_reversible()))
             };
             let joining = Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
-            // An index serves the constants of both sides, and the join on neither.
-            let is_rescanned = || {
-                keys.len() > joining.len()
-                    && self.lookup(entry, &joins) == Lookup::SameRows
-                    && joining.iter().all(|(.., other)| {
-                        let mut partners =
-                            joins.entries.iter().filter(|it| is_of(&other.sql, alias(&it.sql)));
-                        partners.any(|it| self.lookup(it, &joins) == Lookup::SameRows)
-                    })
-            };
-            if joining.is_empty() || (keys.iter().any(is_served) && !is_rescanned()) {
+            if joining.is_empty() || (keys.iter().any(is_served) && !self.is_rescanned(entry, &joins, &keyed))
+            {
                 continue;
             }
             let filters = joins.conditions.iter().filter(|it| it.filters(entry) && is_of(&it.sql, own));
@@ -364,22 +384,37 @@ impl Binder<'_> {
     /// matches nothing, so it is listed for its own side alone. `conditions` is where those of its ON begin.
     pub(super) fn full_join(&mut self, left: &str, right: &str, conditions: usize) -> Option<String> {
         let entry = self.joins.entries.last().filter(|entry| entry.sql == right)?;
-        let pair = |condition: &Condition| {
-            let mut sides = condition.sides.clone()?;
-            sides.sort_by_key(|side| is_of(&side.sql, alias(right)));
+        let is_on_left = |sql: &str| {
             let is_left = |name: &&str| {
                 self.joins.entries.iter().any(|it| alias(&it.sql) == *name && left.contains(&it.sql))
             };
-            let read = aliases(&sides[0].sql);
-            (!read.is_empty() && read.iter().all(is_left) && is_of(&sides[1].sql, alias(right)))
-                .then_some(sides)
+            reads_a_row(sql) && aliases(sql).iter().all(is_left)
         };
-        let mut pairs = self.joins.conditions[conditions..].iter().map(pair).collect::<Option<Vec<_>>>()?;
+        let pair = |condition: &Condition| {
+            let mut sides = condition.sides.clone()?;
+            sides.sort_by_key(|side| is_of(&side.sql, alias(right)));
+            (is_on_left(&sides[0].sql) && is_of(&sides[1].sql, alias(right))).then_some(sides)
+        };
+        let conditions = &self.joins.conditions[conditions..];
+        let mut pairs = Vec::from_iter(conditions.iter().filter_map(pair));
+        // A row that fails a condition on its own side matches nothing, as if its key were NULL.
+        let one_sided = |it: &Condition| {
+            [is_on_left(&it.sql), is_of(&it.sql, alias(right))]
+                .iter()
+                .position(|is_on| *is_on)
+                .map(|side| (side, it.sql.clone()))
+        };
+        let limits =
+            conditions.iter().filter(|it| pair(it).is_none()).map(one_sided).collect::<Option<Vec<_>>>()?;
         if pairs.is_empty()
             || self.volatility.is_volatile()
             || pairs.iter().any(|[_, key]| self.is_indexed(entry, key))
         {
             return None;
+        }
+        for (side, condition) in limits {
+            let key = &mut pairs[0][side];
+            *key = key.moved_to(format!("(CASE WHEN {condition} THEN {} END)", key.sql));
         }
         let merged =
             Vec::from_iter(pairs.iter().map(|[left, right]| format!("coalesce({}, {}", left.sql, right.sql)));
@@ -426,6 +461,11 @@ impl Binder<'_> {
 }
 
 impl Joins {
+    /// The conditions that each of the entry's rows must meet.
+    pub fn filters_of(&self, entry: &Entry) -> impl Iterator<Item = &str> {
+        self.conditions.iter().filter(|it| it.filters(entry)).map(|it| &*it.sql)
+    }
+
     /// What WHERE says that a column equals, if that reads no row.
     fn value_of(&self, column: &Typed) -> Option<&Typed> {
         let sides =

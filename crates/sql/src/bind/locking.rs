@@ -76,7 +76,13 @@ impl Binder<'_> {
             join(table.live_columns().take(MOST_COLUMNS).map(|(at, _)| place.value(table, at).sql), ", ");
         let contents =
             Typed::new(format!("CASE WHEN {0}() THEN {0}({columns}) END", names::CONTENTS), Type::Int8);
-        self.joins.locked.push(Locked { table: table.id, key, contents, strength, if_locked });
+        self.joins.locked.push(Locked {
+            table: self.catalog.locked_as(table),
+            key,
+            contents,
+            strength,
+            if_locked,
+        });
     }
 
     /// The clauses of the query at hand that apply to the entry of this name.
@@ -140,6 +146,7 @@ impl Binder<'_> {
             if self.table_locks.iter().all(|earlier| earlier.table != id) {
                 self.table_locks.push(Wanted::on_table(id, mode, if_locked));
                 let view = self.catalog.views.iter().filter(|view| view.id == id);
+                relations.extend(self.catalog.partitions(id).map(|partition| partition.id));
                 relations.extend(view.flat_map(|view| &view.uses).map(|part| part.relation));
             }
         }

@@ -33,7 +33,8 @@ impl<'a> Binder<'a> {
         else {
             return foreign();
         };
-        let Named { name, alias, arguments: None, with_ordinality: false } = Named::of(table)? else {
+        let Named { name, alias, arguments: None, with_ordinality: false, is_only } = Named::of(table)?
+        else {
             fail!(SYNTAX_ERROR, "only a table can be changed");
         };
         check_reachable(clauses)?;
@@ -46,7 +47,7 @@ impl<'a> Binder<'a> {
         let (table, own) = (target.table, self.new_source());
         self.note_indexes(table);
         self.joins = Default::default();
-        let joined = format!("{} {own}", layout::table(table));
+        let joined = format!("{} {own}", self.rows_of(table, is_only)?);
         self.note_entry(&joined, Some(table.id), [&table.name, &name]);
         let source = [TableWithJoins { relation: source.clone(), joins: Vec::new() }];
         let (from, mut source) = self.sources(&source, None, Namespace::default())?;

@@ -27,6 +27,7 @@ mod locking;
 mod meaning;
 mod merge;
 mod order;
+mod partitions;
 mod pin;
 mod query;
 mod reach;
@@ -583,7 +584,20 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => {
             binder.lock_tables(upkeep);
-            (check_upkeep(&schema.catalog, path, upkeep)?, Work::Nothing, None)
+            let is_named = |id: &Id| {
+                upkeep.targets.is_empty()
+                    || upkeep
+                        .targets
+                        .iter()
+                        .any(|(name, _)| schema.catalog.find(name, path).is_some_and(|it| it.id() == *id))
+            };
+            let work = match upkeep.command {
+                Command::Analyze | Command::Vacuum => Work::Analyze(
+                    schema.catalog.tables.iter().map(|table| table.id).filter(is_named).collect(),
+                ),
+                _ => Work::Nothing,
+            };
+            (check_upkeep(&schema.catalog, path, upkeep)?, work, None)
         }
         Tree::SetConstraints(names, deferred) => (
             Command::SetConstraints,

@@ -133,12 +133,15 @@ impl<'a> Binder<'a> {
             }
             let query = syntax::query(&view.query)?;
             let Some((_, source)) = picking(&query)? else { return Err(not_updatable(&view.name)) };
-            let written = syntax::object_name(source.name)?;
+            let (written, is_only) = (syntax::object_name(source.name)?, source.is_only);
             let Some(source) = view.sources.iter().find(|source| source.written == written) else {
                 return refuse(format_args!("writing to the system table {written}"));
             };
             views.insert(0, (view, query));
             match self.catalog.find_id(source.relation) {
+                Some(Relation::Table(table)) if table.is_partitioned() && is_only => {
+                    return refuse("writing through a view of ONLY a partitioned table");
+                }
                 Some(Relation::Table(table)) if table.query.is_none() => break table,
                 Some(Relation::View(inner)) if views.len() < MAX_VIEWS => view = inner,
                 Some(Relation::View(_)) => return Err(syntax::too_deep()),

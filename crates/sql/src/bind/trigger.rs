@@ -19,7 +19,12 @@ impl Binder<'_> {
         let live = || table.live_columns().map(|(at, _)| at);
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
-            edits_rows: table.triggers.iter().any(|trigger| trigger.moment == Moment::BEFORE_ROW),
+            edits_rows: self
+                .catalog
+                .downwards(table)
+                .into_iter()
+                .flat_map(|it| &it.triggers)
+                .any(|trigger| trigger.moment == Moment::BEFORE_ROW),
             is_view: matches!(self.catalog.find_id(table.id), Some(catalog::Relation::View(_))),
             captures: table
                 .triggers

@@ -264,7 +264,7 @@ impl<'a> Binder<'a> {
             AFRESH,
         )])?;
         let writer = schema.writer(table.id, self.path)?;
-        let upserts_many = matches!(&kind, WriteKind::Insert(rows, Some(OnConflict { update: Some(_), arbiters: _ }))
+        let upserts_many = matches!(&kind, WriteKind::Insert(rows, Some(OnConflict { update: Some(_), .. }))
             if !matches!(rows, NewRows::Values(rows, _) if rows.len() == 1));
         refuse_any(&[(
             upserts_many && !writer.early_checks.is_empty(),
@@ -323,8 +323,8 @@ impl<'a> Binder<'a> {
         columns: &[ast::Ident],
     ) -> Result<(Command, Work, Option<Vec<Field>>)> {
         let table = match self.find_relation(&syntax::object_name(name)?)? {
-            Some(Relation::Table(table)) if table.query.is_none() => table,
-            Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a table"),
+            Some(Relation::Table(table)) if table.query.is_none() && !table.is_partitioned() => table,
+            Some(_) => fail!(WRONG_OBJECT_TYPE, "cannot copy from {name}, which is not a plain table"),
             None => {
                 let list = if columns.is_empty() {
                     "*".into()
@@ -486,7 +486,7 @@ impl<'a> Binder<'a> {
             filter,
             returning,
         } = change;
-        let (Named { name, alias, arguments: None, with_ordinality: false }, []) =
+        let (Named { name, alias, arguments: None, with_ordinality: false, is_only }, []) =
             (Named::of(relation)?, &joins[..])
         else {
             fail!(SYNTAX_ERROR, "only a table can be changed");
@@ -504,7 +504,11 @@ impl<'a> Binder<'a> {
         let is_stored = matches!(self.catalog.find_id(table.id), Some(Relation::Table(_)));
         let target = format!(
             "{} {source}",
-            if is_stored { layout::table(table) } else { self.rows_of_stand_in(table)? }
+            if is_stored {
+                self.rows_of(table, is_only && !changed.is_view())?
+            } else {
+                self.rows_of_stand_in(table)?
+            }
         );
         self.joins = Default::default();
         self.note_entry(&target, is_stored.then_some(table.id), [&table.name, &name]);

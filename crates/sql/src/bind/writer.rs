@@ -1,6 +1,7 @@
 //! What the catalog keeps as text, bound: defaults, checks and index keys. And from those, each
 //! table's [`Writer`].
 
+use catalog::partition::{Bound, Router};
 use pages::Text;
 use sqlparser::ast::Expr;
 use values::{Result, Type, Value};
@@ -115,7 +116,26 @@ impl Binder<'_> {
             .filter(|(_, key)| key.parent == table.id && !key.ignores_parent)
             .collect();
         children.sort_by_key(|(_, key)| key.id);
+        let is_watched = !table.triggers.is_empty() || table.is_partitioned() || table.parent().is_some();
+        let within = |(own, parent): (&Table, &Table)| match own.partitioning.parent {
+            Some((_, Bound::Default)) => {
+                Ok((Router::new(parent, self.catalog.partitions(parent.id))?, own.id))
+            }
+            _ => Ok((Router::new(parent, [own])?, own.id)),
+        };
+        let within = self
+            .catalog
+            .upwards(table)
+            .zip(self.catalog.upwards(table).skip(1))
+            .map(within)
+            .collect::<Result<_>>()?;
         Ok(Writer {
+            within,
+            locked_as: self.catalog.locked_as(table),
+            router: table
+                .is_partitioned()
+                .then(|| Router::new(table, self.catalog.partitions(table.id)))
+                .transpose()?,
             id: table.id,
             path: self.path.into(),
             types: layout::row_types(table),
@@ -126,8 +146,8 @@ impl Binder<'_> {
             checks,
             early_checks,
             reads_itself: self.reads.contains(&table.id),
-            is_watched: !table.triggers.is_empty(),
-            triggered: (!table.triggers.is_empty()).then(|| self.triggered(table)).transpose()?,
+            is_watched,
+            triggered: is_watched.then(|| self.triggered(table)).transpose()?,
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
             parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,
             children: children
@@ -148,6 +168,11 @@ impl Binder<'_> {
         let keys = self.index_keys(table, index, AT_HAND)?;
         Ok(Unique {
             index: index.id,
+            part_of: self
+                .catalog
+                .upwards(table)
+                .scan(index.id, |own, table| table.original_of(*own).inspect(|&above| *own = above))
+                .collect(),
             probe: rows(table, &self.clashes(table, index, [STORED, AT_HAND])?),
             keys: keys.into_iter().map(|key| (key.ty, key.into_scalar())).collect(),
             is_probed: index.is_probed(),
@@ -275,6 +300,7 @@ pub fn assignment(table: &Table, columns: Vec<usize>) -> Assignment {
         columns.iter().chain(stale.iter().filter(|at| !columns.contains(at))).copied().collect();
     let set = join(stored.iter().map(|&position| format!("{} = ?", layout::column(table, position))), ", ");
     Assignment {
+        table: table.id,
         sql: Text::new(&format!("UPDATE {} SET {set} WHERE {}", layout::table(table), located(table))),
         columns,
         stored,

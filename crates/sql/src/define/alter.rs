@@ -91,7 +91,24 @@ impl Definer<'_> {
         {
             relation.of_kind(kind)?;
         }
+        if let Relation::Table(table) = relation {
+            self.check_alterable(table, alteration)?;
+        }
         match (alteration, relation) {
+            (Alteration::Attach(partition, bound), _) => self.attach(
+                relation.of_kind(kind)?.id(),
+                self.relation(partition)?.of_kind(kind)?.id(),
+                bound,
+            ),
+            (Alteration::Detach(partition), _) => {
+                self.detach(relation.of_kind(kind)?.id(), self.relation(partition)?.id())
+            }
+            (Alteration::AttachIndex(index), _) => {
+                self.attach_index(relation.of_kind(kind)?.id(), self.relation(index)?.id())
+            }
+            (Alteration::RenameColumn(old, new), Relation::Table(table)) if table.is_partitioned() => {
+                self.with_partitions(table.id).into_iter().try_for_each(|id| self.rename_column(id, old, new))
+            }
             (Alteration::Rename(to), _) => self.rename(relation.id(), to),
             (Alteration::SetSchema(to), _) => self.set_schema(relation.id(), to),
             (Alteration::Owner, _) => Ok(()),
@@ -116,7 +133,8 @@ impl Definer<'_> {
     }
 
     fn alter_table(&mut self, id: Id, operations: &[Operation]) -> Result<()> {
-        self.check_nothing_pending(id, "ALTER TABLE")?;
+        let family = self.with_partitions(id);
+        family.iter().try_for_each(|&id| self.check_nothing_pending(id, "ALTER TABLE"))?;
         let (rest, first): (Vec<_>, Vec<_>) =
             in_order(operations)?.into_iter().partition(|operation| pass(operation) >= Pass::SetDefault);
         self.check_draws_apart(id, operations)?;
@@ -132,7 +150,7 @@ impl Definer<'_> {
                             self.release_column(id, position, *cascade)?;
                         }
                     }
-                    self.retype(id, batch)?
+                    family.iter().try_for_each(|&id| self.retype(id, batch))?
                 }
                 _ => batch.iter().try_for_each(|operation| self.operate(id, operation, &mut groups))?,
             }
@@ -154,8 +172,9 @@ impl Definer<'_> {
         // The rows are judged only once every operation has been found sound, and by foreign keys last.
         for operation in operations {
             if let Operation::AlterColumn(name, ColumnChange::SetNotNull(true)) = operation {
-                let table = self.catalog.table(id);
-                self.validate_not_null(table, table.position(name)?)?;
+                for table in self.catalog.downwards(self.catalog.table(id)) {
+                    self.validate_not_null(table, table.position(name)?)?;
+                }
             }
         }
         due.sort_by_key(|(is_foreign, _)| *is_foreign);
@@ -202,8 +221,36 @@ impl Definer<'_> {
         Ok(binder.draws_from)
     }
 
-    /// New constraints wait in `groups` until all columns are there.
+    /// New constraints wait in `groups` until all columns are there. Partitions [inherit](super::inherit) those later.
     fn operate<'o>(
+        &mut self,
+        id: Id,
+        operation: &'o Operation,
+        groups: &mut Vec<&'o [Constraint]>,
+    ) -> Result<()> {
+        use {ColumnChange::*, Operation::*};
+        let sequences = self.catalog.sequences.len();
+        self.operate_on(id, operation, groups)?;
+        for partition in self.with_partitions(id).split_off(1) {
+            match operation {
+                AddColumn { .. } if self.catalog.sequences.len() > sequences => {
+                    return refuse("adding a column with its own sequence to a table that has partitions");
+                }
+                AlterColumn(_, AddIdentity(_) | SetIdentity { .. } | DropIdentity { .. }) => {}
+                SwitchTriggers(Some(name), _)
+                    if self.catalog.table(partition).triggers.iter().all(|it| it.name != *name) => {}
+                AddColumn { .. }
+                | DropColumn { .. }
+                | AlterColumn(..)
+                | SwitchTriggers(..)
+                | IgnoreForeignKeys(_) => self.operate_on(partition, operation, &mut Vec::new())?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn operate_on<'o>(
         &mut self,
         id: Id,
         operation: &'o Operation,
@@ -416,7 +463,7 @@ impl Definer<'_> {
         if primary { self.rebuild(id, &[]) } else { Ok(()) }
     }
 
-    fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
+    pub(super) fn drop_constraint(&mut self, id: Id, name: &str, cascade: bool) -> Result<()> {
         if let Some(index) =
             self.catalog.table(id).indexes.iter().find(|index| index.name == name && index.is_constraint())
         {

@@ -55,7 +55,10 @@ impl Definer<'_> {
         self.drop_relations(doomed, cascade)
     }
 
-    pub(super) fn drop_relations(&mut self, doomed: Vec<Id>, cascade: bool) -> Result<()> {
+    pub(super) fn drop_relations(&mut self, mut doomed: Vec<Id>, cascade: bool) -> Result<()> {
+        let parents =
+            self.catalog.tables.iter().filter(|table| table.is_partitioned() && doomed.contains(&table.id));
+        doomed.extend(Vec::from_iter(parents.flat_map(|table| self.with_partitions(table.id).split_off(1))));
         // Dropping a foreign key forgets its pending checks, so they are looked for first, and reported last.
         let mut pending = Ok(());
         for found in doomed.iter().filter_map(|&id| self.catalog.find_id(id)) {
@@ -188,12 +191,18 @@ impl Definer<'_> {
         self.sqlite(&format!("DELETE FROM {} WHERE id IN ({id}, -{id})", layout::SEQUENCES))
     }
 
-    pub(super) fn truncate(&mut self, names: &[Name], restarts: bool, cascade: bool) -> Result<()> {
-        let id = |name: &Name| {
+    pub(super) fn truncate(&mut self, names: &[(Name, bool)], restarts: bool, cascade: bool) -> Result<()> {
+        let mut tables = Vec::new();
+        for (name, is_only) in names {
             let id = self.relation(name)?.of_kind(Object::Table)?.id();
-            self.check_nothing_pending(id, "TRUNCATE").map(|()| id)
-        };
-        let mut tables = names.iter().map(id).collect::<Result<Vec<_>>>()?;
+            if *is_only && self.catalog.table(id).is_partitioned() {
+                fail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+            }
+            for id in self.with_partitions(id) {
+                self.check_nothing_pending(id, "TRUNCATE")?;
+                tables.extend((!tables.contains(&id)).then_some(id));
+            }
+        }
         while let Some((child, _)) = self
             .catalog
             .foreign_keys()

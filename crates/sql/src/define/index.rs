@@ -43,7 +43,7 @@ fn operator_class(written: Option<&str>, ty: Type) -> Result<Option<String>> {
 
 impl Definer<'_> {
     pub(super) fn create_index(&mut self, written: &NewIndex) -> Result<()> {
-        let NewIndex { name, if_not_exists, table, unique, nulls_are_equal, indexed } = written;
+        let NewIndex { name, if_not_exists, table, is_only, unique, nulls_are_equal, indexed } = written;
         let (table, method) = (self.table_named(table)?, indexed.method);
         if *nulls_are_equal && (!unique || table.query.is_some()) {
             return refuse("NULLS NOT DISTINCT in anything but a unique index of a table");
@@ -78,6 +78,7 @@ impl Definer<'_> {
             );
         }
         self.catalog.table_mut(table).indexes.push(index);
+        self.is_only = *is_only;
         Ok(())
     }
 

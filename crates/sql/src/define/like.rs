@@ -68,6 +68,29 @@ impl Definer<'_> {
         self.catalog.comments.extend(text.map(|text| (to, text)));
     }
 
+    /// Names an index that is being copied to this table.
+    pub(super) fn name_copy(&self, id: Id, index: &mut crate::catalog::Index) -> Result<()> {
+        let table = self.catalog.table(id);
+        let (label, columns) = match index.kind {
+            IndexKind::PrimaryKey if table.indexes.iter().any(|own| own.kind == IndexKind::PrimaryKey) => {
+                fail!(
+                    INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"{}\" are not allowed",
+                    table.name
+                )
+            }
+            IndexKind::PrimaryKey => ("pkey", Vec::new()),
+            IndexKind::UniqueConstraint => ("key", index_column_names(table, index)),
+            IndexKind::Exclusion => ("excl", index_column_names(table, index)),
+            IndexKind::Plain | IndexKind::Unique => ("idx", index_column_names(table, index)),
+        };
+        let is_taken =
+            |name: &str| self.catalog.find_in(table.schema, name).is_some() || table.has_constraint(name);
+        let name = invent(&table.name, &Vec::from_iter(columns.iter().map(String::as_str)), label, is_taken);
+        (index.name, index.is_clustered) = (self.free(table.schema, name)?, false);
+        Ok(())
+    }
+
     /// Once all the columns are there: whatever speaks of them by their positions.
     pub(super) fn copy_constraints(&mut self, id: Id, source: Id, like: &Like) -> Result<()> {
         let Some(Relation::Table(source)) = self.catalog.find_id(source) else { return Ok(()) };
@@ -101,27 +124,7 @@ impl Definer<'_> {
             }
             index.predicate.iter_mut().for_each(follow);
             index.include.iter_mut().for_each(|at| *at = places[*at]);
-            let table = self.catalog.table(id);
-            let (label, columns) = match index.kind {
-                IndexKind::PrimaryKey
-                    if table.indexes.iter().any(|own| own.kind == IndexKind::PrimaryKey) =>
-                {
-                    fail!(
-                        INVALID_TABLE_DEFINITION,
-                        "multiple primary keys for table \"{}\" are not allowed",
-                        table.name
-                    )
-                }
-                IndexKind::PrimaryKey => ("pkey", Vec::new()),
-                IndexKind::UniqueConstraint => ("key", index_column_names(table, &index)),
-                IndexKind::Exclusion => ("excl", index_column_names(table, &index)),
-                IndexKind::Plain | IndexKind::Unique => ("idx", index_column_names(table, &index)),
-            };
-            let is_taken =
-                |name: &str| self.catalog.find_in(table.schema, name).is_some() || table.has_constraint(name);
-            let name =
-                invent(&table.name, &Vec::from_iter(columns.iter().map(String::as_str)), label, is_taken);
-            (index.name, index.is_clustered) = (self.free(table.schema, name)?, false);
+            self.name_copy(id, &mut index)?;
             let old = std::mem::replace(&mut index.id, self.catalog.new_id());
             copies.push((old, index.id));
             self.catalog.table_mut(id).indexes.push(index);

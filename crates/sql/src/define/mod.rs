@@ -8,6 +8,7 @@ mod constraint;
 mod drop;
 mod function;
 mod index;
+mod inherit;
 mod like;
 mod materialized;
 mod method;
@@ -15,6 +16,7 @@ mod moments;
 mod objects;
 pub mod online;
 mod parameters;
+mod partition;
 pub mod read;
 mod regclass;
 mod rename;
@@ -69,6 +71,8 @@ pub struct Definer<'a> {
     /// With its statement's seed.
     slice: Option<(Slice, u64)>,
     headway: Cell<Headway>,
+    /// The statement says ONLY, and so leaves a table's partitions alone.
+    is_only: bool,
 }
 
 /// Carries out the plan of a definition. `keep` is given the new catalog and its stored form, and makes a schema of it.
@@ -109,7 +113,15 @@ pub fn carry_out(
 impl<'a> Definer<'a> {
     pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
         let path = runner.connection.context().path.clone();
-        Self { runner, catalog, path, notice: None, slice: None, headway: Cell::new(Headway::Done) }
+        Self {
+            runner,
+            catalog,
+            path,
+            is_only: false,
+            notice: None,
+            slice: None,
+            headway: Cell::new(Headway::Done),
+        }
     }
 
     /// Returns an answer only if it is not the usual one.
@@ -153,9 +165,12 @@ impl<'a> Definer<'a> {
                 }
                 self.create_sequence((schema, name.name.clone()), Type::Int8, options, None).map(drop)
             }
-            Definition::Alter { kind, name, if_exists, alteration } => match self.find(name) {
+            Definition::Alter { kind, name, if_exists, is_only, alteration } => match self.find(name) {
                 None if *if_exists => self.check_absent(name),
-                _ => self.alter(*kind, name, alteration),
+                _ => {
+                    self.is_only = *is_only;
+                    self.alter(*kind, name, alteration)
+                }
             },
             Definition::Drop { kind, names, if_exists, cascade } => {
                 self.drop(*kind, names, *if_exists, *cascade)
@@ -167,6 +182,7 @@ impl<'a> Definer<'a> {
                 .map(|_| self.runner.connection.file.ask_for_purge()),
             Definition::Comment { on, text } => self.comment(on, text.as_deref()),
         }?;
+        self.settle_partitions()?;
         self.drop_stray_comments();
         Ok(None)
     }

@@ -43,7 +43,15 @@ pub fn check_column_name(table: &Table, name: &str) -> Result<()> {
 impl Definer<'_> {
     /// Adds a table without columns to the catalog. `None` if its name is taken and that was expected.
     fn declare_table(&mut self, table: &NewTable) -> Result<Option<Id>> {
-        let NewTable { name, if_not_exists, unlogged, on_commit, parameters } = table;
+        let NewTable {
+            name,
+            if_not_exists,
+            unlogged,
+            on_commit,
+            parameters,
+            partition_by: _,
+            partition_of: _,
+        } = table;
         let schema = self.home(name)?;
         let Some(name) = self.claim(schema, &name.name, *if_not_exists)? else { return Ok(None) };
         let (id, parameters) = (self.catalog.new_id(), parameters::checked(Holder::Table, parameters)?);
@@ -73,7 +81,14 @@ impl Definer<'_> {
         for like in likes.iter().filter(|like| crate::system::table(&like.source, &self.path).is_none()) {
             self.relation(&like.source)?;
         }
+        let parent = table
+            .partition_of
+            .as_ref()
+            .map(|(name, _)| self.relation(name)?.of_kind(crate::Object::Table))
+            .transpose()?
+            .map(Relation::id);
         let Some(id) = self.declare_table(table)? else { return Ok(()) };
+        parent.iter().for_each(|&parent| self.inherit_columns(id, parent));
         let (mut positions, mut sources) = (Vec::new(), Vec::new());
         for at in 0..=columns.len() {
             for like in likes[sources.len()..].iter().take_while(|like| like.after == at) {
@@ -89,6 +104,9 @@ impl Definer<'_> {
             .try_for_each(|(position, column)| self.declare_source(id, position, column))?;
         if likes.is_empty() {
             self.check_fills(id)?;
+        }
+        if let Some((strategy, columns)) = &table.partition_by {
+            self.partition_by(id, *strategy, columns)?;
         }
         let is_check = |constraint: &&Constraint| matches!(constraint.rule, Rule::Check { .. });
         let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
@@ -109,7 +127,15 @@ impl Definer<'_> {
         }
         self.check_names(id)?;
         self.store_table(id)?;
-        self.store_indexes(id)
+        self.store_indexes(id)?;
+        let Some((parent, (_, bound))) = parent.zip(table.partition_of.as_ref()) else { return Ok(()) };
+        self.catalog
+            .table(parent)
+            .checks
+            .clone()
+            .iter()
+            .try_for_each(|check| self.inherit_check(id, check))?;
+        self.attach(parent, id, bound)
     }
 
     pub(super) fn create_table_as(

@@ -58,6 +58,7 @@ pub enum Definition {
         kind: Object,
         name: Name,
         if_exists: bool,
+        is_only: bool,
         alteration: Alteration,
     },
     Drop {
@@ -67,7 +68,8 @@ pub enum Definition {
         cascade: bool,
     },
     Truncate {
-        names: Vec<Name>,
+        /// Each with whether ONLY was written.
+        names: Vec<(Name, bool)>,
         restart_identity: bool,
         cascade: bool,
     },
@@ -100,7 +102,7 @@ impl Definition {
             Self::DropSchemas { .. } => Command::Drop(Object::Schema),
             Self::AlterSchema(..) => Command::Alter(Object::Schema),
             Self::CreateSequence { .. } => Command::Create(Object::Sequence),
-            Self::Alter { kind, name: _, if_exists: _, alteration: _ } => Command::Alter(*kind),
+            Self::Alter { kind, name: _, if_exists: _, is_only: _, alteration: _ } => Command::Alter(*kind),
             Self::Drop { kind, names: _, if_exists: _, cascade: _ } => Command::Drop(*kind),
             Self::Truncate { .. } => Command::Truncate,
             Self::Comment { .. } => Command::Comment,
@@ -131,11 +133,15 @@ pub struct Upkeep {
 /// A storage parameter's name and value, as in `WITH (fillfactor = 70)`.
 pub type Parameter = (String, Option<String>);
 
+pub type WrittenBound = catalog::partition::Bound<Box<Expr>>;
+
 pub struct NewTable {
     pub name: Name,
     pub if_not_exists: bool,
     pub unlogged: bool,
     pub on_commit: Option<crate::temporary::OnCommit>,
+    pub partition_by: Option<(catalog::partition::Strategy, Vec<String>)>,
+    pub partition_of: Option<(Name, WrittenBound)>,
     pub parameters: Vec<Parameter>,
 }
 
@@ -212,6 +218,7 @@ pub struct NewIndex {
     pub name: Option<String>,
     pub if_not_exists: bool,
     pub table: Name,
+    pub is_only: bool,
     pub unique: bool,
     pub nulls_are_equal: bool,
     pub indexed: Indexed,
@@ -271,6 +278,9 @@ pub enum Alteration {
     /// Those of a view or an index, and whether they are set or reset.
     Parameters(Vec<Parameter>, bool),
     Table(Vec<Operation>),
+    Attach(Name, WrittenBound),
+    AttachIndex(Name),
+    Detach(Name),
 }
 
 pub enum Operation {

@@ -46,6 +46,11 @@ impl Definer<'_> {
             {
                 return taken(name);
             }
+            (TriggerChange::Create(_) | TriggerChange::Rename(_), Some(at))
+                if self.catalog.table(id).original_of(self.catalog.table(id).triggers[at].id).is_some() =>
+            {
+                return refuse("changing a partition's copy of a trigger");
+            }
             (TriggerChange::Create(written), replaced) => {
                 let mut trigger = self.new_trigger(id, name, written)?;
                 (trigger.id, trigger.comment) =

@@ -54,6 +54,14 @@ impl Changer<'_> {
 
 /// SET CONSTRAINTS, for these keys and triggers.
 pub fn set_constraints(connection: &Connection, schema: &Schema, named: &[Id], deferred: bool) -> Result<()> {
+    let mut named = named.to_vec();
+    for root in schema.catalog.tables.iter().filter(|it| it.is_partitioned() && it.parent().is_none()) {
+        for (own, original) in schema.catalog.downwards(root).iter().flat_map(|it| &it.partitioning.inherited)
+        {
+            account::spend(named.len() / 8)?;
+            named.extend((named.contains(original) && !named.contains(own)).then_some(own));
+        }
+    }
     named.iter().try_for_each(|&id| set_deferred(connection, schema, id, deferred))?;
     if deferred || connection.context().owed.deferred_by.is_none() {
         return Ok(());

@@ -316,6 +316,14 @@ impl Changer<'_> {
                         runner.values(values, Inputs::of(new.unwrap_or(old)))?,
                     )?,
                 };
+                if self.check_within(&child, change.row()).is_err()
+                    && self.schema.catalog.table(child.id).original_of(key.id).is_some()
+                {
+                    return Err(SqlError::unsupported(
+                        "a foreign key's action that moves a row to another partition",
+                        "Update the referring rows yourself.",
+                    ));
+                }
                 self.check_early(&child, &change)?;
                 changes.push(change);
             }

@@ -9,6 +9,7 @@ mod deferred;
 mod explain;
 mod foreign;
 mod in_place;
+mod route;
 mod scan;
 mod table;
 mod transition;

@@ -103,7 +103,7 @@ impl<'a> Changer<'a> {
         let rest = 0..if locks.locking.listing == crate::locks::Listing::Contents { table.width } else { 0 };
         let positions = table.locator.iter().copied().chain(rest);
         locks.note_change(
-            table.id,
+            table.locked_as,
             positions.map(|position| table.types[position].to_cell(&row[position])),
             keeps_keys,
         );
@@ -172,7 +172,9 @@ impl<'a> Changer<'a> {
         if self.schema.has_stored_code
             && let Some(running) = &mut self.runner.connection.context().running
         {
-            running.overlap.change(table.id, &self.schema.catalog)?;
+            for id in table.within.iter().map(|(router, _)| router.table).chain([table.id]) {
+                running.overlap.change(id, &self.schema.catalog)?;
+            }
         }
         Ok(())
     }
@@ -187,8 +189,11 @@ impl<'a> Changer<'a> {
         }
         self.begin_change(table)?;
         if let Change::Update { old, .. } | Change::Delete(old) = &change {
-            self.list_row(table.id, table.locator.iter().map(|&position| &old[position]));
+            self.list_row(table.locked_as, table.locator.iter().map(|&position| &old[position]));
             self.lock_row(table, old, matches!(change, Change::Update { .. }).then(|| change.row()));
+        }
+        if let Some(partition) = self.partition_for(table, change.placed_row())? {
+            return self.apply_in(table, &partition, change);
         }
         match change {
             Change::Insert(new) => {
@@ -248,12 +253,14 @@ impl<'a> Changer<'a> {
 
     /// The constraints that concern one row alone.
     pub fn check(&self, table: &Writer, row: &[Value]) -> Result<()> {
-        self.check_against(&table.checks, table, row)
+        self.check_against(&table.checks, table, row).and_then(|()| self.check_within(table, row))
     }
 
     /// Those that are due before the statement changes any row.
     pub fn check_early(&self, table: &Writer, change: &Change) -> Result<()> {
-        if table.early_checks.is_empty() || matches!(change, Change::Delete(_)) {
+        if let Some(partition) = self.partition_for(table, change.row())? {
+            return self.check_early(&partition, change);
+        } else if table.early_checks.is_empty() || matches!(change, Change::Delete(_)) {
             return Ok(());
         }
         self.check_against(&table.early_checks, table, change.row())

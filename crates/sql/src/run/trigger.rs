@@ -88,12 +88,16 @@ pub fn fire_truncation(connection: &Connection, table: &Table, moment: Moment) -
 impl Writer {
     /// How to store an updated row, in which a trigger may have changed more than was `assigned`.
     pub(super) fn storing<'w>(&'w self, assigned: &'w Assignment, old: &Row, new: &Row) -> &'w Assignment {
-        let Some(triggered) = self.triggered.as_ref().filter(|it| it.edits_rows) else { return assigned };
+        let Some(triggered) = self.triggered.as_ref().filter(|it| it.edits_rows || assigned.table != self.id)
+        else {
+            return assigned;
+        };
         // A float's `==` takes -0 for 0.
         let stays =
             |at: &usize| old[*at] == new[*at] && !matches!(new[*at], Value::Float(_) | Value::Array(_));
         let suffices = |it: &&Assignment| {
-            !it.stored.is_empty()
+            it.table == self.id
+                && !it.stored.is_empty()
                 && triggered.whole.stored.iter().all(|at| it.stored.contains(at) || stays(at))
         };
         [assigned, &triggered.unindexed].into_iter().find(suffices).unwrap_or(&triggered.whole)
@@ -184,7 +188,11 @@ impl<'a> Changer<'a> {
 
     /// PostgreSQL lets no statement change a row that its own triggers or functions have written, even to what it was.
     pub(super) fn watch(&self, table: &Writer) {
-        self.with_overlap(|overlap| overlap.watch(table.id));
+        let all = || self.schema.catalog.downwards(self.schema.catalog.table(table.id));
+        self.with_overlap(|overlap| match table.router {
+            None => overlap.watch(table.id),
+            Some(_) => all().iter().for_each(|table| overlap.watch(table.id)),
+        });
     }
 
     pub(super) fn touch(&self, table: &Writer, row: &Row) {
@@ -208,6 +216,8 @@ impl<'a> Changer<'a> {
     }
 
     pub(super) fn is_touched(&self, table: &Writer, row: &Row) -> bool {
+        let partition = self.partition_for(table, row).ok().flatten();
+        let table = partition.as_deref().unwrap_or(table);
         self.with_overlap(|overlap| overlap.is_touched(table.id, || identity(table, row))) == Some(true)
     }
 
@@ -272,6 +282,9 @@ impl<'a> Changer<'a> {
         mut change: Change<'p>,
     ) -> Result<Option<Change<'p>>> {
         let (connection, true) = (self.runner.connection, table.is_edited()) else { return Ok(Some(change)) };
+        if let Some(partition) = self.partition_for(table, change.placed_row())? {
+            return self.before_row_in(&partition, change);
+        }
         let (event, assigned, old, mut new) = match &mut change {
             Change::Insert(new) => (Event::Insert, &[][..], None, Some(new)),
             Change::Update { old, new, assignment } => {

@@ -149,7 +149,8 @@ impl Changer<'_> {
         self.may_lose_parents = true;
         for (table, change) in changes {
             if let Change::Update { old, .. } | Change::Delete(old) = &change
-                && !changed.insert((table.id, identity(table, old)))
+                && let holder = self.partition_for(table, old)?.unwrap_or_else(|| table.clone())
+                && !changed.insert((holder.id, identity(&holder, old)))
             {
                 return refuse("changing one row twice in one statement");
             }
@@ -179,8 +180,7 @@ impl Changer<'_> {
 
     /// The identity of the row that has the same key as this one.
     fn holder(&self, table: &Writer, unique: &Unique, row: &Row) -> Result<Option<Vec<u8>>> {
-        let found = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
-        Ok(found.map(|found| identity(table, &found)))
+        Ok(self.rival(table, unique, row)?.map(|found| identity(table, &found)))
     }
 
     fn keeps_keys(&self, table: &Writer, old: &Row, new: &Row) -> Result<bool> {
@@ -379,8 +379,9 @@ impl Changer<'_> {
         }
         let mut row = change.row().clone();
         self.apply(table, change)?;
+        let has_rowid = self.partition_for(table, &row)?.is_none_or(|it| it.types.len() > it.width);
         if let Some(rowid @ Value::Null) = row.get_mut(table.width) {
-            *rowid = self.runner.connection.sqlite().last_insert_rowid().into();
+            *rowid = if has_rowid { self.runner.connection.sqlite().last_insert_rowid() } else { 0 }.into();
         }
         progress.affected.insert(identity(table, &row));
         Ok(())
@@ -477,6 +478,18 @@ impl Changer<'_> {
         proposed: Row,
         affected: &BTreeSet<Vec<u8>>,
     ) -> Result<Option<Change<'p>>> {
+        if clause.takes_any_index
+            && let Some(partition) = self.partition_for(table, &proposed)?
+        {
+            let own = OnConflict {
+                arbiters: (0..partition.uniques.len()).collect(),
+                takes_any_index: true,
+                update: None,
+            };
+            return Ok(self
+                .resolve(&partition, &own, proposed, affected)?
+                .map(|change| Change::Insert(change.row().clone())));
+        }
         let runner = self.runner;
         let probe = |&arbiter: &usize| {
             let unique = &table.uniques[arbiter];
@@ -489,7 +502,7 @@ impl Changer<'_> {
                     SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_constraint(index.name());
                 return Some(self.check(table, &proposed).and(Err(error)));
             }
-            runner.first(&unique.probe, Inputs::of(&proposed), &table.types).transpose()
+            self.rival(table, unique, &proposed).transpose()
         };
         let Some(old) = clause.arbiters.iter().find_map(probe).transpose()? else {
             return Ok(Some(Change::Insert(proposed)));
@@ -516,6 +529,15 @@ impl Changer<'_> {
         else {
             return Ok(None);
         };
+        if self
+            .partition_for(table, change.placed_row())?
+            .is_some_and(|it| self.check_within(&it, change.row()).is_err())
+        {
+            return Err(SqlError::unsupported(
+                "an upsert that moves its row to another partition",
+                "Use MERGE, or UPDATE.",
+            ));
+        }
         self.check_early(table, &change).map(|()| Some(change))
     }
 }

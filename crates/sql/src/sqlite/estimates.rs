@@ -1,14 +1,17 @@
 //! What SQLite's planner is told in place of statistics.
 //!
-//! Plans are shared by all databases with one schema, so nothing may come from the data. Left alone,
+//! Plans are shared by all databases with one schema, so little may come from the data. Left alone,
 //! SQLite takes every equality to leave ten rows, and so is as glad of an index on a status as of one
 //! on a customer. We guess from the schema which columns have few values, and say so. A wrong guess
 //! costs little: such an index still beats a scan, and loses only to another that the query can use.
+//! ANALYZE adds the columns that the guess has missed. It does so only in large tables, so small databases stay alike.
+
+use std::collections::BTreeSet;
 
 use values::{Category, Result, Type};
 
 use super::{Connection, failure, layout};
-use crate::catalog::{Catalog, Fill, Index, Table, Term};
+use crate::catalog::{Catalog, Fill, Id, Index, Table, Term};
 
 /// What SQLite assumes of every table.
 const ROWS: u32 = 1 << 20;
@@ -26,9 +29,51 @@ pub fn is_category(table: &Table, position: usize) -> bool {
     });
     matches!(column.ty, Type::Bool | Type::Enum(_))
         || is_listed
+        || table.categories.contains(&position)
         || (is_text
             && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
         || column.name.rsplit('_').next().is_some_and(|noun| CATEGORY_NAMES.contains(&noun))
+}
+
+/// The catalog with what ANALYZE finds in these tables, unless that is nothing new.
+pub fn analyze(connection: &Connection, catalog: &Catalog, tables: &[Id]) -> Result<Option<Catalog>> {
+    const LEAST_ROWS: u32 = 4096;
+    let holds = |query: String| connection.prepare(&query)?.exists(()).map_err(failure);
+    let mut revised = None;
+    for table in tables.iter().flat_map(|&id| catalog.downwards(catalog.table(id))) {
+        let (name, mut categories) = (layout::table(table), Vec::new());
+        let whole = table.indexes.iter().filter(|index| index.method.is_built() && index.predicate.is_none());
+        let firsts =
+            whole.filter_map(|index| if let Term::Column(at) = index.keys[0].term { Some(at) } else { None });
+        let is_large = holds(format!("SELECT 1 FROM {name} LIMIT 1 OFFSET {LEAST_ROWS}"))?;
+        for at in BTreeSet::from_iter(firsts.filter(|_| is_large)) {
+            // It skips through the index from value to value, and so reads a few pages of any table.
+            let column = layout::collate(&format!("t.{}", layout::column(table, at)), table.columns[at].ty);
+            let least = |condition| {
+                format!(
+                    "(SELECT {column} FROM {name} t WHERE {column} {condition} ORDER BY {column} LIMIT 1)"
+                )
+            };
+            let (first, next) = (least("NOT NULL"), least("> seen.value"));
+            let has_many = holds(format!(
+                "WITH RECURSIVE \"the values seen\" (count, value) AS (SELECT 1, {first} UNION ALL SELECT count + 1, {next} \
+                 FROM \"the values seen\" seen WHERE value NOT NULL AND count <= {CATEGORIES}) \
+                 SELECT 1 FROM \"the values seen\" WHERE count > {CATEGORIES} AND value NOT NULL"
+            ))?;
+            // One that is nearly always NULL finds few rows by any value.
+            if !has_many
+                && holds(format!(
+                    "SELECT 1 FROM {name} t WHERE {column} >= {first} LIMIT 1 OFFSET {LEAST_ROWS}"
+                ))?
+            {
+                categories.push(at);
+            }
+        }
+        if categories != table.categories {
+            revised.get_or_insert_with(|| catalog.clone()).table_mut(table.id).categories = categories;
+        }
+    }
+    Ok(revised)
 }
 
 /// For a test of a category against an array. SQLite would take that to hold 25 values, and scan.

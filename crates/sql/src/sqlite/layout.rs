@@ -50,14 +50,18 @@ pub fn index(id: Id) -> String {
     format!("\"index {id}\"")
 }
 
-/// The positions that identify a row: its primary key, or else its rowid.
+/// The positions that identify a row: its primary key, or else its rowid. Several partitions may have one rowid, or have none.
 pub fn locator(table: &Table) -> Vec<usize> {
-    table.primary_key().and_then(|index| index.columns()).unwrap_or_else(|| vec![table.columns.len()])
+    let all = table.live_columns().map(|(at, _)| at).filter(|_| table.is_partitioned());
+    table
+        .primary_key()
+        .and_then(|index| index.columns())
+        .unwrap_or_else(|| [table.columns.len()].into_iter().chain(all).collect())
 }
 
 /// The types of a row's values.
 pub fn row_types(table: &Table) -> Vec<Type> {
-    let rowid = table.primary_key().is_none().then_some(Type::Int8);
+    let rowid = (table.primary_key().is_none() || table.is_partitioned()).then_some(Type::Int8);
     table.columns.iter().map(|column| column.ty).chain(rowid).collect()
 }
 
@@ -71,7 +75,9 @@ pub fn create_table(definition: &Table) -> String {
     let mut parts: Vec<_> =
         (0..definition.columns.len()).map(|at| column_definition(definition, at)).collect();
     let mut options = "";
-    if let Some(key) = definition.primary_key().and_then(|index| index.columns()) {
+    if let Some(key) =
+        definition.primary_key().filter(|_| !definition.is_partitioned()).and_then(|index| index.columns())
+    {
         let ty = |position: usize| definition.columns[position].ty;
         if !matches!(key[..], [only] if ty(only).storage() == "INTEGER") {
             options = " WITHOUT ROWID";

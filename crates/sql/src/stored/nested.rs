@@ -106,7 +106,7 @@ pub fn run(
         Work::Do(body) => super::run_block(connection, body).map(|()| 0),
         Work::Explain(_) | Work::Scan(_) => refuse("EXPLAIN in stored code"),
         Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),
-        Work::Nothing => Ok(0),
+        Work::Nothing | Work::Analyze(_) => Ok(0),
     };
     let done = connection.check_order().and(done);
     let mut context = connection.context();

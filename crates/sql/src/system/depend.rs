@@ -61,6 +61,7 @@ pub fn rows(context: &Context) -> Vec<Row> {
     }
     for table in &catalog.tables {
         let column = |at: usize| ("pg_class", table.id, at + 1);
+        table.parent().into_iter().for_each(|parent| add(whole(table.id), whole(parent), "a"));
         for (at, own) in table.live_columns() {
             let named = match &own.fill {
                 Fill::Null | Fill::Identity { .. } => continue,
@@ -74,6 +75,14 @@ pub fn rows(context: &Context) -> Vec<Row> {
         }
         for index in &table.indexes {
             let owner = if index.is_constraint() { ("pg_constraint", index.id, 0) } else { whole(index.id) };
+            if let Some(original) = table.original_of(index.id) {
+                add(whole(index.id), whole(original), "P");
+                add(whole(index.id), whole(table.id), "S");
+                if index.is_constraint() {
+                    add(owner, ("pg_constraint", original, 0), "P");
+                    add(owner, whole(table.id), "S");
+                }
+            }
             if index.is_constraint() {
                 add(whole(index.id), owner, "i");
             } else if !index.keys.iter().any(|key| matches!(key.term, Term::Column(_))) {

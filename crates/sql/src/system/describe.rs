@@ -174,6 +174,7 @@ impl<'a> Describer<'a> {
             true => self.context.visible_name(Relation::Table(table)),
             false => self.context.qualified_name(table.schema, &table.name),
         };
+        let on = if table.is_partitioned() { format!("ONLY {on}") } else { on };
         let mut plain = index.clone();
         plain.keys.iter_mut().for_each(|key| key.operator = None);
         let unique = if index.is_unique() { "UNIQUE " } else { "" };

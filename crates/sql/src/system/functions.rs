@@ -91,10 +91,17 @@ impl Builtin {
 }
 
 pub fn builtin(name: &str) -> Option<&'static Builtin> {
-    [BUILTINS, super::objects::BUILTINS, super::triggers::BUILTINS, alias::BUILTINS, session::BUILTINS]
-        .into_iter()
-        .flatten()
-        .find(|builtin| builtin.name == name)
+    [
+        BUILTINS,
+        super::objects::BUILTINS,
+        super::triggers::BUILTINS,
+        super::partitions::BUILTINS,
+        alias::BUILTINS,
+        session::BUILTINS,
+    ]
+    .into_iter()
+    .flatten()
+    .find(|builtin| builtin.name == name)
 }
 
 /// Whether a function or a type of this name may take a number for an oid.
@@ -398,10 +405,8 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
     define("shobj_description", &[Oid, Name], Text, |_, _| Ok(Value::Null)),
     define("pg_get_ruledef", &[Oid, Bool], Text, |_, _| syntax::refuse("a view as a rule")).optional(1),
     define("pg_get_statisticsobjdef", &[Oid], Text, |_, _| Ok(Value::Null)),
-    define("pg_get_partition_constraintdef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_my_temp_schema", &[], Oid, |context, _| Ok(context.temporary_schema().unwrap_or(0).datum())),
     define("pg_is_other_temp_schema", &[Oid], Bool, |context, schema| Ok(context.is_others_temporary(id(schema)).into())),
-    define("pg_get_partkeydef", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
     define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),
 ];

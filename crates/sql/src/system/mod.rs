@@ -11,6 +11,7 @@ mod functions;
 mod information_schema;
 mod locks;
 mod objects;
+mod partitions;
 mod pg_catalog;
 pub mod row_types;
 mod session;

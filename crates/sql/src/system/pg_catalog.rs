@@ -126,7 +126,17 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
     Table {
         name: "pg_index",
         columns: "indisvalid=t indisready=t indislive=t",
-        rows: |context| indexes(context).map(|(table, own)| index(context, table, own)).collect(),
+        rows: |context| {
+            indexes(context)
+                .map(|(table, own)| {
+                    [
+                        index(context, table, own),
+                        row![indisvalid: !table.partitioning.incomplete.contains(&own.id)],
+                    ]
+                    .concat()
+                })
+                .collect()
+        },
     },
     Table {
         name: "pg_constraint",
@@ -338,7 +348,7 @@ fn class(context: &Context, relation: Relation) -> Row {
         reltype: row_types::oid(relation).unwrap_or(0),
         relpersistence: if context.catalog.is_temporary(relation.schema()) { "t" } else if unlogged { "u" } else { "p" },
         reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
-    [common, own].concat()
+    [common, own, super::partitions::class(context, relation)].concat()
 }
 
 pub fn collation(ty: Type, chosen: Option<&str>) -> Id {
@@ -405,7 +415,11 @@ fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
         row![attrelid: relation.id(), attname: name, atttypid: ty, attlen: length, attnum: -number, atttypmod: -1,
              attbyval: length == 4, attalign: if length == 4 { "i" } else { "s" }, attstorage: "p", attnotnull: true]
     });
-    attribute_rows(relation.id(), &columns).into_iter().chain(system).collect()
+    let mut rows = attribute_rows(relation.id(), &columns);
+    if matches!(relation, Relation::Table(table) if table.parent().is_some()) {
+        rows.iter_mut().for_each(|row| row.extend(row![attislocal: false, attinhcount: 1]));
+    }
+    rows.into_iter().chain(system).collect()
 }
 
 fn index_columns(context: &Context, table: &catalog::Table, index: &catalog::Index) -> Vec<Column> {
@@ -495,6 +509,9 @@ fn constraints(context: &Context, table: &catalog::Table) -> Vec<Row> {
     keys.chain(checks)
         .map(blanks)
         .chain(foreign)
-        .map(|own| [row![connamespace: table.schema], own].concat())
+        .zip(table.constraints())
+        .map(|(own, (id, _))| {
+            [row![connamespace: table.schema], own, super::partitions::inheritance(table, id)].concat()
+        })
         .collect()
 }

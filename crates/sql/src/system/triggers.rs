@@ -48,6 +48,7 @@ pub const TABLES: &[Table] = &[
                 let arguments = trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
                 let mut row = row![oid: trigger.id, tgrelid: table.id, tgname: &trigger.name, tgfoid: trigger.function,
                     tgtype: i32::from(trigger.moment.is_per_row) + timing + events,
+                    tgparentid: table.original_of(trigger.id).unwrap_or(0),
                     tgconstraint: trigger.constraint.map_or(0, |_| trigger.id), tgdeferrable: deferrable, tginitdeferred: deferred,
                     tgoldtable: trigger.transitions[0].as_ref(), tgnewtable: trigger.transitions[1].as_ref(),
                     tgenabled: trigger.enabled.to_string(), tgnargs: trigger.arguments.len(),

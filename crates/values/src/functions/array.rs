@@ -143,8 +143,6 @@ pub fn add_generators(table: &mut Generators) {
         let subscripts = 1..=extent(call).unwrap_or(0);
         Ok(if call.get(2).is_some_and(Value::bool) { rows(subscripts.rev()) } else { rows(subscripts) })
     });
-    // psql asks this of every table with a foreign key. No table is a partition.
-    table.add("pg_partition_ancestors(oid) -> oid", |_| Ok(rows(Vec::<Value>::new())));
 }
 
 fn element(call: &Call) -> Type {

@@ -218,3 +218,21 @@ fn overlay(call: &Call) -> Result<Value> {
     crate::error::make_room(2 * whole.len() + part.len())?;
     Ok([&whole[..from], part, &whole[to..]].concat().into())
 }
+
+/// PostgreSQL's hash of a partition key, since a dump loads each row straight into its partition.
+/// It is right for integers, dates, timestamps, text, `bytea` and `uuid`.
+pub fn partition_hash<'v>(key: impl Iterator<Item = &'v Value>) -> u64 {
+    const SEED: u64 = 0x7a5b_2236_7996_dcfd;
+    let of = |value: &Value| match value {
+        // A small number hashes alike in every width.
+        &Value::Int(number) => {
+            Some(hash(&((number ^ number >> 32 ^ number >> 63) as u32).to_le_bytes(), SEED))
+        }
+        Value::Text(text) => Some(hash(text.as_bytes(), SEED)),
+        Value::Bytes(bytes) => Some(hash(bytes, SEED)),
+        _ => None,
+    };
+    key.filter_map(of).fold(0, |all, own| {
+        all ^ own.wrapping_add(0x49a0_f4dd_15e5_a8e3).wrapping_add(all << 54).wrapping_add(all >> 7)
+    })
+}

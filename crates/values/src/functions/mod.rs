@@ -40,6 +40,7 @@ mod time;
 
 use std::sync::LazyLock;
 
+pub use bytes::partition_hash;
 pub use extension::{EXTENSIONS, Extension};
 pub use quoting::quote_identifier;
 pub(crate) use regex::Pattern;

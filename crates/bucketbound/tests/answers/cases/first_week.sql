@@ -53,6 +53,7 @@ INSERT INTO c VALUES (5, 'p'), (1, 'q'), (NULL, 'r'), (9, 's')
 SELECT * FROM a FULL JOIN b ON a.x = 0 - b.x ORDER BY 1, 2, 3, 4
 SELECT * FROM a FULL JOIN b ON lower(a.y) = lower(b.y) AND a.x = abs(b.x) ORDER BY 1, 2, 3, 4
 SELECT * FROM a FULL JOIN b ON coalesce(a.x, 5) = coalesce(b.x, 4) WHERE a.y IS DISTINCT FROM 'a' ORDER BY 1, 2, 3, 4
+SELECT * FROM a FULL JOIN b ON lower(a.y) = lower(b.y) AND b.x > 0 AND a.y <> 'B' ORDER BY 1, 2, 3, 4
 SELECT * FROM a FULL JOIN b USING (x) FULL JOIN c USING (x) ORDER BY 1, 2, 3, 4
 SELECT x, y, (x, y) NOT IN (SELECT x, y FROM b), (x, y) NOT IN (SELECT x, y FROM b WHERE x > 0), (x, y) NOT IN (SELECT x, y FROM b WHERE false),
   (x, y) NOT IN (SELECT x, nullif(z, 'q') FROM c) FROM a ORDER BY 1, 2

@@ -86,3 +86,11 @@ CREATE FUNCTION audit.latest() RETURNS audit.changes LANGUAGE sql STABLE AS 'SEL
 CREATE PROCEDURE raise_prices(INOUT amount int DEFAULT 1) LANGUAGE plpgsql AS 'BEGIN UPDATE plans SET price = price + amount; END';
 CALL raise_prices();
 SELECT * FROM audit.see(1, 2);
+
+CREATE TABLE readings (id bigint, at timestamptz, meter text CHECK (meter <> ''), PRIMARY KEY (id, at)) PARTITION BY RANGE (at);
+CREATE INDEX ON readings (meter);
+CREATE TABLE readings_2027 PARTITION OF readings FOR VALUES FROM ('2027-01-01') TO ('2028-01-01') PARTITION BY HASH (id);
+CREATE TABLE readings_2027_a PARTITION OF readings_2027 FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE readings_2027_b PARTITION OF readings_2027 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE TABLE readings_other PARTITION OF readings DEFAULT;
+INSERT INTO readings SELECT n, timestamptz '2027-06-01' + n * interval '1 month', 'gas' FROM generate_series(1, 9) n;

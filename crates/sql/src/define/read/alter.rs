@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// What else PostgreSQL can do to a relation.
-const OTHER_OPERATIONS: &str = "attach partition, depends on, detach partition, enable always rule, \
+const OTHER_OPERATIONS: &str = "depends on, enable always rule, \
     enable replica rule, enable rule, disable rule, force row level security, inherit, \
     no depends on, no inherit, not of, of, options, replica identity using, set access method, set tablespace";
 /// These ask for what every table is anyway.
@@ -32,9 +32,12 @@ impl Reader<'_, '_> {
         let verb = format!("ALTER {} ...", kind.keyword());
         self.refuse_any(&verb, "all in tablespace")?;
         let if_exists = self.eat("if exists");
-        let name = if kind == Object::Table { self.relation_and_heirs()? } else { self.relation()? };
+        let (name, is_only) =
+            if kind == Object::Table { self.relation_and_heirs()? } else { (self.relation()?, false) };
         self.refuse_any(&verb, OTHER_OPERATIONS)?;
-        let alteration = if self.eat("owner to") {
+        let alteration = if let Some(alteration) = self.attachment(kind)? {
+            alteration
+        } else if self.eat("owner to") {
             self.role().map(|_| Alteration::Owner)?
         } else if self.eat("set schema") {
             Alteration::SetSchema(self.name()?)
@@ -59,7 +62,7 @@ impl Reader<'_, '_> {
             }
             Alteration::Sequence(Box::new(self.sequence_options()?))
         };
-        Ok(Definition::Alter { kind, name, if_exists, alteration })
+        Ok(Definition::Alter { kind, name, if_exists, is_only, alteration })
     }
 
     fn old_and_new(&mut self, renaming: fn(String, String) -> Alteration) -> Result<Alteration> {

@@ -60,14 +60,33 @@ impl Reader<'_, '_> {
         if temporary && unlogged {
             fail!(INVALID_TABLE_DEFINITION, "only temporary relations may be created in temporary schemas");
         }
-        self.refuse_any("CREATE TABLE ...", "of, partition of")?;
+        self.refuse_any("CREATE TABLE ...", "of")?;
+        let parent = self.after("partition of", Self::relation)?;
         let is_name_alone = |sign| self.0.peek_nth_token_ref(2).token.to_string() == sign;
         let lists_elements = self.sees("( )") || self.sees("(") && !is_name_alone(",") && !is_name_alone(")");
         let (elements, columns) = match lists_elements {
+            _ if parent.is_some() => {
+                let constraint = |reader: &mut Self| {
+                    if reader.sees_constraint() {
+                        reader.table_constraint()
+                    } else {
+                        refuse("a column's options in PARTITION OF")
+                    }
+                };
+                let constraints = if self.sees("(") {
+                    self.bracketed(|reader| reader.list(constraint))?
+                } else {
+                    Vec::new()
+                };
+                (Some((Vec::new(), constraints, Vec::new())), Vec::new())
+            }
             true => (Some(self.bracketed(Self::table_elements)?), Vec::new()),
             false => (None, self.names_if_any()?),
         };
-        self.refuse_any("CREATE TABLE ...", "inherits, partition by")?;
+        self.refuse_any("CREATE TABLE ...", "inherits")?;
+        let partition_of =
+            parent.map(|parent| self.partition_bound().map(|bound| (parent, bound))).transpose()?;
+        let partition_by = self.after("partition by", Self::partition_key)?;
         if !self.eat("using heap") {
             self.refuse_any("CREATE TABLE ...", "using")?;
         }
@@ -81,7 +100,8 @@ impl Reader<'_, '_> {
             _ => None,
         };
         self.tablespace("tablespace")?;
-        let table = NewTable { name, if_not_exists, unlogged, on_commit, parameters };
+        let table =
+            NewTable { name, if_not_exists, unlogged, on_commit, partition_by, partition_of, parameters };
         if let Some((columns, constraints, likes)) = elements {
             return Ok(Definition::CreateTable(table, columns, constraints, likes));
         }
@@ -98,7 +118,7 @@ impl Reader<'_, '_> {
         let if_not_exists = self.eat("if not exists");
         let name = (if_not_exists || !self.sees("on")).then(|| self.name()).transpose()?;
         self.expect("on")?;
-        let table = self.relation_and_heirs()?;
+        let (table, is_only) = self.relation_and_heirs()?;
         let (method, keys) = self.method_and_keys(false)?;
         let included = |reader: &mut Self| match reader.name() {
             Ok(name) if reader.sees(",") || reader.sees(")") => Ok(name),
@@ -110,7 +130,7 @@ impl Reader<'_, '_> {
         self.tablespace("tablespace")?;
         let (include, predicate) = (include.unwrap_or_default(), self.after("where", Self::expression)?);
         let indexed = Indexed { method, keys, include, parameters, predicate };
-        Ok(NewIndex { name, if_not_exists, table, unique, nulls_are_equal, indexed })
+        Ok(NewIndex { name, if_not_exists, table, is_only, unique, nulls_are_equal, indexed })
     }
 
     /// What follows EXCLUDE.

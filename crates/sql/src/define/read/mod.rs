@@ -9,6 +9,7 @@ mod alter;
 mod create;
 mod database;
 mod objects;
+mod partition;
 mod routine;
 mod schema;
 mod table;
@@ -172,7 +173,7 @@ impl Reader<'_, '_> {
     }
 
     /// No table has heirs here, so ONLY and `*` mean the same.
-    fn relation_and_heirs(&mut self) -> Result<Name> {
+    fn relation_and_heirs(&mut self) -> Result<(Name, bool)> {
         let bracketed = self.eat("only (");
         let only = bracketed || self.eat("only");
         let name = self.relation()?;
@@ -181,7 +182,7 @@ impl Reader<'_, '_> {
         } else if !only {
             self.eat("*");
         }
-        Ok(name)
+        Ok((name, only))
     }
 
     /// `table.column`
@@ -405,7 +406,7 @@ impl Reader<'_, '_> {
                 Some("vacuum") => Command::Vacuum,
                 Some("analyze" | "analyse") => Command::Analyze,
                 Some(_) => {
-                    let targets = self.list(|reader| Ok((reader.relation_and_heirs()?, Vec::new())))?;
+                    let targets = self.list(|reader| Ok((reader.relation_and_heirs()?.0, Vec::new())))?;
                     let mut mode = Mode::AccessExclusive;
                     if self.eat("in") {
                         (_, mode) = Mode::NAMES
