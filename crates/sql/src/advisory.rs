@@ -147,12 +147,53 @@ pub struct Calls {
     pub next: Option<Call>,
 }
 
+/// The query in `WITH name AS (SELECT pg_try_advisory_xact_lock(...)) ...`, which the session runs before the statement.
+pub fn leading_query(statement: &Statement) -> Option<Statement> {
+    let (head, rest) = statement.template.split_once('(')?;
+    let head = head.to_ascii_lowercase();
+    let start = rest.split_once('(')?.0.to_ascii_lowercase();
+    let words = Vec::from_iter(head.split_whitespace().chain(start.split_whitespace()).take(7));
+    let (["with", _, "as", "select", function] | ["with", _, "as", "materialized", "select", function]) =
+        words[..]
+    else {
+        return None;
+    };
+    if !function.contains("advisory_xact_lock") {
+        return None;
+    }
+    let (mut template, mut arguments, mut depth) = (String::new(), Arguments::default(), 0_usize);
+    let (mut letters, mut count) = (rest.chars().take(2000).peekable(), 0);
+    loop {
+        match letters.next()? {
+            ')' if depth == 0 => break,
+            '$' => {
+                let digits = String::from_iter(std::iter::from_fn(|| letters.next_if(char::is_ascii_digit)));
+                arguments
+                    .push(statement.typed_arguments().nth(digits.parse::<usize>().ok()?.checked_sub(1)?)?);
+                count += 1;
+                template += &format!("${count}");
+            }
+            letter => {
+                depth = depth + usize::from(letter == '(') - usize::from(letter == ')');
+                template.push(letter);
+            }
+        }
+    }
+    let mut query = Statement {
+        template: template.into(),
+        arguments,
+        effect: Effect::Read,
+        result_formats: Default::default(),
+        expected_columns: None,
+        expected_parameters: None,
+        ..statement.clone()
+    };
+    query.naming.leads = crate::Leads::Nowhere;
+    Some(query)
+}
+
 /// The body of every function, which its name tells apart.
 pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    let Some(sessions) = context.sessions.as_ref().filter(|sessions| sessions.can_act) else {
-        let hint = "Take or release the lock in a query that reads no table.";
-        return Err(SqlError::unsupported(format_args!("{name} together with a table"), hint));
-    };
     let lock = |key| Lock { key, is_shared: name.ends_with("_shared") };
     let lock = match arguments {
         [] => None,
@@ -164,6 +205,19 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
         Some(lock) if name.contains("_unlock") => Call::Unlock(lock),
         Some(lock) => {
             Call::Lock { lock, waits: !name.contains("_try_"), for_transaction: name.contains("_xact_") }
+        }
+    };
+    let sessions = match (context.sessions.as_ref(), call) {
+        (Some(sessions), _) if sessions.can_act => sessions,
+        (Some(sessions), Call::Lock { lock, waits, for_transaction: true })
+            if let Some((_, is_held)) =
+                sessions.leading_lock.filter(|&(own, is_held)| own == lock && (is_held || !waits)) =>
+        {
+            return Ok(if waits { "".into() } else { is_held.into() });
+        }
+        _ => {
+            let hint = "Take or release the lock in a query that reads no table.";
+            return Err(SqlError::unsupported(format_args!("{name} together with a table"), hint));
         }
     };
     let mut calls = sessions.lock_calls.lock();

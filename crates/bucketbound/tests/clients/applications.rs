@@ -138,6 +138,7 @@ cycles! {
     drizzle: "with_drizzle.js",
     mikro_orm: "with_mikro_orm.js",
     prisma: "with_prisma.js",
+    pg_boss: "with_pg_boss.js",
     flyway: "java/WithFlyway.java",
     liquibase: "java/WithLiquibase.java",
     hibernate: "java/WithHibernate.java",

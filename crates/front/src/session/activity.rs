@@ -166,14 +166,31 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// For a statement that reads `pg_locks` together with its database, and so takes the list to that one's owner.
+    /// For a statement that reads `pg_locks` or takes a lock together with its database, and takes what it needs to that one's owner.
     pub(super) async fn supply_sessions(&mut self, query: &Query, statement: &mut Statement) -> Result<()> {
+        let leading = sql::advisory::leading_query(statement);
+        if leading.is_none() && !query.names.lists_locks {
+            return Ok(());
+        }
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
-        let role = self.access.role.clone();
-        let _turn = self.await_turn_to_list(&role).await?;
-        let visible = self.list_sessions(query).await;
-        statement.sessions = Some(Arc::new(self.among(visible)));
+        let mut sessions = self.among(Vec::new());
+        if let Some(mut leading) = leading {
+            let own = Arc::new(Sessions { can_act: true, ..self.among(Vec::new()) });
+            leading.sessions = Some(own.clone());
+            let evaluated = self.evaluate_locally(leading).await;
+            let next = own.lock_calls.lock().next.take();
+            let Some(call @ sql::advisory::Call::Lock { lock, for_transaction: true, .. }) = next else {
+                return evaluated.map(drop);
+            };
+            sessions.leading_lock = Some((lock, self.call_lock_function(call).boxed().await?));
+        }
+        if query.names.lists_sessions {
+            let role = self.access.role.clone();
+            let _turn = self.await_turn_to_list(&role).await?;
+            sessions.visible = self.list_sessions(query).await;
+        }
+        statement.sessions = Some(Arc::new(sessions));
         Ok(())
     }
 

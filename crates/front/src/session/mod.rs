@@ -607,7 +607,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
                 }
-                if query.names.lists_locks {
+                if query.names.lists_locks || query.names.asks_own_process {
                     self.supply_sessions(query, &mut statement).boxed().await?;
                 }
                 if query.manages_database && !statement.read_only {

@@ -63,6 +63,8 @@ pub struct Sessions {
     pub usage_losses: u64,
     /// Whether the statement runs in the session itself, which will do what it leaves below.
     pub can_act: bool,
+    /// What the [first member of its WITH](crate::advisory::leading_query) asks for, and whether the session got it.
+    pub leading_lock: Option<(crate::advisory::Lock, bool)>,
     /// It has called `pg_stat_statements_reset`.
     #[serde(skip)]
     pub resets_usage: Mutex<bool>,

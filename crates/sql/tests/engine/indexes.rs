@@ -178,3 +178,29 @@ fn what_postgres_does_in_its_catalog_alone_visits_no_rows() {
     let size = database.run("DELETE FROM t WHERE price > 49900; SELECT pg_database_size('shop')");
     assert_eq!(size.lines().last().unwrap(), database.image.bytes_in_use().to_string());
 }
+
+/// Going through one table for each row of another would take 25 million steps or more.
+#[test]
+fn reports_are_not_quadratic_and_analyze_finds_a_column_of_one_value() {
+    let mut database = Database::new();
+    database.run(
+        "CREATE TABLE e (id int PRIMARY KEY, book int, transfer int, code text, amount numeric, day int);
+         CREATE INDEX ON e (book); CREATE INDEX ON e (day);
+         INSERT INTO e SELECT n, 1, n / 2, 'C' || n, n, n FROM generate_series(1, 5000) n",
+    );
+    for text in [
+        "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer WHERE a.book = 1 AND b.book = 1",
+        "SELECT count(b.id) FROM e a LEFT JOIN e b ON a.transfer = b.transfer AND b.book = 1",
+        "SELECT count(*) FROM e a FULL JOIN e b ON lower(a.code) = lower(b.code) AND b.amount > 7",
+        "SELECT count(*) FROM e a WHERE NOT EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.book = 1)",
+        "SELECT count(*) FROM e WHERE (transfer, code) NOT IN (SELECT day, code FROM e)",
+        "SELECT max(s) FROM (SELECT sum(amount) OVER (ORDER BY id ROWS 2500 PRECEDING) s FROM e) x",
+    ] {
+        let run = within(5_000_000, &database, &statements(text, 0).unwrap());
+        assert!(run.is_ok_and(|run| run.result.is_ok()), "{text}");
+    }
+    let text = "SELECT * FROM e WHERE book = 1 AND day BETWEEN 7 AND 9";
+    assert!(!is_quick(&database, &statements(text, 0).unwrap()));
+    database.run("ANALYZE");
+    assert_quick(&database, &[text]);
+}
