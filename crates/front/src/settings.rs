@@ -54,6 +54,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("standard_conforming_strings", "on", Kind::Only(ON)),
     ("TimeZone", "UTC", Kind::Special),
     ("array_nulls", "on", Kind::Only(ON)),
+    ("autovacuum_naptime", "1min", Kind::Fixed),
     ("autovacuum_vacuum_scale_factor", "0.2", Kind::Fixed),
     ("autovacuum_vacuum_threshold", "50", Kind::Fixed),
     (AS_OF, "", Kind::Special),

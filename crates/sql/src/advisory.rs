@@ -183,7 +183,7 @@ pub fn leading_query(statement: &Statement) -> Option<Statement> {
         template: template.into(),
         arguments,
         effect: Effect::Read,
-        result_formats: Default::default(),
+        result_formats: crate::Formats::All(Format::Text),
         expected_columns: None,
         expected_parameters: None,
         ..statement.clone()

@@ -85,6 +85,10 @@ impl Definer<'_> {
                 "an exclusion constraint on a partitioned table",
             ),
             (table.triggers.iter().any(|it| it.has_transitions()), "REFERENCING on a partitioned table"),
+            (
+                table.partition_key().iter().any(|&at| table.columns[at].dropped),
+                "dropping the type of a partition key",
+            ),
             (table.indexes.iter().any(|it| it.is_clustered), "clustering a partitioned table"),
             (
                 self.catalog.foreign_keys().any(|(_, key)| key.parent == table.id),

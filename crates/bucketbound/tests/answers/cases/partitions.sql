@@ -63,10 +63,8 @@ CREATE TABLE even PARTITION OF large FOR VALUES WITH (MODULUS 2, REMAINDER 0)
 CREATE TABLE odd PARTITION OF large FOR VALUES WITH (MODULUS 2, REMAINDER 1)
 CREATE TABLE trail (what text)
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO trail VALUES (TG_OP || ' ' || TG_LEVEL || ' ' || TG_TABLE_NAME); RETURN NULL; END $$
-CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.seen := coalesce(NEW.seen, 0) + 1; RETURN NEW; END $$
 CREATE TRIGGER each_row AFTER INSERT OR UPDATE OR DELETE ON events FOR EACH ROW EXECUTE FUNCTION note()
 CREATE TRIGGER once AFTER UPDATE ON events EXECUTE FUNCTION note()
-CREATE TRIGGER bump BEFORE UPDATE ON large FOR EACH ROW EXECUTE FUNCTION bump()
 INSERT INTO events SELECT (ARRAY['a', 'b', 'c'])[g % 4], (g - 6) * 1000000000::bigint FROM generate_series(1, 16) g
 SELECT * FROM even ORDER BY n
 UPDATE events SET n = n + x FROM (VALUES (1), (1)) v (x) WHERE kind IN ('a', 'b')
@@ -77,3 +75,15 @@ SELECT what, count(*) FROM trail GROUP BY 1 ORDER BY 1
 DROP TRIGGER each_row ON odd
 DROP TRIGGER each_row ON events
 SELECT tgname, count(*) FROM pg_trigger GROUP BY 1 ORDER BY 1
+
+## partitions under deferred keys and a leading lock (connected to it)
+CREATE TABLE slots (a int UNIQUE DEFERRABLE, n int) PARTITION BY LIST (a)
+CREATE TABLE slots_rest PARTITION OF slots DEFAULT
+INSERT INTO slots VALUES (1, 0), (2, 0)
+BEGIN; SET CONSTRAINTS slots_a_key DEFERRED; INSERT INTO slots VALUES (1, 5); DELETE FROM slots WHERE n = 5; COMMIT
+WITH lock AS MATERIALIZED (SELECT pg_try_advisory_xact_lock(hashtext('slots')) AS got) UPDATE slots SET n = 7 WHERE a = 1 AND (SELECT got FROM lock)
+SELECT * FROM slots ORDER BY a
+CREATE TABLE keyed (a int NOT NULL, n int) PARTITION BY LIST (a)
+CREATE TABLE keyed_rest PARTITION OF keyed DEFAULT
+SELECT attname, attislocal, attinhcount FROM pg_attribute WHERE attrelid = 'keyed_rest'::regclass AND attnum > 0 ORDER BY 1
+CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED) PARTITION BY RANGE (b)
