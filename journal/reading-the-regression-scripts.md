@@ -27,7 +27,7 @@ The scripts of citext, pgcrypto (without PGP) and uuid-ossp were run too, and sh
 So were 115 of the scripts above with each `EXPLAIN` taken off its query, and with partitions, inheritance and geometry turned into plain tables and text, so that
 what follows them is not lost to a refusal. Those 31,993 statements showed no new wrong row. One query of ten million rows took over a minute, which ended its script.
 
-## The 320 that remain
+## The 317 that remain
 
 None gives other rows of an application's tables, beyond what PostgreSQL leaves open or has since put right. Lines are those of the prepared scripts. Four more in `timestamp` and
 `timestamptz` come and go, since they count rows that were stored within the same hundredth of a second.
@@ -53,6 +53,6 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 17 | Reached with partitions, each of a kind above: plans after a comment, which the test takes for queries, and plans that 15.18 fails to make | inherit 777 780; partition_join 140 144 166 171 181 185; partition_prune 19 63 66 67 82 94 97 98 99 |
 | 15 | Likewise: the order among ties, owners, statistics, and the old row that 15.18 misreads | merge 1037 1060; privileges 1272; rowsecurity 388 404 409 421 425 432 438 444 450; rowtypes_alter 40; vacuum 92 95 |
 | 35 | We take what PostgreSQL will not do to a partitioned table, such as `CONCURRENTLY`, `USING INDEX` or some uses of `ONLY`, and later lines see the result. A failed build leaves no invalid index to attach | alter_table 3060; cluster 228; create_index 4102 4497 4550; foreign_key 1454 1464 1853; generated 516; indexing 35 95 96 97 101 264 267 270 274 276 277 292 295 296 297 301 303 304 682 684 685 882 883; tablespace 237 238 246 |
-| 8 | An index that is made `ON ONLY` a middle level is completed by a later index on the top one. A domain's `DROP ... CASCADE` takes a partition key's column, and PostgreSQL's takes the table | create_table 275 285 291; indexing 174 178 179 184 188 |
+| 5 | An index that is made `ON ONLY` a middle level is completed by a later index on the top one. |  indexing 174 178 179 184 188 |
 | 12 | Details of partitions in the catalogs: locks of definitions, comments after a change of type, `connoinherit`, an index's ancestors, the table that a result column comes from | alter_table 480 488 496 1742 1755; indexing 668; partition_info 95 96; privileges 718 728; triggers 1902; update 259 |
 | 13 | Definitions of partitions that fail with another SQLSTATE, and one `OR REPLACE` that fails over a partition's own trigger | alter_table 2960 2961 2971; create_table 118; generated 515; indexing 70 759; triggers 2140 2141 2205 2212 2216 2808 |

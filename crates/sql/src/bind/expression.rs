@@ -141,7 +141,7 @@ impl Binder<'_> {
         let locators = std::mem::take(&mut self.locators);
         let (mut value, volatility) = self.tracking(|binder| binder.nested(1, |binder| binder.form(expr)))?;
         if self.locators > 0 {
-            Self::check_locators(expr, self.locators, &mut value)?;
+            self.check_locators(expr, self.locators, &mut value)?;
         }
         self.locators = locators + usize::from(value.is_locator);
         value.volatility = volatility;

@@ -66,13 +66,27 @@ impl Binder<'_> {
                     Typed::new(format!("iif({} IS NULL, NULL, {spelt})", keys[0].sql), Type::Text)
                 }
             };
+        self.has_keyed_locator.update(|has| has || table.primary_key().is_some() || table.is_partitioned());
         Some(Field::new(name, Typed { is_locator: true, nullable: true, ..value }))
     }
 
     /// For an expression that had so many `ctid`s among its operands.
     #[inline(never)]
-    pub(super) fn check_locators(expr: &Expr, count: usize, value: &mut Typed) -> Result<()> {
+    pub(super) fn check_locators(&self, expr: &Expr, count: usize, value: &mut Typed) -> Result<()> {
         use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let asks_order = match expr {
+            Expr::BinaryOp { op: Lt | LtEq | Gt | GtEq, .. } => true,
+            Expr::Function(call) => {
+                matches!(&*syntax::qualified(&call.name)?.1, "min" | "max" | "row_number")
+            }
+            _ => false,
+        };
+        if asks_order && self.has_keyed_locator.get() {
+            return Err(SqlError::unsupported(
+                "the order of ctid in a table with a primary key or partitions",
+                "Choose the rows by the key, or by a column with their time.",
+            ));
+        }
         match expr {
             Expr::Nested(_) | Expr::Subquery(_) | Expr::Exists { .. } => {}
             Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }

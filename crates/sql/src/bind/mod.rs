@@ -275,6 +275,8 @@ pub struct Binder<'a> {
     pub mentions: Vec<(sqlparser::tokenizer::Span, Part)>,
     /// How many operands of the expression at hand are a [`ctid`](hidden).
     locators: usize,
+    /// Whether any `ctid` so far does not sort in the order of insertion.
+    has_keyed_locator: std::cell::Cell<bool>,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
     /// The tables that it writes, or copies out.
@@ -385,6 +387,7 @@ impl<'a> Binder<'a> {
             used: Vec::new(),
             mentions: Vec::new(),
             locators: 0,
+            has_keyed_locator: false.into(),
             reads: Vec::new(),
             targets: Vec::new(),
             reads_afresh: Vec::new(),

@@ -37,6 +37,10 @@ fn heritable(table: &Table) -> impl Iterator<Item = Id> {
 
 impl Definer<'_> {
     pub(super) fn settle_partitions(&mut self) -> Result<()> {
+        // Only the table that a statement names is worked on in slices.
+        if self.slice.take().is_some() && self.headway.get() != super::online::Headway::Done {
+            return Ok(());
+        }
         let roots =
             self.catalog.tables.iter().filter(|table| table.is_partitioned() && table.parent().is_none());
         for id in Vec::from_iter(roots.flat_map(|root| self.catalog.downwards(root)).map(|table| table.id)) {

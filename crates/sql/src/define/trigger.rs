@@ -25,7 +25,8 @@ impl Definer<'_> {
         let id = match (self.find(table), change) {
             (None, TriggerChange::Drop { if_exists: true }) => return self.check_absent(table),
             (Some(Relation::Table(found)), _) if found.query.is_none() => found.id,
-            (Some(Relation::View(&catalog::View { id, .. })), _) => {
+            (Some(Relation::View(view)), _) => {
+                let id = view.id;
                 for view in self.catalog.views.iter_mut().filter(|view| view.id == id) {
                     view.stand_in.get_or_insert_default();
                     view.align_stand_in();
@@ -191,7 +192,18 @@ impl Definer<'_> {
 }
 
 fn check_kind(written: &NewTrigger, is_on_view: bool) -> Result<()> {
-    let NewTrigger { moment, is_instead, transitions: [old, new], events, columns, .. } = written;
+    let NewTrigger {
+        moment,
+        is_instead,
+        transitions: [old, new],
+        events,
+        columns,
+        or_replace: _,
+        constraint: _,
+        condition: _,
+        function: _,
+        arguments: _,
+    } = written;
     let (has_transitions, truncates) = (old.is_some() || new.is_some(), events.contains(&Event::Truncate));
     if *is_instead && !is_on_view {
         fail!(WRONG_OBJECT_TYPE, "tables cannot have INSTEAD OF triggers");

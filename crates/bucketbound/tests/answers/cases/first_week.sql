@@ -84,6 +84,7 @@ DELETE FROM pair WHERE ctid = ANY (ARRAY(SELECT ctid FROM pair ORDER BY a, b LIM
 ? SELECT ctid FROM heap WHERE a = 3
 ? SELECT a FROM heap WHERE ctid = '(0,6)'
 ? SELECT ctid::text FROM heap WHERE a = 3
+? SELECT count(*) FROM pair x, pair y WHERE x.ctid < y.ctid
 SELECT clock_timestamp() >= now(), clock_timestamp() <= clock_timestamp()
 ? SELECT 'nothing'::regproc FROM heap WHERE false
 SELECT to_regnamespace('a.b')
