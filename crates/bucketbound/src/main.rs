@@ -86,6 +86,10 @@ enum Command {
     #[command(args_override_self = true)]
     #[cfg(feature = "lab")]
     Bench(Box<bench::Args>),
+    /// Run this machine's part of month-end on many machines, through a pause, a loss and a restart of all
+    #[command(args_override_self = true)]
+    #[cfg(feature = "lab")]
+    Fleet(Box<lab::fleet::Args>),
     /// Run the benchmark cases, and write their tables and plots into journal/suite.md
     #[cfg(feature = "lab")]
     Suite(lab::suite::Args),
@@ -113,6 +117,8 @@ impl Command {
             Self::Dev(args) => dev::run(args).await,
             #[cfg(feature = "lab")]
             Self::Bench(args) => bench::run(*args).await,
+            #[cfg(feature = "lab")]
+            Self::Fleet(args) => lab::fleet::run(*args).await,
             #[cfg(feature = "lab")]
             Self::Demo(args) => demo::run(args).await,
             #[cfg(feature = "lab")]

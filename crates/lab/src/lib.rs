@@ -6,6 +6,7 @@ pub mod chaos;
 pub mod client;
 pub mod cluster;
 pub mod conversation;
+pub mod fleet;
 pub mod fuzz;
 pub mod history;
 pub mod plot;

@@ -36,15 +36,18 @@ async fn memory() {
 async fn striped() {
     let stripes = [(); 3].map(|()| MemoryStore::new(Host::real(), QUICK));
     let bucket = contract(Striped::new(stripes.into())).await;
-    // These lie on all the servers.
-    let keys: Vec<_> = (10..40).map(|number| format!("z{number}/key")).collect();
-    for key in &keys {
-        bucket.put(key, "body".into()).await;
+    // Each of these sets lies on all the servers.
+    for (prefix, rest) in [("e", "/key"), ("e0/", ""), ("e0/pages/", "")] {
+        let folder = if rest.is_empty() { "e0/pages/" } else { prefix };
+        let keys: Vec<_> = (0..16).map(|number| format!("{folder}{number:x}{rest}")).collect();
+        for key in &keys {
+            bucket.put(key, "body".into()).await;
+        }
+        let page = bucket.list_page(prefix, Some(&keys[4]), 10).await;
+        assert_eq!(page.into_iter().map(|object| object.key).collect::<Vec<_>>(), keys[5..15]);
+        bucket.delete(keys).await;
+        assert_eq!(bucket.list(prefix, None).await, []);
     }
-    let page = bucket.list_page("z", Some(&keys[4]), 10).await;
-    assert_eq!(page.into_iter().map(|object| object.key).collect::<Vec<_>>(), keys[5..15]);
-    bucket.delete(keys).await;
-    assert_eq!(bucket.list("z", None).await, []);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

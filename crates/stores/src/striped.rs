@@ -11,6 +11,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// One database can have more pages under a prefix than a small machine has disk, so those lie on several.
+const PAGES: &str = "pages/";
+const SERVERS_OF_PAGES: usize = 8;
+
 pub struct Striped<S>(Vec<S>);
 
 impl<S> Striped<S> {
@@ -19,9 +23,18 @@ impl<S> Striped<S> {
         Self(servers)
     }
 
+    /// Where keys with this prefix may be, counting round and round the servers. Keys begin with a hash from 00 to ff,
+    /// and those are dealt out in turn. The first server has the few others.
+    fn places(&self, prefix: &str) -> Range<usize> {
+        let Some((hash, rest)) = prefix.split_once('/') else { return 0..self.0.len() };
+        let first = u8::from_str_radix(hash, 16).map_or(0, usize::from);
+        let has_pages = rest.starts_with(PAGES) || PAGES.starts_with(rest);
+        first..first + if has_pages { SERVERS_OF_PAGES.min(self.0.len()) } else { 1 }
+    }
+
     fn index(&self, key: &str) -> usize {
-        let first_segment = key.split('/').next().unwrap_or(key);
-        (xxh3_64(first_segment.as_bytes()) % self.0.len() as u64) as usize
+        let places = self.places(key);
+        (places.start + xxh3_64(key.as_bytes()) as usize % places.len()) % self.0.len()
     }
 
     fn server(&self, key: &str) -> &S {
@@ -61,10 +74,11 @@ impl<S: Store> Store for Striped<S> {
         limit: usize,
         bookmark: &Bookmark,
     ) -> Reply<Vec<Listed>> {
-        if prefix.contains('/') {
-            return self.server(prefix).resume_list(prefix, after, limit, bookmark);
+        let servers = Vec::from_iter(self.places(prefix).map(|place| &self.0[place % self.0.len()]));
+        if let [only] = servers[..] {
+            return only.resume_list(prefix, after, limit, bookmark);
         }
-        let replies = try_join_all(self.0.iter().map(|server| server.list(prefix, after, limit)));
+        let replies = try_join_all(servers.iter().map(|server| server.list(prefix, after, limit)));
         Box::pin(async move {
             let mut found = replies.await?.concat();
             found.sort_unstable_by(|a, b| a.key.cmp(&b.key));

@@ -43,11 +43,16 @@ impl Env {
 
     /// The next 128 random bits.
     pub fn draw(&self) -> u128 {
+        let mut bits = [0; 16];
+        self.fill(&mut bits);
+        u128::from_le_bytes(bits)
+    }
+
+    /// One draw of any length.
+    pub fn fill(&self, bytes: &mut [u8]) {
         let mut hasher = blake3::Hasher::new_keyed(&self.secret);
         hasher.update(&self.seed.to_le_bytes());
         hasher.update(&self.draws.fetch_add(1, Ordering::Relaxed).to_le_bytes());
-        let mut bits = [0; 16];
-        hasher.finalize_xof().fill(&mut bits);
-        u128::from_le_bytes(bits)
+        hasher.finalize_xof().fill(bytes);
     }
 }

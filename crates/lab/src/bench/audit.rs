@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
+    archive,
     ledger::{Account, AccountId, Fate, Ledger, OPENING_CENTS},
     pool::Pool,
     read::{integer, only_row},
@@ -52,6 +53,7 @@ pub async fn audit(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<Audit> {
             ));
         }
     }
+    archive::audit(pool, ledger).await?;
     let fees =
         pool.insist(&format!("SELECT cents_{} FROM {}.fees", ledger.generator, ledger.platform())).await?;
     audit.cents_gained += integer(only_row(fees.first().context("no answer")?)?, 0)?;

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{options::DataOptions, report::Violations};
+use super::{archive::ROW_BYTES, options::DataOptions, report::Violations};
 
 /// Enough that only a payment meant to overdraw ever does.
 pub const OPENING_CENTS: i64 = 100_000_000_000;
@@ -36,6 +36,8 @@ pub struct Merchant {
     pub cumulative_share: f64,
     /// The numbers of this generator's customers, each of which has one account.
     pub numbers: Range<i64>,
+    /// How many it has, numbered from 0. All generators read the same ones.
+    pub old_invoices: i64,
     accounts: Vec<Mutex<Account>>,
     last_written: AtomicU32,
 }
@@ -123,6 +125,7 @@ impl Ledger {
                 cumulative_share,
                 accounts: numbers.clone().map(account).collect(),
                 numbers,
+                old_invoices: (of_data * (options.old_invoices / ROW_BYTES) as f64).ceil() as i64,
                 last_written: AtomicU32::new(0),
             }
         });

@@ -6,6 +6,7 @@ use anyhow::Result;
 use tokio::sync::Semaphore;
 
 use super::{
+    archive,
     ledger::{AccountId, Ledger, OPENING_CENTS},
     pool::{Dialect, Pool},
 };
@@ -65,6 +66,7 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
     let first = merchants.clone().map(|merchant| batches(merchant).take(1).collect()).collect();
     let share = |merchant, loader| batches(merchant).skip(1 + loader).step_by(LOADERS_PER_MERCHANT).collect();
     let rest = merchants
+        .clone()
         .flat_map(|merchant| (0..LOADERS_PER_MERCHANT).map(move |loader| share(merchant, loader)))
         .collect();
     for (label, shares) in [("Creating merchants", first), ("Loading large merchants", rest)] {
@@ -80,6 +82,8 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
         };
         pool.for_each(label, shares, task).await?;
     }
+    let archived = merchants.filter(|&merchant| ledger.merchants[merchant].old_invoices > 0).collect();
+    archive::load(pool, ledger, archived, cores.div_ceil(generators)).await?;
 
     if ledger.generator > 0 {
         return Ok(());

@@ -33,7 +33,7 @@ fn merge_stage(parts: &[&StageReport]) -> Result<StageReport> {
     for part in parts {
         let share = part.share.as_ref().context("a report was made without --generator")?;
         total.add(&share.tally);
-        starts.push(share.began_at);
+        starts.push(share.measured_from);
     }
     starts.sort_by(f64::total_cmp);
     let apart = starts[starts.len() - 1] - starts[0];

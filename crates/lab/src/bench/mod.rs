@@ -6,6 +6,7 @@
 //! offers one rate through several `lane`s. All of it speaks only SQL, so it runs against
 //! PostgreSQL just the same.
 
+mod archive;
 mod audit;
 mod faults;
 mod gauge;
@@ -31,21 +32,25 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 
+pub(crate) use self::gauge::dollars;
 use self::{
     ledger::Ledger,
     pool::{Pool, Servers},
-    report::{Report, StageReport, Tick},
+    report::{Audit, Report, StageReport, Tick},
     target::Target,
 };
 pub use self::{merge::merge, options::Options, workload::Kind};
 use crate::{bucket::Faults, client::Login, cluster::Cluster};
+
+/// Between the stages of generators that start together, for the last answers and new connections.
+const AGREED_PAUSE: Duration = Duration::from_secs(8);
 
 /// A system with the merchants loaded. Whatever it started ends when it is dropped.
 pub struct Bench {
@@ -120,7 +125,23 @@ impl Bench {
 
     /// Offers one rate, or with `None` runs a closed loop, and waits for the last answer.
     pub async fn stage(&self, rate: Option<u32>, mut observe: impl FnMut(&Tick)) -> Result<StageReport> {
-        stage::run(self, rate, &mut observe).await
+        let traffic = &self.options.traffic;
+        let period = traffic.warm_up + traffic.duration + AGREED_PAUSE;
+        let after_first = period * self.stages_begun.fetch_add(1, Relaxed);
+        let start =
+            UNIX_EPOCH + traffic.start_at.map_or(Duration::ZERO, |at| Duration::from_secs(at) + after_first);
+        stage::run(self, rate, traffic.duration, async { Ok(start) }, &mut observe).await
+    }
+
+    /// The same, among other generators. Once we have our connections, `start` is asked when to begin.
+    pub async fn stage_together(
+        &self,
+        rate: u32,
+        length: Duration,
+        start: impl Future<Output = Result<SystemTime>>,
+        mut observe: impl FnMut(&Tick),
+    ) -> Result<StageReport> {
+        stage::run(self, Some(rate), length, start, &mut observe).await
     }
 
     /// The stages still to come, and the audit, log in as this role.
@@ -152,7 +173,11 @@ impl Bench {
         // The other generators may still be loading their shares.
         let is_partial = self.options.data.load_only && self.options.data.generator.is_some();
         let audit = if is_partial { Default::default() } else { audit::audit(&pool, &self.ledger).await? };
-        Ok(Report {
+        Ok(self.report(stages, audit))
+    }
+
+    pub fn report(&self, stages: Vec<StageReport>, audit: Audit) -> Report {
+        Report {
             system: self.target.describe(),
             seed: self.ledger.seed,
             merchants: self.options.data.merchants,
@@ -160,7 +185,7 @@ impl Bench {
             stages,
             audit,
             violations: self.ledger.violations(),
-        })
+        }
     }
 
     /// For each merchant, the local node that owns its database, if any does.
@@ -180,6 +205,7 @@ impl Drop for Bench {
 fn check(Options { data, traffic, trouble, .. }: &Options, ledger: &Ledger) -> Result<()> {
     ensure!((0.0..=2.0).contains(&data.zipf), "--zipf must be from 0 to 2");
     ensure!(data.data_zipf.is_none_or(|zipf| (0.0..=2.0).contains(&zipf)), "--data-zipf must be from 0 to 2");
+    ensure!((0.0..=100.0).contains(&traffic.old_reads), "--old-reads must be from 0 to 100");
     ensure!(ledger.generator < data.generators, "--generator must be less than --generators");
     ensure!(trouble.wave < data.merchants, "--wave must leave some merchants active");
     ensure!(!traffic.tick.is_zero() && !traffic.duration.is_zero(), "--tick and --duration cannot be zero");

@@ -8,7 +8,7 @@ use super::faults::Fault;
 use crate::{
     bucket::{Capacity, Latency},
     client::Style,
-    units::duration,
+    units::{duration, size},
 };
 
 #[derive(Clone, Debug, Parser)]
@@ -137,6 +137,9 @@ pub struct DataOptions {
     /// Invoices that each customer starts with
     #[arg(long, env = "BUCKETBOUND_HISTORY", default_value_t = 2, default_value_if("interactive", "true", "1"), value_parser = value_parser!(u32).range(1..))]
     pub history: u32,
+    /// Old invoices of all merchants together, such as 1TB. The servers compute them
+    #[arg(long, env = "BUCKETBOUND_OLD_INVOICES", default_value = "0", value_parser = size, conflicts_with = "postgres", value_name = "SIZE")]
+    pub old_invoices: u64,
     /// Decides the data and the traffic [default: a fresh one]
     #[arg(long, env = "BUCKETBOUND_SEED")]
     pub seed: Option<u64>,
@@ -172,6 +175,9 @@ pub struct TrafficOptions {
     /// Shares of reads, local writes and payments
     #[arg(long, env = "BUCKETBOUND_MIX", default_value = "50/40/10")]
     pub mix: Mix,
+    /// Reads that also fetch one of the --old-invoices, chosen evenly
+    #[arg(long, env = "BUCKETBOUND_OLD_READS", default_value_t = 10.0, value_name = "PERCENT")]
+    pub old_reads: f64,
     /// Databases in one payment: a payer and its payees
     #[arg(long, env = "BUCKETBOUND_PARTIES", default_value_t = 2, value_parser = value_parser!(u8).range(2..=100))]
     pub parties: u8,

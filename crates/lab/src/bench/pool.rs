@@ -147,12 +147,16 @@ impl Pool {
 
     /// Repeats a query until it has happened. "Already exists" counts, after an unknown outcome.
     pub async fn insist(self: &Arc<Self>, sql: &str) -> Result<Vec<Answer>> {
-        let deadline = Instant::now() + INSIST_FOR;
+        self.insist_for(INSIST_FOR, sql).await
+    }
+
+    pub async fn insist_for(self: &Arc<Self>, patience: Duration, sql: &str) -> Result<Vec<Answer>> {
+        let deadline = Instant::now() + patience;
         let mut in_doubt = false;
         let mut tries = 0;
         loop {
-            let mut pooled = timeout(INSIST_FOR, self.take(None)).await.context("no node answers")?;
-            let result = timeout(INSIST_FOR, pooled.connection.query(sql)).await;
+            let mut pooled = timeout(patience, self.take(None)).await.context("no node answers")?;
+            let result = timeout(patience, pooled.connection.query(sql)).await;
             self.give_back(pooled);
             let failure = match result {
                 Ok(Ok(answers)) => return Ok(answers),

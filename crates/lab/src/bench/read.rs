@@ -5,7 +5,10 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::ledger::{Account, AccountId, Count, Ledger, OPENING_CENTS};
+use super::{
+    archive::OldInvoice,
+    ledger::{Account, AccountId, Count, Ledger, OPENING_CENTS},
+};
 use crate::client::{Answer, Row, Statement};
 
 #[derive(Clone, Copy, Debug)]
@@ -30,23 +33,25 @@ pub struct Read {
     pub account: AccountId,
     at_least: u32,
     newest_invoice: i64,
+    old_invoice: Option<OldInvoice>,
 }
 
 impl Read {
-    pub fn begin(ledger: &Ledger, page: Page, account: AccountId) -> Self {
+    pub fn begin(ledger: &Ledger, page: Page, account: AccountId, old_invoice: Option<OldInvoice>) -> Self {
         let mut known = ledger.account(account);
         Self {
             page,
             account,
             at_least: page.count(&mut known).at_least(),
             newest_invoice: known.newest_invoice,
+            old_invoice,
         }
     }
 
     pub fn statements(&self, ledger: &Ledger) -> Vec<Statement> {
         let db = ledger.database(self.account);
         let of_account = |sql: String| Statement::new(sql).with(self.account.number);
-        match self.page {
+        let mut statements = match self.page {
             Page::Billing => vec![
                 of_account(format!("SELECT name, billed FROM {db}.customers WHERE id = $1")),
                 of_account(format!("SELECT count(*), sum(total) FROM {db}.invoices WHERE customer = $1")),
@@ -65,11 +70,15 @@ impl Read {
                     "SELECT id, total FROM {db}.invoices WHERE customer = $1 ORDER BY id DESC LIMIT 3"
                 )),
             ],
-        }
+        };
+        statements.extend(self.old_invoice.map(|invoice| invoice.statement(ledger)));
+        statements
     }
 
     pub fn check(&self, ledger: &Ledger, answers: &[Answer]) -> Result<()> {
-        let [head, sums, details] = answers else { anyhow::bail!("three statements need three answers") };
+        let [head, sums, details, rest @ ..] = answers else { anyhow::bail!("too few answers") };
+        ensure!(rest.len() == usize::from(self.old_invoice.is_some()), "each statement needs one answer");
+        self.old_invoice.iter().try_for_each(|invoice| invoice.check(rest.first()))?;
         let (head, sums) = (only_row(head)?, only_row(sums)?);
         self.check_count(ledger, integer(sums, 0)?)?;
         match self.page {

@@ -77,7 +77,8 @@ pub struct StageReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Share {
     /// In Unix time.
-    pub(super) began_at: f64,
+    #[serde(rename = "began_at")]
+    pub(crate) measured_from: f64,
     pub(super) tally: Tally,
 }
 

@@ -46,8 +46,6 @@ const MOST_PER_LANE: u32 = 20_000;
 const NAP: Duration = Duration::from_micros(400);
 /// An interactive transaction takes a round trip and a timer for each of its statements.
 const INTERACTIVE_RATE_PER_LANE: u32 = 2_000;
-/// Between the stages of generators that start together, for the last answers and new connections.
-const AGREED_PAUSE: Duration = Duration::from_secs(8);
 
 /// What the lanes of a stage share.
 pub struct Stage {
@@ -68,7 +66,7 @@ impl Stage {
     }
 
     pub fn middle_third(&self) -> Range<Instant> {
-        let third = self.options.traffic.duration / 3;
+        let third = (self.measured.end - self.measured.start) / 3;
         self.measured.start + third..self.measured.end - third
     }
 
@@ -112,27 +110,31 @@ struct ReadyLane {
     thread: JoinHandle<Result<()>>,
 }
 
-pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tick)) -> Result<StageReport> {
+/// A `start` that has passed means at once.
+pub async fn run(
+    bench: &Bench,
+    rate: Option<u32>,
+    length: Duration,
+    start: impl Future<Output = Result<SystemTime>>,
+    observe: &mut impl FnMut(&Tick),
+) -> Result<StageReport> {
     let (options, plan) = (&bench.options, Plan::new(bench, rate));
     let lanes = try_join_all((0..plan.lanes).map(|index| start_lane(bench, plan, index))).await?;
-    let period = options.traffic.warm_up + options.traffic.duration + AGREED_PAUSE;
-    let after_first = period * bench.stages_begun.fetch_add(1, Relaxed);
-    let agreed = options.traffic.start_at.map(|at| UNIX_EPOCH + Duration::from_secs(at) + after_first);
-    let start =
-        Instant::now() + agreed.and_then(|at| at.duration_since(SystemTime::now()).ok()).unwrap_or_default();
+    let wait = start.await?.duration_since(SystemTime::now()).unwrap_or_default();
+    let start = Instant::now() + wait;
     let warm = start + options.traffic.warm_up;
     let stage = Arc::new(Stage {
         options: options.clone(),
         ledger: bench.ledger.clone(),
         start,
-        measured: warm..warm + options.traffic.duration,
+        measured: warm..warm + length,
         outages: Outages::default(),
         service: Service::new(bench.ledger.merchants.len()),
         contenders: Mutex::default(),
         stopped: bench.stopped.clone(),
     });
     sleep_until(start).await;
-    let began_at = UNIX_EPOCH.elapsed()?.as_secs_f64();
+    let measured_from = (UNIX_EPOCH.elapsed()? + options.traffic.warm_up).as_secs_f64();
 
     let (mut meters, mut threads) = (Vec::new(), Vec::new());
     for ReadyLane { go, thread } in lanes {
@@ -174,7 +176,7 @@ pub async fn run(bench: &Bench, rate: Option<u32>, observe: &mut impl FnMut(&Tic
         runaway,
         flood,
         timeline,
-        share: options.data.generator.map(|_| Share { began_at, tally: total }),
+        share: options.data.generator.map(|_| Share { measured_from, tally: total }),
         seconds_apart: None,
     })
 }

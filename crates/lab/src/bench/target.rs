@@ -93,7 +93,10 @@ impl Target {
     /// For loading and auditing, which are round trips for us and processor time for PostgreSQL.
     pub fn bulk_connections(&self, options: &Options) -> usize {
         match self.servers.dialect {
-            Dialect::Bucketbound => (128 * self.servers.addresses.len()).min(4096),
+            Dialect::Bucketbound => {
+                let share = 16_384 / options.data.generators.clamp(4, 64) as usize;
+                (128 * self.servers.addresses.len()).min(share)
+            }
             Dialect::Postgres(_) => options.clients.connections.unwrap_or(64).min(64) as usize,
         }
     }

@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    archive::OldInvoice,
     ledger::{AccountId, Ledger, Leg, OPENING_CENTS},
     options::Options,
     read::{Page, Read},
@@ -107,7 +108,10 @@ impl Workload {
         let page = if self.random.random() { Page::Billing } else { Page::Balance };
         let account =
             if self.random.random() { self.ledger.last_written(merchant) } else { self.account(merchant) };
-        Job::Read(Read::begin(&self.ledger, page, account))
+        let rows = self.ledger.merchants[merchant].old_invoices;
+        let old_invoice = (rows > 0 && self.percent(self.options.traffic.old_reads))
+            .then(|| OldInvoice { merchant, id: self.random.random_range(0..rows) });
+        Job::Read(Read::begin(&self.ledger, page, account, old_invoice))
     }
 
     fn invoice(&mut self, merchant: usize) -> Job {

@@ -84,6 +84,11 @@ pub(super) struct Switch {
     pub capacity: Option<Capacity>,
 }
 
+pub(crate) fn plain_http() -> reqwest::Client {
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(10));
+    http.build().expect("a plain HTTP client")
+}
+
 #[derive(Clone)]
 pub struct Control {
     url: String,
@@ -92,8 +97,7 @@ pub struct Control {
 
 impl Control {
     pub fn new(url: &str) -> Self {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(10));
-        Self { url: url.trim_end_matches('/').to_owned(), http: http.build().expect("a plain HTTP client") }
+        Self { url: url.trim_end_matches('/').to_owned(), http: plain_http() }
     }
 
     pub fn url(&self) -> &str {

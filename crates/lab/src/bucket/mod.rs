@@ -30,6 +30,7 @@ use std::{
 use anyhow::Context;
 pub use capacity::{Capacity, WIDE_LINK};
 pub use census::Census;
+pub(crate) use control::plain_http;
 pub use control::{Control, Stats};
 pub use faults::{Faults, Outage};
 pub use habits::Habits;

@@ -29,7 +29,8 @@ pub use process::{Launch, Process};
 pub use storage::Storage;
 use stores::S3Store;
 
-use self::{process::Family, storage::OpenStorage};
+pub(crate) use self::process::Family;
+use self::storage::OpenStorage;
 use crate::bucket::{Capacity, Control, Faults, Latency, Stats};
 
 /// How long nodes get to finish their work when the whole cluster stops.
@@ -282,6 +283,6 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn words(words: &[&dyn Display]) -> Vec<String> {
+pub(crate) fn words(words: &[&dyn Display]) -> Vec<String> {
     words.iter().map(ToString::to_string).collect()
 }

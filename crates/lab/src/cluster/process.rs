@@ -27,7 +27,7 @@ const START_LIMIT: Duration = Duration::from_secs(120);
 ///
 /// Its leader is a shell that waits for the end of a pipe that only we hold. Being in another
 /// group also spares the children a terminal's Ctrl-C, so that we can stop them in order.
-pub(super) struct Family {
+pub(crate) struct Family {
     leader: std::process::Child,
 }
 
@@ -73,7 +73,7 @@ struct Life {
 }
 
 impl Process {
-    pub(super) fn spawn(family: Arc<Family>, launch: Launch) -> anyhow::Result<Self> {
+    pub(crate) fn spawn(family: Arc<Family>, launch: Launch) -> anyhow::Result<Self> {
         Ok(Self { life: Mutex::new(launch.spawn(&family)?), launch, family })
     }
 

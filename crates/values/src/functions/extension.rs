@@ -102,8 +102,9 @@ pub fn add(table: &mut Scalars) {
     table
         .add("gen_random_bytes(int4) -> bytea", |call| match call[0].int() {
             count @ 1..=1024 => {
-                Ok(Vec::from_iter((0..).flat_map(|_| call.env.draw().to_le_bytes()).take(count as usize))
-                    .into())
+                let mut bytes = vec![0; count as usize];
+                call.env.fill(&mut bytes);
+                Ok(bytes.into())
             }
             _ => fail!(EXTERNAL_ROUTINE, "Length not in range"),
         })

@@ -1,0 +1,121 @@
+//! Old invoices: the bulk of a real merchant's data, which is seldom read and never written.
+//!
+//! The server computes the rows, which spares the generators' links. A document is random, so that it does not
+//! compress, and its row holds its digest, so that a reader can check it.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::{
+    ledger::Ledger,
+    pool::Pool,
+    read::{integer, only_row},
+};
+use crate::client::{Answer, Statement};
+
+/// Four rows fill a page.
+pub const ROW_BYTES: u64 = 1024;
+const DOCUMENT_BYTES: usize = 960;
+/// 48 MB, beside which the bucket's round trips count for little.
+const ROWS_PER_TRANSACTION: i64 = 48_000;
+/// A slow node can have a long queue of those.
+const PATIENCE: Duration = Duration::from_secs(600);
+const TRANSACTIONS_PER_CORE: usize = 2;
+/// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others.
+const LARGEST: usize = 16;
+const SAY_EVERY: Duration = Duration::from_secs(30);
+
+const SCHEMA: &str = "
+    SET LOCAL search_path = {db};
+    CREATE EXTENSION IF NOT EXISTS pgcrypto;
+    CREATE TABLE old_invoices (
+        id BIGINT PRIMARY KEY,
+        total BIGINT NOT NULL,
+        document BYTEA NOT NULL,
+        digest TEXT GENERATED ALWAYS AS (md5(document)) STORED)";
+
+/// Loads those of these `merchants`. Their share of the servers has so many `cores`.
+pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, merchants: Vec<usize>, cores: usize) -> Result<()> {
+    let turns = Arc::new(Semaphore::new(TRANSACTIONS_PER_CORE * cores));
+    let task = |merchant: usize| {
+        let (pool, ledger, turns) = (pool.clone(), ledger.clone(), turns.clone());
+        async move {
+            let _turn = turns.acquire_many(u32::from(merchant >= LARGEST)).await?;
+            load_merchant(&pool, &ledger, merchant).await
+        }
+    };
+    pool.for_each("Loading old invoices", merchants, task).await.map(drop)
+}
+
+async fn load_merchant(pool: &Arc<Pool>, ledger: &Ledger, merchant: usize) -> Result<()> {
+    let (db, rows) = (&ledger.merchants[merchant].database, ledger.merchants[merchant].old_invoices);
+    pool.insist_for(PATIENCE, &SCHEMA.replace("{db}", db)).await?;
+    let mut said_at = Instant::now();
+    for first in (0..rows).step_by(ROWS_PER_TRANSACTION as usize) {
+        let (last, least) = (rows.min(first + ROWS_PER_TRANSACTION) - 1, total(merchant, 0));
+        let sql = format!(
+            "SET LOCAL search_path = {db}; SET LOCAL statement_timeout = 0;
+             INSERT INTO old_invoices (id, total, document) \
+             SELECT n, n + {least}, gen_random_bytes({DOCUMENT_BYTES}) FROM generate_series({first}, {last}) n"
+        );
+        pool.insist_for(PATIENCE, &sql).await?;
+        if said_at.elapsed() > SAY_EVERY {
+            said_at = Instant::now();
+            tracing::info!(db, loaded = last + 1, rows, "loading old invoices");
+        }
+    }
+    Ok(())
+}
+
+/// Differs between merchants, so that a row of the wrong database shows.
+fn total(merchant: usize, id: i64) -> i64 {
+    100 + merchant as i64 + id
+}
+
+#[derive(Clone, Copy)]
+pub struct OldInvoice {
+    pub merchant: usize,
+    pub id: i64,
+}
+
+impl OldInvoice {
+    pub fn statement(self, ledger: &Ledger) -> Statement {
+        let db = &ledger.merchants[self.merchant].database;
+        Statement::new(format!("SELECT total, document, digest FROM {db}.old_invoices WHERE id = $1"))
+            .with(self.id)
+    }
+
+    pub fn check(self, answer: Option<&Answer>) -> Result<()> {
+        let row = only_row(answer.context("no answer")?)?;
+        ensure!(integer(row, 0)? == total(self.merchant, self.id), "not old invoice {}", self.id);
+        let document =
+            hex::decode(row.text(1).and_then(|text| text.strip_prefix("\\x")).unwrap_or_default())?;
+        let digest = format!("{:x}", md5::compute(&document));
+        let is_whole = document.len() == DOCUMENT_BYTES && row.text(2) == Some(&digest);
+        ensure!(is_whole, "old invoice {} is damaged", self.id);
+        Ok(())
+    }
+}
+
+/// Reads the last old invoice, and one at random, of each merchant in our share. Reading all would take hours.
+pub async fn audit(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
+    let task = |merchant: usize| {
+        let (pool, ledger) = (pool.clone(), ledger.clone());
+        async move {
+            let rows = ledger.merchants[merchant].old_invoices;
+            let sample = [rows - 1, rand::random_range(0..rows)].map(|id| OldInvoice { merchant, id });
+            let answers = pool.insist(&sample.map(|it| it.statement(&ledger).to_string()).join(";")).await?;
+            for (index, invoice) in sample.into_iter().enumerate() {
+                if let Err(wrong) = invoice.check(answers.get(index)) {
+                    ledger.violation(format!("{}: {wrong}", ledger.merchants[merchant].database));
+                }
+            }
+            Ok(())
+        }
+    };
+    let ours = (ledger.generator as usize..ledger.merchants.len()).step_by(ledger.generators as usize);
+    let ours = ours.filter(|&merchant| ledger.merchants[merchant].old_invoices > 0);
+    pool.for_each("Auditing old invoices", ours.collect(), task).await.map(drop)
+}
