@@ -36,9 +36,9 @@ const SCHEMA: &str = "
         document BYTEA NOT NULL,
         digest TEXT GENERATED ALWAYS AS (md5(document)) STORED)";
 
-/// Loads those of these `merchants`. Their share of the servers has so many `cores`.
-pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, merchants: Vec<usize>, cores: usize) -> Result<()> {
-    let turns = Arc::new(Semaphore::new(TRANSACTIONS_PER_CORE * cores));
+/// Loads our share, as one of so many `generators`. The servers have so many `cores`.
+pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cores: usize) -> Result<()> {
+    let turns = Arc::new(Semaphore::new(TRANSACTIONS_PER_CORE * cores.div_ceil(generators)));
     let task = |merchant: usize| {
         let (pool, ledger, turns) = (pool.clone(), ledger.clone(), turns.clone());
         async move {
@@ -46,7 +46,12 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, merchants: Vec<usize>,
             load_merchant(&pool, &ledger, merchant).await
         }
     };
-    pool.for_each("Loading old invoices", merchants, task).await.map(drop)
+    pool.for_each("Loading old invoices", our_share(ledger, generators), task).await.map(drop)
+}
+
+fn our_share(ledger: &Ledger, generators: usize) -> Vec<usize> {
+    let ours = (ledger.generator as usize..ledger.merchants.len()).step_by(generators);
+    ours.filter(|&merchant| ledger.merchants[merchant].old_invoices > 0).collect()
 }
 
 async fn load_merchant(pool: &Arc<Pool>, ledger: &Ledger, merchant: usize) -> Result<()> {
@@ -115,7 +120,7 @@ pub async fn audit(pool: &Arc<Pool>, ledger: &Arc<Ledger>) -> Result<()> {
             Ok(())
         }
     };
-    let ours = (ledger.generator as usize..ledger.merchants.len()).step_by(ledger.generators as usize);
-    let ours = ours.filter(|&merchant| ledger.merchants[merchant].old_invoices > 0);
-    pool.for_each("Auditing old invoices", ours.collect(), task).await.map(drop)
+    pool.for_each("Auditing old invoices", our_share(ledger, ledger.generators as usize), task)
+        .await
+        .map(drop)
 }

@@ -59,14 +59,14 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
     let customers_in_flight =
         Arc::new(Semaphore::new(full * (TRANSACTIONS_PER_CORE * cores).div_ceil(generators)));
     let batches = |merchant: usize| {
-        let customers = ledger.merchants[merchant].numbers.end * i64::from(ledger.generators);
+        let customers =
+            ledger.merchants[merchant].numbers.clone().count() as i64 * i64::from(ledger.generators);
         ledger.batches(0..customers, ROWS_PER_TRANSACTION).map(move |numbers| (merchant, numbers))
     };
     let merchants = (ledger.generator as usize..ledger.merchants.len()).step_by(generators);
     let first = merchants.clone().map(|merchant| batches(merchant).take(1).collect()).collect();
     let share = |merchant, loader| batches(merchant).skip(1 + loader).step_by(LOADERS_PER_MERCHANT).collect();
     let rest = merchants
-        .clone()
         .flat_map(|merchant| (0..LOADERS_PER_MERCHANT).map(move |loader| share(merchant, loader)))
         .collect();
     for (label, shares) in [("Creating merchants", first), ("Loading large merchants", rest)] {
@@ -82,8 +82,7 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
         };
         pool.for_each(label, shares, task).await?;
     }
-    let archived = merchants.filter(|&merchant| ledger.merchants[merchant].old_invoices > 0).collect();
-    archive::load(pool, ledger, archived, cores.div_ceil(generators)).await?;
+    archive::load(pool, ledger, generators, cores).await?;
 
     if ledger.generator > 0 {
         return Ok(());

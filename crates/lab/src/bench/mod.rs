@@ -96,6 +96,12 @@ impl Bench {
         Ok(Self { options: Arc::new(options), ledger, target, load_time, seeds, stages_begun, stopped })
     }
 
+    /// Loads this generator's share of them, into merchants that were loaded without.
+    pub async fn load_old_invoices(&self) -> Result<()> {
+        let pool = Pool::open(&self.target.servers, self.target.bulk_connections(&self.options)).await?;
+        archive::load(&pool, &self.ledger, self.ledger.generators as usize, self.target.cores()).await
+    }
+
     /// Says what was loaded into what.
     pub fn describe(&self) -> String {
         let Ledger { merchants, seed, .. } = &*self.ledger;

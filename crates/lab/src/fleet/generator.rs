@@ -47,10 +47,17 @@ pub async fn run(fleet: &Fleet, index: usize) -> Result<()> {
     let began = Instant::now();
     let load = |run| {
         let mut options = options(run);
-        options.data.load_only = true;
+        (options.data.load_only, options.data.old_invoices) = (true, 0);
         Bench::start(options)
     };
-    try_join_all((0..args.runs).filter(|_| args.run == 0).map(load)).await?;
+    if args.run == 0 {
+        try_join_all((0..args.runs).map(load)).await?;
+        // Or another generator's small statements would queue behind our large ones.
+        meet(Step::Created).await?;
+        let mut options = options(0);
+        options.data.generators = generators as u32;
+        Bench::start(options).await?.load_old_invoices().await?;
+    }
     meet(Step::Loaded).await?;
     let load_seconds = began.elapsed().as_secs_f64();
     tracing::info!("{name}: loaded in {load_seconds:.0} s");

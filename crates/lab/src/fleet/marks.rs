@@ -19,6 +19,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 pub enum Step {
+    Created,
     Loaded,
     Stage(usize),
     Audited,
@@ -29,6 +30,7 @@ pub enum Step {
 impl Step {
     fn folder(self) -> String {
         match self {
+            Self::Created => "created/".into(),
             Self::Loaded => "loaded/".into(),
             Self::Stage(number) => format!("stage-{number}/"),
             Self::Audited => "audited/".into(),
