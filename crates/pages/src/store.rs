@@ -21,7 +21,7 @@ use bucket::{
 use bytes::Bytes;
 use host::{Host, Map};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
     PageError, Tuning,
@@ -136,7 +136,7 @@ pub struct PageStore {
     /// The turn of the last read that was given up, for as long as that goes on.
     overdue_read: Mutex<Weak<OwnedSemaphorePermit>>,
     disk_writers: Arc<Semaphore>,
-    computers: Semaphore,
+    computers: Arc<Semaphore>,
     /// Bytes that compactions have read and not yet stored again, as permits, and how many there are in all.
     pub(crate) compacting: (Semaphore, usize),
     /// Objects that are on their way from another bucket.
@@ -182,7 +182,7 @@ impl PageStore {
             disk_readers: Arc::new(Semaphore::new(DISK_READERS)),
             overdue_read: Mutex::default(),
             disk_writers: Arc::new(Semaphore::new(DISK_WRITERS)),
-            computers: Semaphore::new(COMPUTERS),
+            computers: Arc::new(Semaphore::new(COMPUTERS)),
             compacting: (Semaphore::new(compacting), compacting),
             copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
@@ -242,8 +242,19 @@ impl PageStore {
         if bytes < OFFLOAD_BYTES {
             return work();
         }
-        let _turn = self.computers.acquire().await;
-        self.host.offload(work).await
+        // A task of its own takes the turn. Our caller may stop polling us while it waits for another turn, as a
+        // snapshot does with the batches that it has begun ahead, and a few of those would hold every turn for good.
+        let (host, computers, (done, result)) =
+            (self.host.clone(), self.computers.clone(), oneshot::channel());
+        self.host.spawn(async move {
+            let _turn = computers.acquire().await;
+            if !done.is_closed() {
+                let _ = done.send(host.offload(work).await);
+            }
+        });
+        // Only a machine that is shutting down drops a task.
+        let Ok(value) = result.await else { return std::future::pending().await };
+        value
     }
 
     /// Reads from the disk or the bucket. `decode` is given the key and the bytes, and checks them.
@@ -442,5 +453,30 @@ impl PageStore {
         if let Some(disk) = &self.disk {
             disk.forget(nonce, length.into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use stores::{Latency, MemoryStore};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_nobody_polls_does_not_keep_its_turn() {
+        let host = Host::real();
+        let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new(host.clone(), Latency::NONE)));
+        let store = PageStore::new(host.clone(), bucket, CacheConfig { memory_bytes: 1 << 20, disk: None });
+        let (mut begun, mut gates) = (Vec::new(), Vec::new());
+        for _ in 0..2 * COMPUTERS {
+            let (gate, opened) = std::sync::mpsc::channel::<()>();
+            let mut work = Box::pin(store.compute(OFFLOAD_BYTES, move || opened.recv()));
+            assert!((&mut work).now_or_never().is_none());
+            begun.push(work);
+            gates.push(gate);
+        }
+        drop(gates);
+        assert_eq!(host.timeout(Duration::from_secs(30), store.compute(OFFLOAD_BYTES, || 7)).await, Some(7));
     }
 }
