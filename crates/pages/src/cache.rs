@@ -93,6 +93,8 @@ pub struct Shelf {
     pub id: u64,
     /// How often a run has lacked a page, which is how the prefetcher tells who is busiest.
     pub misses: AtomicU64,
+    /// What the misses in each object are worth, in bytes that the prefetcher might fetch instead.
+    pub missed_objects: Mutex<Map<ObjectNumber, u32>>,
     /// The pages that those misses brought, and the microseconds that they took.
     pub fetched: [AtomicU64; 2],
     /// What the prefetcher has set aside on the disk for this shard.
@@ -105,8 +107,19 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(store: Arc<PageStore>, prefix: &str, lenders: Lenders, id: u64) -> Self {
-        let (misses, fetched, reserved_bytes, newest, held) = Default::default();
-        Self { store, prefix: prefix.into(), lenders, id, misses, fetched, reserved_bytes, newest, held }
+        let (misses, missed_objects, fetched, reserved_bytes, newest, held) = Default::default();
+        Self {
+            store,
+            prefix: prefix.into(),
+            lenders,
+            id,
+            misses,
+            missed_objects,
+            fetched,
+            reserved_bytes,
+            newest,
+            held,
+        }
     }
 
     /// The prefix of the shard that made the object or manifest with this number.

@@ -1,7 +1,11 @@
-//! Fetching ahead: whole objects, to disk, busiest database first, with what the link has to spare.
+//! Fetching ahead: whole objects, to disk, with what the link has to spare.
 //!
 //! In a mass restart every database waits for the same link, and the outage lasts until all that was asked
 //! for has crossed it. So a miss fetches only what it needs, and the rest is left to this background task.
+//!
+//! An object is *hot* once its misses have cost as much as fetching it whole would, and it is then fetched at once. The
+//! others follow slowly, busiest database first. Most of them hold old rows, and two hundred nodes that raced to fill
+//! their disks with those would slow every commit for minutes.
 //!
 //! A node cannot see who else uses the link, but it can see the queue: the small reads that transactions wait for
 //! take longer. As in LEDBAT (RFC 6817), the window starts small, grows while those reads are prompt, and
@@ -23,7 +27,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use host::{Instant, Map};
+use host::{Instant, Map, TICK};
 use parking_lot::Mutex;
 
 use crate::{
@@ -49,6 +53,15 @@ const MEMORY: Duration = Duration::from_secs(2);
 const RATIONING: u32 = 5;
 /// No more is asked for while this many pieces are late. One may be bad luck.
 const MOST_LATE: usize = 2;
+/// We would rather fetch this much than have one more miss.
+const MISS_BYTES: u32 = 256 << 10;
+/// A database counts the misses of this many objects, and then begins again.
+const MOST_MISSED: usize = 4096;
+/// Objects that are not hot fill the cache in this time, at no less than [`SLOWEST_FILL`] bytes a second.
+const FILL_WITHIN: Duration = Duration::from_secs(1800);
+const SLOWEST_FILL: f64 = 1e6;
+/// After a rest, they may run ahead of that pace by this much.
+const FILL_BURST: Duration = Duration::from_secs(20);
 
 pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
@@ -59,6 +72,9 @@ pub struct Prefetcher {
 #[derive(Default)]
 struct State {
     waiting: Map<u64, Weak<Shelf>>,
+    hot: VecDeque<Piece>,
+    /// When the bytes of cold objects that we have asked for will have been paid for.
+    filled_until: Instant,
     is_running: bool,
     /// What has been set aside on the disk for databases that are still open.
     reserved_bytes: u64,
@@ -72,6 +88,12 @@ struct State {
 }
 
 impl State {
+    fn start(&mut self, store: &Arc<PageStore>) {
+        if !std::mem::replace(&mut self.is_running, true) {
+            store.host.spawn(run(store.clone()));
+        }
+    }
+
     fn is_opening(&self, now: Instant) -> bool {
         self.opened_at.is_some_and(|opened_at| now - opened_at < MEMORY)
     }
@@ -123,8 +145,27 @@ impl Prefetcher {
     pub fn enqueue(&self, shelf: &Arc<Shelf>) {
         let mut state = self.state.lock();
         state.waiting.insert(shelf.id, Arc::downgrade(shelf));
-        if !std::mem::replace(&mut state.is_running, true) {
-            shelf.store.host.spawn(run(shelf.store.clone()));
+        state.start(&shelf.store);
+    }
+
+    /// A transaction has waited for the bucket to give it a frame of this object.
+    pub fn note_miss(&self, shelf: &Arc<Shelf>, object: &Object) {
+        let worth = {
+            let mut missed = shelf.missed_objects.lock();
+            if missed.len() >= MOST_MISSED {
+                missed.clear();
+            }
+            let worth = missed.entry(object.number).or_default();
+            std::mem::replace(worth, worth.saturating_add(MISS_BYTES))
+        };
+        let becomes_hot = worth < object.bytes && object.bytes - worth <= MISS_BYTES;
+        if becomes_hot
+            && object.bytes as usize > FRAME_BYTES
+            && (disk_has_room(&shelf.store) || self.reserve(shelf, object))
+        {
+            let mut state = self.state.lock();
+            state.hot.push_back(Piece::whole(shelf, object));
+            state.start(&shelf.store);
         }
     }
 
@@ -161,9 +202,13 @@ impl Prefetcher {
 
     fn stop_if_idle(&self) -> bool {
         let mut state = self.state.lock();
-        state.is_running = !state.waiting.is_empty();
+        state.is_running = !state.waiting.is_empty() || !state.hot.is_empty();
         !state.is_running
     }
+}
+
+fn disk_has_room(store: &PageStore) -> bool {
+    store.disk_capacity().is_some_and(|capacity| store.stats().disk_bytes < capacity / 10 * 9)
 }
 
 /// Reads that are stuck give no measurement, and their clients send no others, so the mean alone can miss the worst queue.
@@ -209,9 +254,10 @@ async fn run(store: Arc<PageStore>) {
             in_flight.push(timed(piece));
         }
         let Some((bytes, is_late)) = in_flight.next().await else {
-            if prefetcher.stop_if_idle() {
+            if queue.objects.is_empty() && queue.hot.is_none() && prefetcher.stop_if_idle() {
                 return;
             }
+            host.sleep(TICK).await;
             continue;
         };
         bytes_in_flight -= bytes;
@@ -228,6 +274,8 @@ async fn run(store: Arc<PageStore>) {
 /// What is to be fetched next.
 #[derive(Default)]
 struct Queue {
+    /// What is left of one hot object.
+    hot: Option<Piece>,
     /// What is left of one database.
     objects: VecDeque<Piece>,
     /// The other databases, and when they were ranked.
@@ -235,9 +283,21 @@ struct Queue {
 }
 
 impl Queue {
-    /// Up to so many `frames`, the first of which the disk lacks.
+    /// Up to so many `frames`, if any are wanted now.
     async fn take(&mut self, store: &PageStore, frames: usize) -> Option<Piece> {
         loop {
+            // A disk that survived a restart may hold gigabytes, and other tasks must run while we check them.
+            tokio::task::consume_budget().await;
+            let (state, now) = (&store.prefetcher.state, store.host.now());
+            if let Some(mut hot) = self.hot.take().or_else(|| state.lock().hot.pop_front()) {
+                let Some(piece) = hot.split_off(store, frames) else { continue };
+                self.hot = Some(hot);
+                return Some(piece);
+            }
+            let filled_until = state.lock().filled_until.max(now);
+            if filled_until - now > FILL_BURST {
+                return None;
+            }
             let Some(rest) = self.objects.front_mut() else {
                 if self.ranking.0.is_empty() || store.host.now() - self.ranking.1 > PAUSE {
                     self.ranking = (store.prefetcher.rank(), store.host.now());
@@ -248,19 +308,14 @@ impl Queue {
                 }
                 continue;
             };
-            // A disk that survived a restart may hold gigabytes, and other tasks must run while we check them.
-            tokio::task::consume_budget().await;
-            let first = rest.frames.clone().find(|&frame| !store.retain_on_disk(&rest.object, frame));
-            let Some(first) = first.filter(|_| rest.shelf.strong_count() > 0) else {
+            let Some(piece) = rest.split_off(store, frames) else {
                 self.objects.pop_front();
                 continue;
             };
-            rest.frames.start = rest.frames.end.min(first + frames);
-            return Some(Piece {
-                shelf: rest.shelf.clone(),
-                object: rest.object,
-                frames: first..rest.frames.start,
-            });
+            let capacity = store.disk_capacity().unwrap_or(store.memory.capacity());
+            let pace = SLOWEST_FILL.max(capacity as f64 / FILL_WITHIN.as_secs_f64());
+            state.lock().filled_until = filled_until + Duration::from_secs_f64(piece.bytes() as f64 / pace);
+            return Some(piece);
         }
     }
 }
@@ -269,15 +324,28 @@ impl Queue {
 async fn objects_of(shelf: &Arc<Shelf>) -> Vec<Piece> {
     let Some(snapshot) = shelf.newest() else { return Vec::new() };
     let Ok(root) = snapshot.root().await else { return Vec::new() };
-    let whole = |&object: &Object| {
-        let frames = 0..(object.bytes as usize).div_ceil(FRAME_BYTES);
-        Piece { shelf: Arc::downgrade(shelf), object, frames }
-    };
+    let whole = |object| Piece::whole(shelf, object);
     let objects = root.objects.iter().rev();
     objects.take_while(|object| shelf.store.prefetcher.reserve(shelf, object)).map(whole).collect()
 }
 
 impl Piece {
+    fn whole(shelf: &Arc<Shelf>, &object: &Object) -> Self {
+        Self {
+            shelf: Arc::downgrade(shelf),
+            object,
+            frames: 0..(object.bytes as usize).div_ceil(FRAME_BYTES),
+        }
+    }
+
+    /// Takes up to so many `frames`, from the first that the disk lacks.
+    fn split_off(&mut self, store: &PageStore, frames: usize) -> Option<Self> {
+        let first = self.frames.clone().find(|&frame| !store.retain_on_disk(&self.object, frame));
+        let first = first.filter(|_| self.shelf.strong_count() > 0)?;
+        self.frames.start = self.frames.end.min(first + frames);
+        Some(Self { shelf: self.shelf.clone(), object: self.object, frames: first..self.frames.start })
+    }
+
     fn bytes(&self) -> usize {
         self.frames.len() * FRAME_BYTES
     }

@@ -375,10 +375,14 @@ impl Snapshot {
     async fn load_run(&self, run: Run, urgency: Urgency) -> Result<Vec<(Key, Page)>, PageError> {
         let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
-        let stored = match is_narrow && !self.shelf.store.retain_on_disk(&object, frames.start) {
+        let is_on_disk = self.shelf.store.retain_on_disk(&object, frames.start);
+        let stored = match is_narrow && !is_on_disk {
             true => self.read_span(&object, first.range().start..last.range().end, urgency).await?,
             false => self.shelf.read_frames(&object, frames, urgency).await?,
         };
+        if !is_on_disk && matches!(urgency, Urgency::Demand | Urgency::Again) {
+            self.shelf.store.prefetcher.note_miss(&self.shelf, &object);
+        }
         let shelf = self.shelf.clone();
         let size = pages.len() * PAGE_SIZE;
         let inflate = move |(_, number): (Span, PageNumber)| {
