@@ -9,3 +9,5 @@ and one machine has neither the disk nor the cores. Which is the cause: clients 
 pacing, or prefetching? And where do the 100 ms go by which a payment is slower than in the simulator?
 
 A rehearsal on four machines, with each one's share of the data and the load, says how many cores the bucket's servers need.
+
+The first run left a second question. Are the refusals after a restart a wave of aborts that feeds itself, or do slow voters keep starting new ones? That needs the 200 nodes, but little data.

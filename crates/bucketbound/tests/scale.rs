@@ -109,3 +109,30 @@ fn the_books_balance_while_uploads_are_counted() {
         1
     );
 }
+
+/// Three machines, as loopback addresses that no other test uses.
+#[test]
+fn a_fleet_keeps_its_books_through_every_stage() {
+    let (dir, network) = (tempfile::tempdir().unwrap(), std::process::id().to_le_bytes());
+    let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[1] | 128, network[0]));
+    let ([a, b, c], dir) = (&hosts, dir.path().display());
+    let fleet = format!(
+        "fleet --bucket-hosts {a},{b} --node-hosts {a},{b},{c} --generator-hosts {b},{c} --nodes 3 --seed 1 \
+         --latency 2-8ms --merchants 20 --customers 100 --old-invoices 4MB --rate 100 --connections 32 --warm-up 1s \
+         --node-flags=--threads=2 --stages pause:1s,loss:1s,restart:2s"
+    );
+    std::thread::scope(|scope| {
+        for host in &hosts {
+            let command = format!("{fleet} --host {host} --dir {dir}/{host} --results {dir}/all/{host}");
+            scope.spawn(move || common::bucketbound(&command));
+        }
+    });
+    let report = common::bucketbound(&format!("fleet --report --results {dir}/all"));
+    for expected in
+        ["3 nodes, 2 servers of the bucket and 3 machines", "Stage 2, restart", "Every answer was right"]
+    {
+        assert!(report.contains(expected), "{report}");
+    }
+    let log = std::fs::read_to_string(format!("{dir}/all/{a}/node-0.log")).unwrap();
+    assert_eq!(log.matches("accepting clients").count(), 2, "{log}");
+}

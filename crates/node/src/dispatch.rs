@@ -144,7 +144,7 @@ impl Handler for Incarnation {
     fn load(&self) -> Load {
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u16::MAX);
         Load {
-            rate: self.placement.load(),
+            strain: self.placement.strain(),
             takeover_wait: millis(self.bucket.takeover_wait()),
             decision_lag: millis(self.sequencing.sequencer.lag()),
             is_sequencer: self.sequencing.is_sequencer(),

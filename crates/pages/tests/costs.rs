@@ -126,6 +126,28 @@ async fn the_rest_is_fetched_ahead_once_the_link_is_idle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hot_objects_are_fetched_at_once_and_the_others_slowly() {
+    let world = loaded(1_000_000, Tuning { object_bytes: MIB, ..Tuning::default() }).await;
+    let node = world.node(1024 * MIB);
+    let owner = world.open(&node, 2).await.unwrap();
+    // The oldest object, which would otherwise come last.
+    for id in 1..=8 {
+        owner.ask(&format!("SELECT k FROM t WHERE id = {id} * 300")).await.unwrap();
+    }
+    world.host.sleep(Duration::from_secs(5)).await;
+    let fetched = node.stats().bucket_bytes_read;
+    let misses = node.stats().misses;
+    owner.ask("SELECT count(v) FROM t WHERE id <= 2400").await.unwrap();
+    assert_eq!(node.stats().misses, misses);
+    world.host.sleep(Duration::from_secs(120)).await;
+    assert!(
+        fetched < 30 << 20 && node.stats().bucket_bytes_read > 36 << 20,
+        "{fetched}, and {:?}",
+        node.stats()
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn next_to_nothing_is_fetched_ahead_while_transactions_queue_for_the_link() {
     let world = World::on(World::new(1, Tuning::default()).host, 4 * ROUND_TRIP, Tuning::default());
     world.load(0, 100_000).await;

@@ -64,6 +64,15 @@ impl TenantThreads {
         Arc::new(Self { host: host.clone(), threads, state: Mutex::default() })
     }
 
+    pub fn count(&self) -> usize {
+        self.threads
+    }
+
+    /// Whether a tenant has a thread, or is waiting for one.
+    pub fn has_work_of(&self, tenant: &str) -> bool {
+        self.state.lock().tenants.contains_key(tenant)
+    }
+
     /// Runs `work` on one of the threads. It is given a flag, and should return `None` soon after that is
     /// set, in which case it is run again later. Dropping this future sets the flag too. The result is
     /// `None` if no thread was to be had.

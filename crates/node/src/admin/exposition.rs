@@ -52,6 +52,8 @@ impl Incarnation {
                 => metrics.outcomes.clone();
             transaction_seconds, "From a whole transaction or a COMMIT to its answer"
                 => metrics.latencies.clone();
+            aborts, "Tries of cross-database transactions that aborted. Most are tried again unnoticed"
+                => metrics.aborts.clone();
             in_doubt, "Cross-database transactions that await a decision" => ConstGauge::new(status.in_doubt);
             longest_doubt_seconds, "The longest of those waits" => seconds(status.longest_doubt_ms);
 

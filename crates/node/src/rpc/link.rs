@@ -63,6 +63,7 @@ struct State {
     last_call: u64,
     /// Whether anything has arrived since the last check.
     was_heard: bool,
+    is_load_wanted: bool,
     /// When we sent the ping that it has yet to answer.
     pinged_at: Option<Instant>,
     /// Since when it has owed us a sign of life.
@@ -103,6 +104,7 @@ impl Link {
             connection: None,
             last_call: 0,
             was_heard: false,
+            is_load_wanted: false,
             pinged_at: None,
             awaited_since: Some(now),
             round_trip: HANG_UP_AFTER,
@@ -152,6 +154,10 @@ impl Link {
 
     pub fn load(&self) -> Load {
         self.state.lock().load
+    }
+
+    pub fn ask_for_load(&self) {
+        self.state.lock().is_load_wanted = true;
     }
 
     pub fn is_connected(&self) -> bool {
@@ -253,7 +259,7 @@ impl Link {
         if state.silent_for(now) > HANG_UP_AFTER {
             state.round_trip = HANG_UP_AFTER;
             self.hang_up();
-        } else if is_due && state.pinged_at.is_none() {
+        } else if (mem::take(&mut state.is_load_wanted) || is_due) && state.pinged_at.is_none() {
             connection.outbox.send(&Frame::Ping);
             (state.pinged_at, state.awaited_since) = (Some(now), Some(now));
         }

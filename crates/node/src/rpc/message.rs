@@ -460,8 +460,8 @@ pub struct Response {
 /// How busy a node is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// The transactions per second that its shards serve.
-    pub rate: u32,
+    /// The percentage of its capacity that its work needs.
+    pub strain: u16,
     /// The milliseconds for which its takeovers are queueing for the bucket.
     pub takeover_wait: u16,
     /// The milliseconds that it would take, at least, to store a decision.

@@ -158,9 +158,9 @@ impl Peers {
         self.links.read().get(&node).map(|link| link.load()).unwrap_or_default()
     }
 
-    /// A peer's transactions per second, when it last said.
-    pub fn load(&self, node: IncarnationId) -> u32 {
-        self.last_load(node).rate
+    /// A peer says how busy it is only when it is pinged, and most seldom are.
+    pub fn ask_for_loads(&self) {
+        self.links.read().values().for_each(|link| link.ask_for_load());
     }
 
     /// For how long our peers' takeovers are queueing for the bucket, on average.

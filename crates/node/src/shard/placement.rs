@@ -6,20 +6,21 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicU16, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bucket::{Bucket, LONGEST_WAIT, Likeness};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
-use host::{Host, Instant, TICK};
+use host::{Host, Instant, TICK, TenantThreads};
 use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, keys};
 
 use super::{
     group::Group,
     handover::{Handovers, Reason, STALLS_LAST},
     open::Shards,
+    strain::{self, Capacity, STRAINED, Work},
 };
 use crate::{
     health::Health,
@@ -33,13 +34,8 @@ const CALM: Duration = Duration::from_secs(3);
 const MOVES_PER_ROUND: usize = 32;
 /// A group unused for this long is not worth a handover. Whoever next needs it claims it.
 const IDLE: Duration = Duration::from_secs(10);
-/// Moving a busy group makes its clients a second late. Until our threads are busy for this share of
-/// the time, an uneven load does less harm than that.
-const STRAINED: f32 = 0.8;
-/// With fewer transactions a second, the strain is not of their making.
-const BUSY: f32 = 1000.0;
-/// A node sheds groups only while it has this many times the mean load.
-const UNEVEN: f32 = 1.35;
+/// A node must have been strained for this many seconds in a row.
+const STRAINED_FOR: u32 = 3;
 /// A group is not moved for load so soon after it arrived.
 const RESIDENCE: Duration = Duration::from_secs(30);
 /// Time for one move to show in everyone's load before we make the next.
@@ -58,8 +54,7 @@ const PROMPT_WRITES: usize = 8;
 /// A group that is in use.
 struct Active {
     group: Arc<Group>,
-    /// Transactions per second.
-    rate: f32,
+    work: Work,
     /// How many of its shards are in use. A handover may need a snapshot of each.
     shards: usize,
 }
@@ -75,7 +70,9 @@ pub struct Placement {
     peers: Arc<Peers>,
     handovers: Handovers,
     shards: Arc<Shards>,
+    threads: Arc<TenantThreads>,
     load: AtomicU32,
+    strain: AtomicU16,
 }
 
 impl Placement {
@@ -96,7 +93,9 @@ impl Placement {
             peers: peers.clone(),
             handovers,
             shards: shards.clone(),
+            threads: cx.shared.front.threads.clone(),
             load: AtomicU32::default(),
+            strain: AtomicU16::default(),
         })
     }
 
@@ -105,16 +104,32 @@ impl Placement {
         self.load.load(Relaxed)
     }
 
+    /// In percent.
+    pub fn strain(&self) -> u16 {
+        self.strain.load(Relaxed)
+    }
+
     /// Sends groups home, or if all are there and we are strained, sheds one.
     pub async fn balance(self: Arc<Self>) {
-        let mut shed_at = self.host.now();
+        let (mut shed_at, mut strained_for) = (self.host.now(), 0);
         loop {
             let (began, busy_before) = (self.host.now(), self.host.busy_time());
             self.host.sleep(Duration::from_secs(1)).await;
             let (now, roster) = (self.host.now(), self.members.roster());
-            let is_strained = self.host.busy_time() - busy_before > (now - began).mul_f32(STRAINED);
             let active = self.active_groups(now);
-            self.load.store(active.iter().map(|it| it.rate).sum::<f32>() as u32, Relaxed);
+            let capacity = Capacity {
+                busy: (self.host.busy_time() - busy_before).div_duration_f32((now - began).max(TICK)),
+                rate: active.iter().map(|it| it.work.rate).sum(),
+                long_threads: self.threads.count(),
+            };
+            let strain: f32 = active.iter().map(|it| capacity.strain(it.work)).sum();
+            self.load.store(capacity.rate as u32, Relaxed);
+            // Whatever keeps us busy, we are no place for more.
+            self.strain.store((100.0 * strain.max(capacity.busy)) as u16, Relaxed);
+            strained_for = if strain > STRAINED { strained_for + 1 } else { 0 };
+            if strained_for > 0 {
+                self.peers.ask_for_loads();
+            }
             if now - roster.changed_at < CALM || self.health.check().is_err() {
                 continue;
             }
@@ -135,9 +150,9 @@ impl Placement {
                         .map(|(group, home)| self.handovers.hand_over(group, *home, Reason::Membership)),
                 )
                 .await;
-            } else if is_strained
+            } else if strained_for >= STRAINED_FOR
                 && now - shed_at > SHED_EVERY
-                && let Some((group, to)) = self.excess(&roster, &active)
+                && let Some((group, to)) = self.excess(&roster, &active, &capacity)
             {
                 shed_at = now;
                 let _ = self.handovers.hand_over(&group, to, Reason::Load).await;
@@ -192,11 +207,15 @@ impl Placement {
         let mut active = BTreeMap::new();
         for shard in self.shards.all() {
             let has_locks = shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None));
+            let is_long = self.threads.has_work_of(&shard.id.0);
             let traffic = &shard.state.lock().traffic;
             if traffic.idle_for(now) < IDLE || has_locks {
                 let group = shard.group.clone();
-                let active = active.entry(group.id).or_insert(Active { group, rate: 0.0, shards: 0 });
-                (active.rate, active.shards) = (active.rate + traffic.rate(now), active.shards + 1);
+                let active =
+                    active.entry(group.id).or_insert(Active { group, work: Work::default(), shards: 0 });
+                active.work.rate += traffic.rate(now);
+                active.work.long += usize::from(is_long);
+                active.shards += 1;
             }
         }
         active.into_values().collect()
@@ -225,24 +244,17 @@ impl Placement {
         self.peers.is_answering(node)
     }
 
-    /// The busiest group whose move to a quiet node leaves that node quieter than us.
-    fn excess(&self, roster: &Roster, active: &[Active]) -> Option<(Arc<Group>, IncarnationId)> {
+    fn excess(
+        &self,
+        roster: &Roster,
+        active: &[Active],
+        capacity: &Capacity,
+    ) -> Option<(Arc<Group>, IncarnationId)> {
         let others = roster.live.iter().filter(|(node, member)| !member.cordoned && self.can_take(**node));
-        let mut loads: Vec<_> = others.map(|(&node, _)| (self.peers.load(node), node)).collect();
-        let ours = self.load() as f32;
-        let mean =
-            (ours + loads.iter().map(|&(load, _)| load as f32).sum::<f32>()) / (loads.len() + 1) as f32;
-        if ours < BUSY || ours < mean * UNEVEN {
-            return None;
-        }
-        // One of the quietest quarter, so that busy nodes do not all pick the same.
-        loads.sort_unstable();
-        let &(theirs, to) = loads.get(self.host.random() as usize % (1 + loads.len() / 4))?;
-        let worthwhile = ours / 100.0..(ours - theirs as f32) / 2.0;
-        let movable = active
-            .iter()
-            .filter(|it| worthwhile.contains(&it.rate) && self.host.now() - it.group.arrived_at > RESIDENCE);
-        movable.max_by(|a, b| a.rate.total_cmp(&b.rate)).map(|it| (it.group.clone(), to))
+        let others = others.map(|(&node, _)| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
+        let settled = active.iter().filter(|it| self.host.now() - it.group.arrived_at > RESIDENCE);
+        let groups = settled.map(|it| (capacity.strain(it.work), it.group.clone()));
+        strain::excess(f32::from(self.strain()) / 100.0, groups, others.collect(), self.host.random())
     }
 
     /// Takes no more groups, and gives away those that are in use, busiest first.
@@ -254,7 +266,7 @@ impl Placement {
         self.peers.begin_to_leave().await;
         let now = self.host.now();
         let mut groups = self.active_groups(now);
-        groups.sort_by_key(|it| Reverse(it.rate as u32));
+        groups.sort_by_key(|it| Reverse(it.work.rate as u32));
         let leave = |group: Arc<Group>| async move {
             // A rewind can spoil an attempt.
             for attempt in 0..3 {

@@ -31,7 +31,7 @@ use crate::{
         plan::{Goal, Plan, Results},
         refusal::{Cause, Refusal},
     },
-    shared::Context,
+    shared::{Context, Shared},
 };
 
 /// A gateway tries again only in a transaction's first second. One that has waited its turn or done slow work would be
@@ -47,6 +47,7 @@ type Voted = (Option<TxnId>, (IncarnationId, Stored));
 
 /// Takes a transaction across shards from its first lock to its decision.
 pub struct Coordinator {
+    shared: Arc<Shared>,
     host: Host,
     me: IncarnationId,
     clock: Arc<Clock>,
@@ -68,6 +69,7 @@ impl Coordinator {
         sequencing: &Arc<Sequencing>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            shared: cx.shared.clone(),
             host: cx.host.clone(),
             me: cx.me,
             clock: cx.shared.clock.clone(),
@@ -170,7 +172,7 @@ impl Coordinator {
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
-            (None, _) => Err(missing_vote.unwrap_or(Cause::Rewound).into()),
+            (None, _) => Err(self.count_abort(missing_vote.unwrap_or(Cause::Rewound)).into()),
             (Some(proof), Goal::Pin) => Ok(Reply::Pinned(
                 proof.covers(results),
                 locks.held.iter().map(|locked| locked.hold).collect(),
@@ -255,6 +257,16 @@ impl Coordinator {
             cause = given_up => Err(cause),
             _ = outcome.wait() => Err(Cause::Rewound),
         }
+    }
+
+    fn count_abort(&self, cause: Cause) -> Cause {
+        let label = match cause {
+            Cause::Rewound => "another_abort",
+            Cause::BucketSlow => "late_vote",
+            _ => "lost_voter",
+        };
+        self.shared.metrics.aborts.get_or_create(&[("cause", label)]).inc();
+        cause
     }
 
     fn is_any_slow(&self, voters: &[IncarnationId]) -> bool {
