@@ -32,7 +32,6 @@ pub mod storage;
 mod strain;
 pub mod unowned;
 pub mod uploads;
-mod waves;
 pub mod write;
 pub mod write_rate;
 pub mod written;

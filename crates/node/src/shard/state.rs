@@ -86,7 +86,6 @@ pub struct State {
     /// A [copy](crate::txn::copy) is on its way, and may take effect at a moment that has passed.
     pub awaits_copy: bool,
     pub traffic: Traffic,
-    pub wave: super::waves::Wave,
     /// How far our newest snapshot covers the log. `None` until there is one in this epoch.
     pub covered: Option<Version>,
     /// What it has logged since its last snapshot began, and since when it has been waiting for the next.
@@ -207,7 +206,6 @@ impl Shard {
             is_purging: false,
             tenure: Tenure::Serving,
             was_put_off: false,
-            wave: Default::default(),
             awaits_copy: false,
             traffic: Traffic { since: now, used_at: now, ..Traffic::default() },
             covered: None,
@@ -307,14 +305,10 @@ impl Shard {
     }
 
     /// Drops an aborted prepare and all that was built on it. Returns the later prepares among those.
-    pub fn rewind(&self, aborted: &Outcome, now: Instant) -> Vec<Outcome> {
+    pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
         let mut state = self.state.lock();
         self.rewinds.fetch_add(1, Ordering::Relaxed);
-        let (before, doomed) = (state.history.tip().version, state.history.rewind(aborted));
-        if state.history.tip().version != before {
-            state.wave.note_rewind(now);
-        }
-        doomed
+        state.history.rewind(aborted)
     }
 
     /// Names a stretch of this shard's history in which no version was lost. Call it after taking the tip.

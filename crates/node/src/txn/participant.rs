@@ -100,9 +100,6 @@ impl Participant {
             self.holds.take_rehearsal(bid.hold).unwrap_or_else(|| Job::to_prepare(&bid.part, bid.goal));
         job.has_rehearsed |= place.leads;
         bid.term.filter(|_| place.leads).inspect(|&term| self.log.name_ahead(term));
-        if bid.wait.is_first() && shard.state.lock().wave.wait(self.host.now()).is_some() {
-            Box::pin(self.host.timeout(bid.wait.patience, self.outwait_wave(shard))).await;
-        }
         // A transaction is let in once, and never while it holds a lock.
         let _admitted = match bid.wait.is_first() && !job.has_rehearsed {
             true => self.admit(&bid).await?,
@@ -165,13 +162,6 @@ impl Participant {
         drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await?);
         self.holds.keep_ahead(claim, ahead, self.host.now());
         Ok(Reply::Done)
-    }
-
-    async fn outwait_wave(&self, shard: &Shard) {
-        let wait = || shard.state.lock().wave.wait(self.host.now());
-        while let Some(wait) = wait() {
-            self.host.sleep(wait).await;
-        }
     }
 
     async fn admit(&self, bid: &Bid) -> Result<Admitted, Cause> {
@@ -309,7 +299,7 @@ impl Participant {
         }
         pin.inspect(|&pin| self.pins.remove(pin));
         // The news must outrun the transactions that are still building on these, on other shards.
-        let doomed = shard.rewind(&outcome, self.host.now());
+        let doomed = shard.rewind(&outcome);
         for txn in doomed.iter().map(Outcome::txn) {
             self.decisions.learn(txn, Decision::Abort);
             self.peers.tell_persistently(txn.coordinator, Notice::Decided(txn, Decision::Abort, Position(0)));
