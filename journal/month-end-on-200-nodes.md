@@ -11,3 +11,5 @@ pacing, or prefetching? And where do the 100 ms go by which a payment is slower 
 A rehearsal on four machines, with each one's share of the data and the load, says how many cores the bucket's servers need.
 
 The first run left a second question. Are the refusals after a restart a wave of aborts that feeds itself, or do slow voters keep starting new ones? That needs the 200 nodes, but little data.
+
+The second run showed that the busiest databases' locks jam, with no aborts. The simulator does not jam in the same way, so a third run, as small, logs each refusal and tries two cures.

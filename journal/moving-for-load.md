@@ -25,3 +25,13 @@ Measured once each, with `bucketbound bench --nodes 8 --merchants 4000 --zipf 1.
 
 Nodes that are strained still shed: with `--nodes 4 --merchants 400 --zipf 1.2 --rate 16000 --node-flags "--threads 1"`, two runs made four moves
 and one. Those runs were at the edge of what shared cores could do, and the first fell behind for good, so they do not show that the moves helped.
+
+## Strain in place of rates
+
+In a bulk load on 200 nodes, a few slow machines stayed overloaded for minutes while the rest were half idle. Neither rule could see that: such a node serves only a few transactions a second,
+and long statements do not run on the serving threads. A slow machine with an ordinary share of short transactions was not "uneven" either.
+
+Nodes now compare *strain*: the share of the time that the serving threads are busy, plus a share for each database that has a long statement. A node sheds a group after three strained seconds.
+It also pings its peers meanwhile. Before, it went by what each had said at its last ping, which for most was when they first met.
+
+The rule is tested by a table in `node/src/shard/strain.rs`. Its gain has not been measured by itself.

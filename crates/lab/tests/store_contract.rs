@@ -37,8 +37,8 @@ async fn striped() {
     let stripes = [(); 3].map(|()| MemoryStore::new(Host::real(), QUICK));
     let bucket = contract(Striped::new(stripes.into())).await;
     // Each of these sets lies on all the servers.
-    for (prefix, rest) in [("e", "/key"), ("e0/", ""), ("e0/pages/", "")] {
-        let folder = if rest.is_empty() { "e0/pages/" } else { prefix };
+    for (prefix, rest) in [("7", "/key"), ("70/", ""), ("70/pages/", "")] {
+        let folder = if rest.is_empty() { "70/pages/" } else { prefix };
         let keys: Vec<_> = (0..16).map(|number| format!("{folder}{number:x}{rest}")).collect();
         for key in &keys {
             bucket.put(key, "body".into()).await;
