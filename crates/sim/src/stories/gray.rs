@@ -159,7 +159,8 @@ pub async fn nobody_can_dial_an_owner(cluster: &Cluster) -> Step {
         cluster.machines().for_each(|peer| cluster.wires.reset(owner, peer));
         cluster.sleep(FAULT_LASTS).await;
         cluster.wires.set_filtered(owner, false);
-        Ok(())
+        let stayed_away = cluster.status(owner).is_some_and(|it| it.fences <= 2);
+        stayed_away.then_some(()).ok_or(Halt::Wrong("it keeps coming back, only to be replaced".into()))
     };
     cluster.keep_serving(fault).await?;
     let is_back = async || cluster.status(owner).is_some_and(|it| it.trouble.is_none());
