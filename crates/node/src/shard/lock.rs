@@ -20,8 +20,11 @@ use tokio::sync::Notify;
 
 use crate::rpc::place::{Rank, Waiter};
 
-/// A transaction's first lock is granted next once this many other waiters have been put before it.
-const MOST_OVERTAKERS: usize = 32;
+/// A transaction's first lock is granted next once this many other waiters have been put before it, or more if
+/// more were waiting when the count began. It is held for a round trip, in which hundreds of brief waiters can gather.
+/// If only some of those got through each time, the rest would keep their own first locks for several round trips, and
+/// the jam would grow from each busy shard to the next. See journal/bug-first-locks-jammed-the-busiest-databases.md.
+const OVERTAKERS: usize = 32;
 
 #[derive(Default)]
 pub struct Lock {
@@ -46,6 +49,7 @@ struct Waiters {
     first: Queue,
     arrivals: u64,
     overtakers: usize,
+    most_overtakers: usize,
     is_alones_turn: bool,
 }
 
@@ -65,7 +69,11 @@ impl Waiters {
     }
 
     fn wake_one(&mut self) {
-        self.overtakers = (self.overtakers + usize::from(!self.first.is_empty())) % (MOST_OVERTAKERS + 1);
+        if self.overtakers == 0 {
+            self.most_overtakers = OVERTAKERS.max(self.last.len() + self.alone.len());
+        }
+        self.overtakers =
+            (self.overtakers + usize::from(!self.first.is_empty())) % (self.most_overtakers + 1);
         // Those who hold other locks take turns with plain writes, so that neither can starve the other.
         self.is_alones_turn ^= !self.holders().is_empty() && !self.alone.is_empty();
         let order = match self.is_alones_turn {
@@ -219,20 +227,28 @@ mod tests {
         assert_eq!(lock.waiting(), 0);
     }
 
-    #[tokio::test]
-    async fn brief_waiters_overtake_a_lengthy_one_but_not_for_ever() {
-        let (lock, order) = (Arc::new(Lock::default()), std::cell::RefCell::new(Vec::new()));
-        let wait = async |waiter: usize| {
-            let _guard =
-                lock.take(if waiter == 0 { Waiter::First } else { Waiter::Alone }, Instant::default()).await;
-            order.borrow_mut().push(waiter);
-        };
-        let held = lock.try_take(Waiter::Alone);
-        let release = async {
-            tokio::task::yield_now().await;
-            drop(held);
-        };
-        tokio::join!(biased; futures::future::join_all((0..100).map(wait)), release);
-        assert_eq!(order.borrow().iter().position(|&waiter| waiter == 0), Some(MOST_OVERTAKERS));
+    #[test]
+    fn brief_waiters_overtake_a_lengthy_one_but_not_for_ever() {
+        use futures::FutureExt;
+        for (crowd, expected) in [(5, OVERTAKERS), (99, 99)] {
+            let lock = Arc::new(Lock::default());
+            let mut held = lock.try_take(Waiter::Alone);
+            let join = |waiter| {
+                let mut take = Box::pin(lock.take(waiter, Instant::default()));
+                assert!((&mut take).now_or_never().is_none());
+                take
+            };
+            let mut lengthy = join(Waiter::First);
+            let mut brief = std::collections::VecDeque::from_iter((1..crowd).map(|_| join(Waiter::Alone)));
+            // Another arrives for each that is served.
+            let overtakers = (0..1000).position(|_| {
+                brief.push_back(join(Waiter::Alone));
+                drop(held.take());
+                let is_served = (&mut lengthy).now_or_never().is_some();
+                held = brief.pop_front().unwrap().now_or_never();
+                is_served
+            });
+            assert_eq!(overtakers, Some(expected));
+        }
     }
 }

@@ -1,0 +1,14 @@
+# First locks jammed the busiest databases
+
+Kind: bug. Area: committing. Status: fixed.
+
+After a restart of 200 nodes, or the loss of twenty, the cluster committed 35,000 to 50,000 of 60,000 tx/s for ten to twenty seconds, with nothing saturated and no aborts.
+The logs of the nodes with the third to tenth busiest databases fell to a tenth of their usual bytes, and tries were refused after their whole 4 s. Those waits filled the clients' pools.
+
+The rest is our reading. A payment between two busy databases holds the quieter one's lock for a round trip, and for as long as it waits for the other. An outage leaves a backlog of those.
+Only 32 brief waiters were let through between two of them, so once a hold took 100 ms a database served 320 a second, which is less than it is asked for.
+Its queue then lengthened the holds on every quieter busy database.
+
+Now all the brief waiters that gathered during one hold go before the next. [The runs](month-end-on-200-nodes.md) have the figures.
+
+Two simulations of such a backlog, on five and six busy databases, did not jam with either rule. So the only test is of the order, in `node/src/shard/lock.rs`, and there is no story or deliberate mistake.
