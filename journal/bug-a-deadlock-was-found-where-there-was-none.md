@@ -15,4 +15,4 @@ Kind: bug. Area: sessions. Status: fixed.
 - **A survey of the nodes is not of one moment,** and takes a second if one of them is silent. Waits younger than half a second were left out, which is a guess.
   Now a second survey must show the same waits. That costs a real deadlock one more round trip between nodes.
 
-**The tests.** Those in `front/src/waits.rs`. `storm_with_locks` locks in one order under faults, and fails on any 40P01.
+**The tests.** `a_lost_lock_makes_no_deadlock`, and those in `front/src/waits.rs`. `storm_with_locks` locks in one order under faults, and fails on any 40P01.

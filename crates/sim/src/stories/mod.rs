@@ -355,6 +355,7 @@ pub const STORIES: &[Story] = &stories![
     reruns::no_rerun_pays_twice in |_| {},
     row_locks::code_that_locks_first_needs_no_retry in trio_of_owners,
     row_locks::storm_with_locks in |_| {},
+    row_locks::a_lost_lock_makes_no_deadlock in trio_of_owners,
     indexes::storm_with_indexes in indexes::prepare,
     row_locks::a_lock_does_not_outlast_its_holder in trio_of_owners,
     sequences::a_reservation_dies_with_its_owner in trio,

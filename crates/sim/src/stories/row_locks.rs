@@ -67,6 +67,29 @@ pub async fn a_lock_does_not_outlast_its_holder(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+/// Two lock the same two rows in the same order, but the first loses its earlier lock with that row's owner.
+pub async fn a_lost_lock_makes_no_deadlock(cluster: &Cluster) -> Step {
+    let Payment { near, far, coordinator: owner, participant: gateway } = Payment::cast(cluster)?;
+    let log_in = async || cluster.log_in(gateway).await.map_err(|_| Halt::Astray);
+    let (mut first, mut second) = (log_in().await?, log_in().await?);
+    let lock = |database| format!("SELECT n FROM d{database}.t FOR UPDATE");
+    let create = format!("CREATE TABLE d{near}.t AS SELECT 0 AS n; CREATE TABLE d{far}.t AS SELECT 0 AS n");
+    for sql in [create, "BEGIN".into(), lock(near), lock(far), format!("UPDATE d{far}.t SET n = 1")] {
+        first.query(&sql).await.map_err(|_| Halt::Astray)?;
+    }
+    cluster.kill(owner);
+    cluster.expect(async || second.query(&format!("ROLLBACK; BEGIN; {}", lock(near))).await.is_ok()).await?;
+    let commit = async {
+        cluster.sleep(millis(500)).await;
+        first.query("COMMIT").await
+    };
+    let (locked, committed) = join!(async { second.query(&lock(far)).await }, commit);
+    match [locked, committed].into_iter().filter_map(Result::err).find(|it| it.code() == Some("40P01")) {
+        Some(failure) => Err(Halt::Wrong(format!("a client got {failure}"))),
+        None => Ok(()),
+    }
+}
+
 /// Adds 1 to the counter of each database, in their order. Returns what it read.
 async fn count(cluster: &Cluster, client: &mut Client, databases: &[&str]) -> Result<Vec<i64>, Failure> {
     let mut say = async |sql: &str| client.query(sql).await.map_err(Failure::before_commit);
