@@ -1,4 +1,5 @@
 //! Functions that take `anyelement` and its kin. A call is of an *instance*, in which each has become a real type.
+//! So has `refcursor`, which is the text of a cursor's name.
 
 use std::borrow::Cow;
 
@@ -17,10 +18,14 @@ enum Form {
     Enum,
     Array,
     Range,
+    Cursor,
 }
 
+pub const REFCURSOR: Id = 1790;
+
 /// Each with its family. Those of the first must agree exactly, and those of the second are cast to a common type.
-const PSEUDO_TYPES: [(Id, &str, usize, Form); 9] = [
+const PSEUDO_TYPES: [(Id, &str, usize, Form); 10] = [
+    (REFCURSOR, "refcursor", 0, Form::Cursor),
     (2283, "anyelement", 0, Form::Any),
     (2776, "anynonarray", 0, Form::NoArray),
     (3500, "anyenum", 0, Form::Enum),
@@ -54,6 +59,10 @@ impl Declared {
         self.pseudo_type().map(|it| it.1)
     }
 
+    pub fn is_cursor(self) -> bool {
+        self.ty == Type::Unknown && self.domain == Some(REFCURSOR)
+    }
+
     /// For an array.
     pub fn element(self) -> Option<Self> {
         match self.pseudo_type() {
@@ -78,6 +87,8 @@ impl Elements {
         for ((.., family, form), ty) in given.filter_map(|(declared, ty)| Some((declared.pseudo_type()?, ty)))
         {
             let element = match form {
+                Form::Cursor if matches!(ty, Type::Unknown | Type::Text) => continue,
+                Form::Cursor => return None,
                 _ if ty == Type::Unknown => ty,
                 Form::Array => ty.element()?,
                 Form::Range => ty.subtype()?,
@@ -106,7 +117,7 @@ impl Elements {
 
     pub fn resolve(self, declared: Declared) -> Result<Declared> {
         let Some((.., family, form)) = declared.pseudo_type() else { return Ok(declared) };
-        let Some(element) = self.0[family] else {
+        let Some(element) = (if form == Form::Cursor { Some(Type::Text) } else { self.0[family] }) else {
             fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         };
         let ty = match form {
@@ -121,7 +132,7 @@ impl Elements {
 
     /// The function with real types.
     pub fn instance(self, function: &Function) -> Result<Cow<'_, Function>> {
-        if self == Self::default() {
+        if self == Self::default() && !function.shares_cursors() {
             return Ok(Cow::Borrowed(function));
         }
         let mut instance = function.clone();
@@ -144,21 +155,30 @@ impl Elements {
 }
 
 impl Function {
+    /// Whether it takes or returns one.
+    pub fn shares_cursors(&self) -> bool {
+        self.parameters.iter().map(|it| it.declared).chain(self.result_types()).any(Declared::is_cursor)
+    }
+
+    /// Those of its result's columns, unless that is a relation's row.
+    pub fn result_types(&self) -> impl Iterator<Item = Declared> {
+        let only =
+            if let Returns::One(only) | Returns::SetOf(only) = self.returns { Some(only) } else { None };
+        self.results().iter().map(|it| it.declared).chain(only.filter(|_| self.outputs.is_empty()))
+    }
+
     pub fn is_polymorphic(&self) -> bool {
         self.parameters.iter().any(|it| it.declared.pseudo_type().is_some())
     }
 
     pub fn check_results_can_be_deduced(&self) -> Result<()> {
-        let result = if let Returns::One(result) | Returns::SetOf(result) = self.returns {
-            Some(result)
-        } else {
-            None
-        };
-        for (.., family, form) in
-            self.results().iter().map(|it| it.declared).chain(result).filter_map(Declared::pseudo_type)
-        {
+        for (.., family, form) in self.result_types().filter_map(Declared::pseudo_type) {
             let mut inputs = self.parameters.iter().filter_map(|it| it.declared.pseudo_type());
-            if !inputs.any(|input| input.2 == family && (form != Form::Range || input.3 == form)) {
+            if form != Form::Cursor
+                && !inputs.any(|input| {
+                    input.2 == family && input.3 != Form::Cursor && (form != Form::Range || input.3 == form)
+                })
+            {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
             }
         }

@@ -102,6 +102,7 @@ pub struct Front {
     roles: Roles,
     audit: Audit,
     slow_log: slow_log::SlowLog,
+    procedures: parking_lot::Mutex<session::procedure::Procedures>,
     /// The platform's prepared statements, and the most that they may weigh.
     prepared: (Tally, usize),
     /// For statements that read no database.
@@ -124,6 +125,7 @@ impl Front {
             lobby: Lobby::new(host.clone()),
             audit: Audit::new(host.clone(), config.audit_keeper),
             slow_log: Default::default(),
+            procedures: Default::default(),
             prepared: (Tally::default(), config.prepared_bytes.unwrap_or(DEFAULT_PREPARED_BYTES)),
             tls: config.tls,
             registry: Registry::new(config.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS)),

@@ -30,6 +30,7 @@ pub struct Answer {
     pub reads_afresh: bool,
     /// Its stored code has defined or truncated something.
     pub has_defined: bool,
+    pub sequel: Option<Box<crate::steering::Sequel>>,
     /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
     pub listed_rows: Box<[u64]>,
@@ -136,6 +137,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             has_defined: false,
+            sequel: None,
             listed_rows: Box::default(),
             locks: Box::default(),
             notices: Box::default(),
@@ -162,6 +164,7 @@ impl Answer {
             may_be_outdated: false,
             reads_afresh: false,
             has_defined: false,
+            sequel: None,
             listed_rows: Box::default(),
             locks: Box::default(),
             notices: Box::default(),
@@ -247,7 +250,9 @@ impl Answer {
     }
 
     pub fn size_in_bytes(&self) -> usize {
-        self.rows.len() + self.notices.iter().map(Notice::size_in_bytes).sum::<usize>()
+        self.sequel.as_ref().map_or(0, |it| it.size_in_bytes())
+            + self.rows.len()
+            + self.notices.iter().map(Notice::size_in_bytes).sum::<usize>()
     }
 
     /// Keeps `reservation` for as long as any of the rows are in memory, wherever they go.
@@ -258,6 +263,7 @@ impl Answer {
                 &self.0
             }
         }
+        self.sequel.iter_mut().flat_map(|it| &mut it.cursors).for_each(|it| it.rows.tie(reservation.clone()));
         self.rows = Bytes::from_owner(Tied(std::mem::take(&mut self.rows), reservation));
     }
 
@@ -273,6 +279,12 @@ impl Answer {
         let head =
             postcard::to_stdvec(&(self.command, self.count, columns, &self.parameters, drew, &self.notices));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
+        for cursor in self.sequel.iter().flat_map(|it| &it.cursors) {
+            hasher
+                .update(cursor.name.as_bytes())
+                .update(&cursor.rows.digest())
+                .update(&cursor.position.to_le_bytes());
+        }
         let mut digest = [0; 16];
         hasher.finalize_xof().fill(&mut digest);
         digest
@@ -280,6 +292,6 @@ impl Answer {
 
     /// Whether it is only a write's non-zero row count.
     pub fn is_nonzero_count(&self) -> bool {
-        self.columns.is_none() && self.count > 0 && self.notices.is_empty()
+        self.columns.is_none() && self.count > 0 && self.notices.is_empty() && self.sequel.is_none()
     }
 }

@@ -47,6 +47,7 @@ mod sequence;
 mod sqlite;
 mod staging;
 mod statement;
+pub mod steering;
 mod stored;
 mod system;
 mod temporary;

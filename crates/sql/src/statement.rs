@@ -37,6 +37,7 @@ use crate::{
     locks::{IfLocked, Target},
     oids::Oid,
     sequence::Grants,
+    steering::Steering,
 };
 
 /// In a template, `(parameter, NULL::type)` stands for a parameter that PREPARE gave a database's own type.
@@ -54,6 +55,7 @@ pub struct Statement {
     pub if_writes: IfWrites,
     /// The audit log has not heard that its stored code may define or truncate, so that fails as [`Statement::unaudited`].
     pub is_unaudited: bool,
+    pub steering: Steering,
     /// `now()`, in microseconds since 1970.
     pub now: i64,
     /// Microseconds from then until this statement came.
@@ -262,6 +264,7 @@ impl Statement {
             effect,
             if_writes: IfWrites::Refuse,
             is_unaudited: false,
+            steering: Steering::None,
             now: 0,
             elapsed: 0,
             seed: 0,

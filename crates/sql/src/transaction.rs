@@ -450,8 +450,12 @@ fn check(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
         }
         // Such a column holds its name, and its binary form would be its oid.
         (formats, _)
-            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate())
-                .any(|(at, (column, ty))| column.oid != ty.oid() && formats.of(at) == Format::Binary) =>
+            if (plan.columns.iter().flat_map(|columns| columns.iter()).zip(&plan.types).enumerate()).any(
+                |(at, (column, ty))| {
+                    ![ty.oid(), catalog::polymorphic::REFCURSOR].contains(&column.oid)
+                        && formats.of(at) == Format::Binary
+                },
+            ) =>
         {
             Err(SqlError::unsupported(
                 "the binary form of a regclass or its kin",

@@ -7,18 +7,18 @@ use catalog::{
     objects::Declared,
     routine::{Function, Parameter, Returns},
 };
+use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Conflict, Var};
 use values::{Result, SqlError, SqlState, Type, Value, fail};
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Datum {
     Scalar(Declared, Value),
     /// A record has no shape until it is assigned, and a row that is NULL has no values.
     Row(Option<Arc<Shape>>, Option<Vec<Value>>),
-    Cursor,
 }
 
-#[derive(PartialEq)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Shape {
     pub fields: Vec<(String, Declared)>,
     /// Set if it is a composite type's, or a relation's.
@@ -112,7 +112,6 @@ impl Datum {
         match self {
             Self::Scalar(declared, _) => Self::Scalar(*declared, Value::Null),
             Self::Row(shape, _) => Self::Row(shape.clone(), None),
-            Self::Cursor => Self::Cursor,
         }
     }
 

@@ -121,6 +121,7 @@ impl SqlState {
 
     pub const NO_ACTIVE_HANDLER: Self = Self(*b"0Z002");
     pub const CASE_NOT_FOUND: Self = Self(*b"20000");
+    pub const INVALID_TERMINATION: Self = Self(*b"2D000");
     pub const ERROR_IN_ASSIGNMENT: Self = Self(*b"22005");
     pub const TRIGGERED_CHANGE: Self = Self(*b"27000");
     pub const NO_RETURN: Self = Self(*b"2F005");

@@ -26,7 +26,7 @@ pub struct Cursor {
     /// The rows from some row on, so that reading forwards passes over each only once.
     rest: Answer,
     /// The row that it is on, counted from 1. It may also be just before the first, or just after the last.
-    position: i64,
+    pub position: i64,
     /// The refusal of its remaining rows, once a write may have changed what PostgreSQL would make of them.
     overtaken: Option<SqlError>,
     /// With FOR UPDATE, the tables' rows behind its own, and whether its transaction has changed each since. PostgreSQL

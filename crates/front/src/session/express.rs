@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Launched<F> {
     flight: F,
+    /// If it has committed, but its procedure has more to do.
+    answers: Option<Vec<Answer>>,
     /// How much of its time it has had.
     spent: Duration,
 }
@@ -95,10 +97,16 @@ impl<B: Backend> Session<'_, B> {
                 () = poll_fn(|context| alarm.poll(context, deadline)) => None,
                 () = link.due_and_hang_up().1 => None,
             };
-            let Some(answers) = answers else {
-                self.launched =
-                    Some(Box::new(Launched { flight, spent: (front.host.now() - began).min(PATIENCE) }));
-                break;
+            let answers = match answers {
+                Some(answers) if !answers.first().is_some_and(Answer::is_paused) => answers,
+                answers => {
+                    self.launched = Some(Box::new(Launched {
+                        flight,
+                        answers,
+                        spent: (front.host.now() - began).min(PATIENCE),
+                    }));
+                    break;
+                }
             };
             if is_tracked && let Some(sent) = self.pending.tracked.take() {
                 self.record_usage(*sent, &answers);
@@ -168,6 +176,9 @@ impl<B: Backend> Session<'_, B> {
         statements: Vec<Routed>,
         time: Allowance,
     ) -> Outcome {
+        if let Some(answers) = launched.answers {
+            return Outcome { answers, error: None };
+        }
         let resumed = pin!(self.backend.resume(launched.flight, statements, &self.cancel));
         self.watch
             .limit(time.limit().map(|limit| limit.saturating_sub(launched.spent)), &self.cancel, resumed)

@@ -11,7 +11,7 @@ use crate::{Backend, count_answers};
 /// About a fifth of a millisecond. What takes longer starts again on a thread of its own.
 const INLINE_BUDGET: u64 = 10_000;
 
-type Act<T> = fn(&Engine, &Statement, &RunOptions) -> Result<T, Stop>;
+type Act<T> = fn(&Engine, &Image, &Statement, &RunOptions) -> Result<T, Stop>;
 
 pub fn stopped(stop: Stop) -> SqlError {
     match stop {
@@ -29,25 +29,35 @@ impl<B: Backend> Session<'_, B> {
     }
 
     pub(super) async fn evaluate_locally(&mut self, statement: Statement) -> Result<Answer> {
-        let act: Act<_> = |engine, statement, options| engine.run(&Image::empty(), &[statement], options);
-        let mut run = self.locally(statement, act).await?;
+        self.evaluate_on(Image::empty(), statement).await
+    }
+
+    pub(super) async fn evaluate_on(&mut self, image: Image, statement: Statement) -> Result<Answer> {
+        let act: Act<_> = |engine, image, statement, options| engine.run(image, &[statement], options);
+        let mut run = self.locally(image, statement, act).await?;
         run.result?;
         count_answers(&mut run.answers, &self.front.transit, &self.tenant())?;
         Ok(run.answers.swap_remove(0))
     }
 
     pub(super) async fn describe_locally(&mut self, statement: Statement) -> Result<Description> {
-        let act: Act<_> = |engine, statement, options| engine.describe(&Image::empty(), statement, options);
-        self.locally(statement, act).await?
+        let act: Act<_> = |engine, image, statement, options| engine.describe(image, statement, options);
+        self.locally(Image::empty(), statement, act).await?
     }
 
-    async fn locally<T: Send + 'static>(&mut self, statement: Statement, act: Act<T>) -> Result<T> {
+    async fn locally<T: Send + 'static>(
+        &mut self,
+        image: Image,
+        statement: Statement,
+        act: Act<T>,
+    ) -> Result<T> {
         self.spend(TURN / 4).await?;
         let limits = self.terms(&self.own).limits;
         let options = RunOptions { budget: Some(INLINE_BUDGET), limits, ..RunOptions::new(ALWAYS_THERE) };
-        match act(&self.front.engine, &statement, &options) {
+        match act(&self.front.engine, &image, &statement, &options) {
             Err(Stop::OverBudget) => {
-                Box::pin(self.at_length(move |engine, options| act(engine, &statement, options))).await
+                Box::pin(self.at_length(move |engine, options| act(engine, &image, &statement, options)))
+                    .await
             }
             done => done.map_err(stopped),
         }

@@ -36,6 +36,7 @@ mod plain;
 mod portal;
 mod prepared;
 mod presumed;
+pub mod procedure;
 mod rerun;
 mod rewind;
 mod savepoint;
@@ -581,11 +582,29 @@ impl<'a, B: Backend> Session<'a, B> {
     async fn submit(
         &mut self,
         database: Option<Arc<str>>,
+        statement: Statement,
+        query: &Query,
+        reply: Reply,
+    ) -> Result<()> {
+        match database {
+            Some(database) if procedure::may_run_across(query, &database) => {
+                self.call_procedure(database, statement, query, reply).boxed().await
+            }
+            database => self.send(database, statement, query, reply).await,
+        }
+    }
+
+    async fn send(
+        &mut self,
+        database: Option<Arc<str>>,
         mut statement: Statement,
         query: &Query,
         mut reply: Reply,
     ) -> Result<()> {
         self.check_placement(query.placement)?;
+        if self.is_in_block() {
+            statement.steering = sql::steering::Steering::InBlock;
+        }
         if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.asks_what_was_drawn) {
             // Its owner could not know whether another had drawn last.
             if self.pending.writes_elsewhere && query.template.to_ascii_lowercase().contains("lastval") {

@@ -47,6 +47,8 @@ pub enum Reply {
     },
     /// One of several statements behind a command that has its own tag.
     Silent,
+    /// The same, for a procedure that reads [the answer](Pending::kept).
+    Kept,
     /// The same, for a command about this role.
     Role(Box<str>),
 }
@@ -125,6 +127,7 @@ pub struct Pending {
     pub writes_elsewhere: bool,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
+    pub kept: Option<Box<Answer>>,
     /// If one of them fails, a savepoint may spare the portals up to this one.
     pub spares_portals: PortalId,
     /// The one that has just failed, if it was run by an Execute.
@@ -311,6 +314,9 @@ impl<B: Backend> Session<'_, B> {
             if gap.writes {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
+            if let Some(sequel) = answer.sequel.take() {
+                self.adopt_cursors(&gap.database, sequel.cursors);
+            }
             if answer.has_defined {
                 self.note_stored_definition(&gap.database);
             }
@@ -364,6 +370,7 @@ impl<B: Backend> Session<'_, B> {
                 self.portals.declare(*declaration, answer);
                 return self.replies.command_complete("DECLARE CURSOR");
             }
+            Reply::Kept => return self.pending.kept = Some(answer.into()),
             Reply::Silent | Reply::Role(_) => return,
         };
         if answer.command == sql::Command::Explain

@@ -140,6 +140,9 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
                 _ => {}
             }
         }
+        if let ([only], Block::None) = (&mut self.plain.statements[..], self.block) {
+            only.statement.let_pause();
+        }
         self.script.replies.ready(b'I');
         Some(())
     }
@@ -272,7 +275,9 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             return None;
         }
         self.has_snapshot = true;
-        let named = session.route(query).ok()?.filter(|database| !database.starts_with("pg_"))?;
+        let named = session.route(query).ok()?.filter(|database| {
+            !database.starts_with("pg_") && !super::procedure::may_run_across(query, database)
+        })?;
         // One copy of the name is enough to keep.
         let database = self
             .script
@@ -289,6 +294,9 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         (statement.now, routed.terms.reads) = (self.now, session.settings.current.reads);
         if let Block::Open(Modes { read_only: Some(read_only), .. }) = self.block {
             statement.read_only = read_only;
+        }
+        if self.block != Block::None {
+            statement.steering = sql::steering::Steering::InBlock;
         }
         statement.timeout = session.timeout(Limit::StatementTimeout, &database);
         self.plain.time = self.plain.time.and(statement.timeout);

@@ -90,9 +90,9 @@ impl Portals {
         self.check_size()
     }
 
-    pub fn declare(&mut self, declaration: Declaration, rows: Answer) {
+    pub fn declare(&mut self, declaration: Declaration, rows: Answer) -> &mut Cursor {
         self.newest.0 += 1;
-        self.cursors.push(Cursor::new(self.newest, declaration, rows));
+        self.cursors.push_mut(Cursor::new(self.newest, declaration, rows))
     }
 
     pub fn cursor(&mut self, name: &str) -> Option<&mut Cursor> {

@@ -282,6 +282,11 @@ impl<B: Backend> Session<'_, B> {
         } else if has_steps {
             self.note_steps(&statements);
         }
+        if let ([only], true) =
+            (&mut statements[..], may_define && ending == Ending::Commit && self.is_alone())
+        {
+            only.statement.let_pause();
+        }
         statements.extend(check.clone());
         let spare = (may_define && !sets_sequence).then(|| statements.clone());
         let mut outcome = if let Some(launched) = self.launched.take() {
@@ -300,8 +305,10 @@ impl<B: Backend> Session<'_, B> {
             let whole = pin!(self.backend.whole(statements, ending, &self.cancel));
             self.watch.limit(time.limit().filter(|_| !is_in_slices), &self.cancel, whole).await
         };
-        if let Some(statements) = spare.filter(|_| outcome.error.is_some()) {
-            outcome = self.run_audited(Batch { statements, time }, ending, outcome).boxed().await;
+        if let Some(statements) = spare
+            .filter(|_| outcome.error.is_some() || outcome.answers.first().is_some_and(Answer::is_paused))
+        {
+            outcome = self.run_to_the_end(Batch { statements, time }, ending, outcome).boxed().await;
         }
         if ending == Ending::Rollback {
             outcome = uncommitted(outcome, sets_sequence);
@@ -320,7 +327,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Sends a transaction again for as long as it fails at a definition in stored code that the audit log has yet to hear of.
-    async fn run_audited(&mut self, mut batch: Batch, ending: Ending, mut outcome: Outcome) -> Outcome {
+    pub(super) async fn run_audited(
+        &mut self,
+        batch: &mut Batch,
+        ending: Ending,
+        mut outcome: Outcome,
+    ) -> Outcome {
         while outcome.error.as_ref().is_some_and(|error| error.message == sql::Statement::unaudited().message)
             && let Some(failed) = batch.statements.get(outcome.answers.len())
             && failed.statement.is_unaudited

@@ -14,6 +14,7 @@ mod model;
 mod names;
 mod plain;
 mod privileges;
+mod procedures;
 mod reruns;
 mod reused_names;
 mod roles;

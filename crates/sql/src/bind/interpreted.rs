@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use catalog::{
     objects::Declared,
-    polymorphic::{Elements, Routine},
+    polymorphic::{Elements, REFCURSOR, Routine},
     routine::{Function, Returns},
 };
 use sqlparser::ast::{
@@ -89,6 +89,7 @@ impl<'a> Binder<'a> {
         Ok(Typed {
             typmod: result.typmod,
             domain: result.domain,
+            alias: cursor_aliases(object).next().flatten(),
             ..self.value_of_call(routine, own, arguments, result.ty)
         })
     }
@@ -115,8 +116,8 @@ impl<'a> Binder<'a> {
         comes_first: bool,
     ) -> Result<(String, Vec<Field>)> {
         self.note_interpreted(object, function, false)?;
-        let (routine, function) = instance(object, function, arguments)?;
-        let fields = self.result_fields(&function, name)?;
+        let (routine, _) = instance(object, function, arguments)?;
+        let fields = self.result_fields(routine, name)?;
         if !comes_first {
             return Ok((call(names::STORED_ROWS, &routine.symbol(), arguments), fields));
         }
@@ -126,7 +127,14 @@ impl<'a> Binder<'a> {
         Ok((format!("{}(0)", names::MEMBER), fields))
     }
 
-    fn result_fields(&self, function: &Function, name: &str) -> Result<Vec<Field>> {
+    fn result_fields(&self, routine: Routine, name: &str) -> Result<Vec<Field>> {
+        let mut fields = self.declared_fields(&routine.find(self.catalog)?.1, name)?;
+        let aliases = self.catalog.object(routine.id).into_iter().flat_map(cursor_aliases);
+        fields.iter_mut().zip(aliases).for_each(|(field, alias)| field.value.alias = alias);
+        Ok(fields)
+    }
+
+    fn declared_fields(&self, function: &Function, name: &str) -> Result<Vec<Field>> {
         let field = |name: &str, declared| Field::new(name, Typed::declared_as("NULL".into(), declared));
         match Datum::null_result(self.catalog, function) {
             Datum::Scalar(declared, _) => {
@@ -156,7 +164,7 @@ impl<'a> Binder<'a> {
         name: &ast::ObjectName,
         list: &[FunctionArg],
         is_call: bool,
-    ) -> Result<Option<(Step, Cow<'a, Function>)>> {
+    ) -> Result<Option<(Step, Routine, Cow<'a, Function>)>> {
         let (name, (exprs, names)) = (syntax::object_name(name)?, named_arguments(list)?);
         let arguments =
             self.in_clause(Clause::Plain("functions in FROM"), |binder| binder.expressions(exprs))?;
@@ -167,6 +175,7 @@ impl<'a> Binder<'a> {
                 let (routine, function) = instance(object, function, &arguments)?;
                 Ok(Some((
                     Step::Call(routine, arguments.into_iter().map(Typed::into_scalar).collect()),
+                    routine,
                     function,
                 )))
             }
@@ -187,8 +196,8 @@ impl<'a> Binder<'a> {
         // The arguments for OUT parameters are never worked out.
         self.constants.found.clear();
         match called {
-            Some((step, procedure)) if procedure.outputs.is_empty() => Ok((step, None)),
-            Some((step, procedure)) => Ok((step, Some(self.result_fields(&procedure, "")?))),
+            Some((step, _, procedure)) if procedure.outputs.is_empty() => Ok((step, None)),
+            Some((step, routine, _)) => Ok((step, Some(self.result_fields(routine, "")?))),
             None if values::is_builtin(&name) => fail!(WRONG_OBJECT_TYPE, "{name} is not a procedure"),
             None => fail!(UNDEFINED_FUNCTION, "procedure {name} does not exist"),
         }
@@ -288,11 +297,12 @@ impl<'a> Binder<'a> {
         if !self.may_mean(name, fits) {
             return Ok(None);
         }
-        let Some((step, function)) = self.call_step(name, list, false)?.filter(|(_, it)| fits(it)) else {
+        let Some((step, routine, function)) = self.call_step(name, list, false)?.filter(|(.., it)| fits(it))
+        else {
             self.finished_reads = 0;
             return Ok(None);
         };
-        let mut fields = self.result_fields(&function, &syntax::qualified(name)?.1)?;
+        let mut fields = self.result_fields(routine, &syntax::qualified(name)?.1)?;
         if let (Some(label), false) = (&label, is_row(&function)) {
             fields[0].name.clone_from(label);
         }
@@ -379,6 +389,15 @@ fn instance<'f>(
     let given = function.parameters.iter().zip(arguments).map(|(own, value)| (own.declared, value.ty));
     let elements = Elements::deduce(given).unwrap_or_default();
     Ok((Routine { id: object.id, elements }, elements.instance(function)?))
+}
+
+/// For each column of a function's result.
+fn cursor_aliases(object: &Defined) -> impl Iterator<Item = Option<Alias>> {
+    object
+        .as_function()
+        .into_iter()
+        .flat_map(Function::result_types)
+        .map(|it| it.is_cursor().then_some(Alias::Row(REFCURSOR)))
 }
 
 fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {

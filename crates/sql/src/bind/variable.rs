@@ -7,7 +7,6 @@ use sqlparser::ast::{
 };
 use syntax::{
     plpgsql::{Conflict, Var},
-    refuse,
     walk::{Edit, Met, Walk},
 };
 use values::{Coercion, Result, SqlError, SqlState, Type, Typmod, Value, fail};
@@ -158,7 +157,6 @@ impl<'a> Binder<'a> {
                 let alias = (name == "tg_argv" && declared.ty.is_array()).then_some(Alias::FromZero);
                 Typed { alias, ..self.take(taking, Use::Value(variable), *declared) }
             }
-            (Datum::Cursor, _) => return refuse("a cursor as a value"),
             (Datum::Row(None, _), []) => Typed::constant(Value::Null, Type::Unknown),
             (Datum::Row(None, _), _) => return Err(unassigned(name)),
             (Datum::Row(Some(shape), _), [field]) => {

@@ -396,3 +396,11 @@ pub fn steps(
         ..Answer::counted(plan.command, count)
     })
 }
+
+/// These rows as a client gets them, in the text format.
+pub fn answer_of(connection: &Connection, types: &[Type], rows: &[Row]) -> Result<Answer> {
+    let (mut buffer, formats) = (Vec::new(), Formats::All(Format::Text));
+    let mut output = Output::Client(types, &formats, &mut buffer);
+    rows.iter().try_for_each(|row| output.push(connection, row))?;
+    Ok(Answer { rows: buffer.into(), ..Answer::counted(crate::Command::Select, rows.len() as u64) })
+}

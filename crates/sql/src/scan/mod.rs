@@ -76,7 +76,7 @@ pub struct Query {
     pub parameters: usize,
     pub literals: Arguments,
     pub effect: Effect,
-    /// Whether it is anything but a query, an INSERT, an UPDATE or a DELETE.
+    /// Whether it is anything but a query, a CALL, an INSERT, an UPDATE or a DELETE.
     pub may_change_schema: bool,
     /// CREATE, ALTER or DROP of a database or schema.
     pub manages_database: bool,
@@ -97,6 +97,10 @@ impl Query {
         let mut words = self.may_change_schema.then(|| self.template.split_whitespace())?;
         let mut is_next = |wanted: &str| words.next().is_some_and(|word| word.eq_ignore_ascii_case(wanted));
         ["set", "constraints", "all"].into_iter().all(&mut is_next).then(|| is_next("deferred"))
+    }
+
+    pub fn is_call(&self) -> bool {
+        self.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("call"))
     }
 
     /// Whether it is TRUNCATE or CREATE, after which `COPY ... FREEZE` may fill a table.

@@ -53,10 +53,12 @@ pub fn query(
 ) -> Result<Query> {
     use Keyword::{Delete, Insert, Merge, Select, Table, Update, Values, With};
     let first = tokens[0].kind;
-    let is_data = matches!(
-        first,
-        Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete | Merge)
-    );
+    let is_call = tokens[0].text(text).eq_ignore_ascii_case("call");
+    let is_data = is_call
+        || matches!(
+            first,
+            Kind::Open | Kind::Word(Select | Values | Table | With | Insert | Update | Delete | Merge)
+        );
     let parameters =
         match !is_data
             && tokens.iter().take(4).any(|token| {
@@ -159,7 +161,7 @@ pub fn query(
         walk.sets_sequence |= note_block(&text[tokens[0].start..end], &mut names);
     }
     // These write only if their code does, so any role may send them.
-    names.may_call_stored_code |= matches!(verb.as_deref(), Some("do" | "call"));
+    names.may_call_stored_code |= is_call || verb.as_deref() == Some("do");
     let source = walk.manages_database.then(|| copied(Cursor::new(text, tokens))).flatten();
     let blank_template = BLANK_TEMPLATES.into_iter().find(|blank| source.as_deref() == Some(blank));
     let copied_database = source.filter(|_| blank_template.is_none());

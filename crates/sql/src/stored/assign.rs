@@ -34,7 +34,7 @@ pub fn to_scalar(connection: &Connection, datum: Datum) -> Result<(Declared, Val
             let text = composite::spell(&Vec::from_iter(shape.fields.iter().zip(&row).map(text)))?;
             Ok((Declared::plain(Type::Text), text))
         }
-        Datum::Row(..) | Datum::Cursor => Ok((Declared::plain(Type::Text), Value::Null)),
+        Datum::Row(..) => Ok((Declared::plain(Type::Text), Value::Null)),
     }
 }
 
@@ -54,7 +54,6 @@ pub fn refit(connection: &Connection, from: &Arc<Shape>, row: Row, to: &Arc<Shap
 /// Gives a datum the type of `model`.
 pub fn conform(connection: &Connection, datum: Datum, model: &Datum) -> Result<Datum> {
     Ok(match (model, datum.spread()?) {
-        (Datum::Cursor, _) => return syntax::refuse("giving a cursor a name"),
         (Datum::Scalar(to, _), datum) => {
             let (from, value) = to_scalar(connection, datum)?;
             Datum::Scalar(*to, convert(connection, from, value, *to)?)

@@ -20,11 +20,12 @@ use super::{
     running::Running,
 };
 use crate::{
-    Answer, Statement, parse,
+    Answer, Command, Statement, parse,
     plan::Plan,
     run::Row,
     schema::Schema,
     sqlite::{Connection, context::Context},
+    steering::{Sequel, Steering},
     variables::{Datum, Variables},
 };
 
@@ -43,9 +44,18 @@ pub fn within(
 ) -> (Result<Answer>, Option<Arc<Schema>>) {
     let mut running = Running::new(statement.as_caller(), schema);
     running.has_locking_cursor = statement.lists_rows;
+    running.is_in_block = matches!(statement.steering, Steering::InBlock);
+    if matches!(plan.command, Command::Call | Command::Do) {
+        running.steering = statement.steering.clone();
+    }
     running.overlap.begin(nested::open(plan, &running.schema, true));
     connection.context().running = Some(Box::new(running));
-    let mut done = CONNECTION.set(connection, work);
+    let mut done = CONNECTION.set(connection, work).and_then(|answer| {
+        let cursors = std::mem::take(&mut connection.context().running().cursors);
+        let cursors = cursors.leave_to_session(connection)?;
+        let sequel = Sequel { cursors, ..std::mem::take(&mut connection.context().running().sequel) };
+        Ok(Answer { sequel: (sequel != Sequel::default()).then(|| sequel.into()), ..answer })
+    });
     let mut context = connection.context();
     let Running { schema, has_defined, notices, .. } =
         *context.running.take().expect("it was put there above");
@@ -75,13 +85,13 @@ pub fn rows(connection: &Connection, function: Routine, arguments: Row) -> Resul
         .map(|datum| match datum {
             Datum::Scalar(_, value) => vec![value],
             Datum::Row(shape, row) => row.or_else(|| Some(shape?.nulls())).unwrap_or_default(),
-            Datum::Cursor => Vec::new(),
         })
         .collect())
 }
 
 fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
     connection.context().running().overlap.innermost().calls += 1;
+    let steering = std::mem::take(&mut connection.context().running().steering);
     enter(connection, routine, |function, frame| {
         if function.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
@@ -94,7 +104,7 @@ fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec
                 _ => frame.set(variable, Datum::Scalar(parameter.declared, value))?,
             }
         }
-        frame.run_body()
+        frame.run_steered(function, steering)
     })
 }
 
@@ -111,7 +121,11 @@ pub(super) fn enter<T>(
     let schema = context.running().schema.clone();
     let (name, ref function) = routine.find(&schema.catalog)?;
     let path = function.path.as_deref().unwrap_or(&context.path);
-    let compiled = schema.compiled(routine, path, || Compiled::new(&schema.catalog, path, name, function))?;
+    let compiled = schema.compiled(routine, path, || {
+        let written = schema.catalog.object(routine.id).and_then(|it| it.as_function()).unwrap_or(function);
+        Compiled::new(&schema.catalog, path, name, written, routine.elements)
+    })?;
+    context.running().cursors.are_shared |= compiled.shares_cursors;
     let outer_path = function.path.clone().map(|own| std::mem::replace(&mut context.path, own.into()));
     context.running().own_paths += usize::from(outer_path.is_some());
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
@@ -130,10 +144,11 @@ pub fn run_block(connection: &Connection, body: &str) -> Result<()> {
     let mut context = connection.context();
     context.running().check_depth()?;
     let function = Function::new(Language::PlPgSql, body.into(), Returns::One(Declared::plain(Type::Void)));
-    let compiled = Compiled::new(&context.catalog, &context.path, INLINE, &function)?;
+    let compiled = Compiled::new(&context.catalog, &context.path, INLINE, &function, Elements::default())?;
+    let steering = std::mem::take(&mut context.running().steering);
     check_fragments(&context, &compiled)?;
     drop(context);
-    Frame::new(connection, &compiled).run_body().map(drop)
+    Frame::new(connection, &compiled).run_steered(&function, steering).map(drop)
 }
 
 /// For CREATE FUNCTION, which has just put it in the catalog. As in PostgreSQL, only SQL has its names looked up so early.
@@ -151,7 +166,7 @@ pub fn check_body(
     let path = function.path.as_deref().unwrap_or(&context.path);
     let (is_wanted, elements) =
         if function.is_polymorphic() { (false, Elements::SAMPLE) } else { (is_wanted, Elements::default()) };
-    let compiled = Compiled::new(catalog, path, name, &*elements.instance(function)?)?;
+    let compiled = Compiled::new(catalog, path, name, function, elements)?;
     check_fragments(context, &compiled)?;
     let (Compiled { program, nulls, is_sql: true, .. }, true) = (&compiled, is_wanted) else { return Ok(()) };
     let (schema, mut last) = (&Schema::new(catalog.clone(), blake3::hash(&[]), 0, Arc::default()), None);
@@ -162,7 +177,7 @@ pub fn check_body(
         let prepared = Prepared::new(schema, path, &fragment.text, variables, false)?;
         last = prepared.shape;
         syntax::refuse_any(&[(
-            prepared.plan.command == crate::Command::Call && last.is_some(),
+            prepared.plan.command == Command::Call && last.is_some(),
             "calling a procedure with output parameters from a function in SQL",
         )])?;
     }
@@ -186,20 +201,24 @@ fn check_fragments(context: &Context, Compiled { program, .. }: &Compiled) -> Re
     Ok(())
 }
 
-impl Frame<'_> {
+impl<'a> Frame<'a> {
     pub(super) fn run_body(&mut self) -> Result<Vec<Datum>> {
+        self.run_to_pause().map(|_| std::mem::take(&mut self.returned))
+    }
+
+    pub(super) fn run_to_pause(&mut self) -> Result<Flow<'a>> {
         let compiled = self.compiled;
         let may_just_end = !compiled.outputs.is_empty()
             || matches!(compiled.result, Datum::Scalar(own, _) if own.ty == Type::Void);
         let done = self.block(&compiled.program.body).and_then(|flow| match flow {
-            _ if compiled.returns_set => Ok(()),
-            Flow::Return => Ok(()),
-            _ if may_just_end => self.give(None),
+            _ if compiled.returns_set => Ok(flow),
+            Flow::Return | Flow::Pause(_) => Ok(flow),
+            _ if may_just_end => self.give(None).map(|()| flow),
             _ => {
                 self.place = Default::default();
                 fail!(NO_RETURN, "control reached end of function without RETURN")
             }
         });
-        done.map(|()| std::mem::take(&mut self.returned)).map_err(|error| self.placed(error))
+        done.map_err(|error| self.placed(error))
     }
 }

@@ -1,11 +1,11 @@
 //! A body as it is run: its program, its variables' types, and the plans that it has needed so far.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use catalog::{
     Catalog, Id, Name, Relation,
     objects::Declared,
-    polymorphic::Routine,
+    polymorphic::{Elements, Routine},
     routine::{Function, Language, Returns},
 };
 use host::Map;
@@ -58,6 +58,9 @@ pub struct Compiled {
     pub is_sql: bool,
     pub is_volatile: bool,
     pub may_be_inlined: bool,
+    pub shares_cursors: bool,
+    pub may_end_transactions: bool,
+    pub can_run_across: OnceLock<bool>,
     /// One for each of the program's fragments.
     pub prepared: Vec<Mutex<Option<Arc<Prepared>>>>,
     /// The search path that found its types.
@@ -105,7 +108,17 @@ impl Compiled {
         }
     }
 
-    pub fn new(catalog: &Catalog, path: &[Id], name: &str, function: &Function) -> Result<Self> {
+    pub fn new(
+        catalog: &Catalog,
+        path: &[Id],
+        name: &str,
+        written: &Function,
+        elements: Elements,
+    ) -> Result<Self> {
+        let function = &*elements.instance(written)?;
+        let cursors = Vec::from_iter(
+            written.all_parameters().zip(0..).filter(|((_, it), _)| it.declared.is_cursor()).map(|it| it.1),
+        );
         let is_sql = function.language != Language::PlPgSql;
         let (mut names, mut nulls, mut inputs, mut outputs) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -134,7 +147,7 @@ impl Compiled {
         }
         let program = match is_sql {
             true => plpgsql::read_sql(&function.query, name, &names, !function.returns.is_void())?,
-            false => plpgsql::read(&function.query, name, &names)?,
+            false => plpgsql::read(&function.query, name, &names, &cursors)?,
         };
         for variable in &program.variables[nulls.len()..] {
             nulls.push(null_of(&variable.typing, &nulls, catalog, path)?);
@@ -148,6 +161,7 @@ impl Compiled {
             domain
                 .unwrap_or_else(|| catalog.with_enum_names(&it.declared.ty.to_string(), |it| it.name.clone()))
         });
+        let is_plain = function.path.is_none() && !function.is_security_definer;
         let title = match name {
             _ if is_sql => format!("SQL function \"{name}\""),
             super::frame::INLINE => format!("PL/pgSQL function {name}"),
@@ -162,7 +176,10 @@ impl Compiled {
             result: Datum::null_result(catalog, function),
             returns_set: function.returns.is_set(),
             is_volatile: function.volatility == 'v',
-            may_be_inlined: function.path.is_none() && !function.is_security_definer,
+            may_be_inlined: is_plain,
+            shares_cursors: written.shares_cursors(),
+            may_end_transactions: is_plain && (function.is_procedure || name == super::frame::INLINE),
+            can_run_across: OnceLock::new(),
             path: path.into(),
             weight: Weight::default(),
             program,
@@ -197,7 +214,7 @@ fn null_of(typing: &Typing, earlier: &[Datum], catalog: &Catalog, path: &[Id]) -
     };
     Ok(match typing {
         Typing::Given | Typing::Record | Typing::Any => Datum::Row(None, None),
-        Typing::Cursor(_) => Datum::Cursor,
+        Typing::Cursor(_) => Datum::null(catalog, Declared::plain(Type::Text)),
         Typing::LikeVariable(other) => earlier[*other].clone(),
         Typing::Written(text) => {
             let written = syntax::parse(text, |parser| parser.parse_data_type())?;

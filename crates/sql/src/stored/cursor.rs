@@ -1,47 +1,135 @@
-//! Cursors that stay within one call. Each holds all of its rows.
+//! Cursors. Each holds all of its rows. One that is still open when its statement ends goes to the session.
 
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Motion, Place, Rows, Sql, Typing, Var};
-use values::{Result, SqlError, SqlState, Type, Value, fail};
+use values::{Result, SqlError, Type, Value, fail};
 
 use super::frame::Frame;
-use crate::run::Collected;
+use crate::{
+    Answer, Column,
+    run::{self, Collected, Row},
+    sqlite::Connection,
+    steering::LeftOpen,
+    variables::{Datum, Shape},
+};
+
+const UNNAMED: &str = "<unnamed portal";
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Cursors {
+    open: BTreeMap<String, Cursor>,
+    /// How many have been opened.
+    pub count: u64,
+    /// A function that takes or returns one has been called, so the client may learn the name of any.
+    pub are_shared: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Cursor {
+    shape: Arc<Shape>,
+    columns: Option<Arc<[Column]>>,
+    rows: Arc<[Row]>,
+    /// The row that it is on, counted from 1.
+    at: i64,
+    number: u64,
+    /// A FOR loop is going through it.
+    is_pinned: bool,
+}
+
+impl Cursors {
+    pub fn close_after(&mut self, count: u64) {
+        account::charge(self.open.len());
+        self.open.retain(|_, it| it.number <= count);
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.open.retain(|_, it| it.is_pinned);
+    }
+
+    pub fn leave_to_session(self, connection: &Connection) -> Result<Vec<LeftOpen>> {
+        let left = |(name, Cursor { shape, columns, rows, at, .. })| {
+            let types = Vec::from_iter(shape.fields.iter().map(|field| field.1.ty));
+            Ok(LeftOpen {
+                name,
+                rows: Answer { columns, ..run::answer_of(connection, &types, &rows)? },
+                position: at,
+            })
+        };
+        self.open
+            .into_iter()
+            .filter(|(name, _)| self.are_shared || !name.starts_with(UNNAMED))
+            .map(left)
+            .collect()
+    }
+}
 
 impl Frame<'_> {
-    pub(super) fn open(&mut self, cursor: Var, arguments: &[(Var, Sql)], query: &Rows) -> Result<()> {
-        if self.cursors.contains_key(&cursor) {
-            fail!(
-                DUPLICATE_PORTAL,
-                "cursor \"{}\" already in use",
-                self.compiled.program.variables[cursor].name
-            );
+    pub(super) fn open(
+        &mut self,
+        cursor: Var,
+        arguments: &[(Var, Sql)],
+        query: &Rows,
+        is_pinned: bool,
+    ) -> Result<()> {
+        let mut context = self.connection.context();
+        let running = context.running();
+        running.cursors.count += 1;
+        let number = running.cursors.count;
+        let name = match (&self.data[cursor], &self.compiled.program.variables[cursor]) {
+            (Datum::Scalar(_, Value::Text(name)), _) => name.clone(),
+            (_, own) if own.is_constant => {
+                fail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", own.name)
+            }
+            // Only the session knows how many its other statements have opened.
+            _ => format!("{UNNAMED} {}>", (running.caller.seed >> 16) + number),
+        };
+        if running.cursors.open.contains_key(&name) {
+            fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already in use");
         }
+        drop(context);
         arguments.iter().try_for_each(|&(parameter, value)| self.set(parameter, self.evaluate(value)?))?;
         let outcome = self.query(query, Collected::all())?;
-        if outcome.shape.is_none() {
-            fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor");
-        } else if outcome.prepared.as_ref().is_some_and(|it| it.plan.writes || it.plan.reads_afresh) {
+        let Some(shape) = outcome.shape else {
+            fail!(INVALID_CURSOR_DEFINITION, "cannot open this query as cursor")
+        };
+        if outcome.prepared.as_ref().is_some_and(|it| it.plan.writes || it.plan.reads_afresh) {
             // PostgreSQL would work out each row only when it is fetched.
             return Err(SqlError::unsupported(
                 "a cursor whose query writes or calls a VOLATILE function",
                 "Use a FOR loop over the query.",
             ));
         }
-        self.cursors.insert(cursor, (outcome, 0));
+        let columns = outcome.prepared.and_then(|it| it.plan.columns.clone());
+        self.data[cursor] = Datum::of(Type::Text, &*name);
+        let opened = Cursor { shape, columns, rows: outcome.rows.into(), at: 0, number, is_pinned };
+        self.connection.context().running().cursors.open.insert(name, opened);
         Ok(())
     }
 
-    fn not_open(&self, cursor: Var) -> SqlError {
-        let own = &self.compiled.program.variables[cursor];
-        match own.typing {
-            Typing::Cursor(None) => {
-                SqlError::new(SqlState::NULL_NOT_ALLOWED, format!("cursor variable \"{}\" is null", own.name))
+    fn cursor(&self, cursor: Var) -> Result<(String, Cursor)> {
+        let (own, mut context) = (&self.compiled.program.variables[cursor], self.connection.context());
+        let (Datum::Scalar(_, Value::Text(name)), all) = (&self.data[cursor], &context.running().cursors)
+        else {
+            fail!(NULL_NOT_ALLOWED, "cursor variable \"{}\" is null", own.name);
+        };
+        match all.open.get(name) {
+            Some(found) => Ok((name.clone(), found.clone())),
+            None if all.count == 0 && matches!(own.typing, Typing::Cursor(None)) => {
+                Err(SqlError::unsupported(
+                    "using an earlier statement's cursor in stored code",
+                    "Send FETCH from the client.",
+                ))
             }
-            _ => SqlError::new(SqlState::UNKNOWN_PORTAL, format!("cursor \"{}\" does not exist", own.name)),
+            None => fail!(UNKNOWN_PORTAL, "cursor \"{name}\" does not exist"),
         }
     }
 
     pub(super) fn close(&mut self, cursor: Var) -> Result<()> {
-        self.cursors.remove(&cursor).map(drop).ok_or_else(|| self.not_open(cursor))
+        let (name, _) = self.cursor(cursor)?;
+        self.connection.context().running().cursors.open.remove(&name);
+        Ok(())
     }
 
     pub(super) fn fetch(&mut self, cursor: Var, motion: &Motion, places: &[Place]) -> Result<()> {
@@ -52,8 +140,8 @@ impl Frame<'_> {
 
     /// Returns how many rows count as fetched.
     pub(super) fn advance(&mut self, cursor: Var, motion: &Motion, places: &[Place]) -> Result<u64> {
-        let (outcome, at) = self.cursors.get(&cursor).ok_or_else(|| self.not_open(cursor))?;
-        let (from, end) = (*at as i64, outcome.rows.len() as i64 + 1);
+        let (name, Cursor { shape, rows, at: from, .. }) = self.cursor(cursor)?;
+        let end = rows.len() as i64 + 1;
         let number = |sql| match self.value(sql, Type::Int4)? {
             Value::Int(number) => Ok(number),
             _ => fail!(NULL_NOT_ALLOWED, "relative or absolute cursor position is null"),
@@ -70,11 +158,11 @@ impl Frame<'_> {
             fail!(WRONG_OBJECT_STATE, "cursor can only scan forward");
         }
         let to = to.clamp(0, end);
-        let row = usize::try_from(to - 1).ok().and_then(|at| outcome.rows.get(at));
+        let row = usize::try_from(to - 1).ok().and_then(|at| rows.get(at));
         let row = row.map(|row| row.iter().map(Value::copy).collect::<Result<Vec<_>>>()).transpose()?;
         let passed = if counts_all { from.abs_diff(to).saturating_sub(1) } else { 0 };
-        let (count, shape) = (passed + u64::from(row.is_some()), outcome.shape.clone());
-        self.cursors.entry(cursor).and_modify(|(_, at)| *at = to as usize);
-        shape.map_or(Ok(()), |shape| self.put_row(places, &shape, row)).map(|()| count)
+        let count = passed + u64::from(row.is_some());
+        self.connection.context().running().cursors.open.entry(name).and_modify(|it| it.at = to);
+        self.put_row(places, &shape, row).map(|()| count)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use syntax::plpgsql::{self, Block, Diagnostic, Raise, Report};
 use values::{Level, Notice, Result, SqlError, SqlState, Type, fail};
 
-use super::{frame::Frame, interpret::Flow, overlap::ONE_AT_A_TIME};
+use super::{frame::Frame, interpret::Flow, overlap::ONE_AT_A_TIME, pause::Turn, running::Running};
 use crate::{
     naming,
     schema::Schema,
@@ -36,24 +36,57 @@ fn undo(connection: &Connection, mark: Option<Mark>, schema: Arc<Schema>) -> Res
     Ok(())
 }
 
+/// What stored code goes back to, for a handler or for ROLLBACK.
+pub struct Subtransaction {
+    schema: Arc<Schema>,
+    depth: usize,
+    touched: usize,
+    cursors: u64,
+    notifications: Option<crate::Notifications>,
+    /// Once it has ended, if it has written.
+    mark: Option<Option<Mark>>,
+}
+
+impl Subtransaction {
+    pub fn begin(connection: &Connection) -> Self {
+        let mut context = connection.context();
+        let (notifications, running) = (context.owed.notifications.clone(), context.running());
+        running.guarded += 1;
+        let (touched, cursors) = (running.overlap.touched.len(), running.cursors.count);
+        Self {
+            schema: running.schema.clone(),
+            depth: running.guarded - 1,
+            touched,
+            cursors,
+            notifications,
+            mark: None,
+        }
+    }
+
+    pub fn end(&mut self, running: &mut Running) {
+        self.mark = (running.marks.len() > self.depth).then(|| running.marks.pop().flatten());
+        running.guarded = self.depth;
+    }
+
+    pub fn undo(self, connection: &Connection) -> Result<()> {
+        connection.context().owed.notifications = self.notifications;
+        connection.context().running().overlap.touched.truncate(self.touched);
+        self.mark.map_or(Ok(()), |mark| undo(connection, mark, self.schema))
+    }
+}
+
 impl<'a> Frame<'a> {
     #[inline(never)]
     pub(super) fn guarded(&mut self, block: &'a Block) -> Result<Flow<'a>> {
+        if let Some(Turn::Handler(at, error)) = self.retrace() {
+            return self.handle(block, at, error);
+        }
         let connection = self.connection;
-        let mut context = connection.context();
-        let running = context.running();
-        let (schema, depth) = (running.schema.clone(), running.guarded);
-        let touched = running.overlap.touched.len();
-        running.guarded += 1;
-        let notifications = context.owed.notifications.clone();
-        drop(context);
+        let mut subtransaction = Subtransaction::begin(connection);
         let done = self.statements(&block.body);
-
         let mut context = connection.context();
-        let running = context.running();
-        let mark = (running.marks.len() > depth).then(|| running.marks.pop().flatten());
-        let was_raised = running.is_raising;
-        running.guarded = depth;
+        subtransaction.end(context.running());
+        let was_raised = context.running().is_raising;
         let done =
             done.map_err(|error| naming::explain_call(context.catalog.explain(error), &context.naming));
         // What a stopped run has seen says nothing of the data, and nor does an error from a page that is not there.
@@ -63,19 +96,22 @@ impl<'a> Frame<'a> {
             Err(error) if !is_void && (was_raised || is_postgres_error(&error)) => error,
             done => return done,
         };
-        let handler = block.handlers.iter().find(|it| it.conditions.iter().any(|it| it.matches(error.state)));
+        let handler =
+            block.handlers.iter().position(|it| it.conditions.iter().any(|it| it.matches(error.state)));
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
-        connection.context().owed.notifications = notifications;
-        connection.context().running().overlap.touched.truncate(touched);
-        mark.map_or(Ok(()), |mark| undo(connection, mark, schema))?;
+        connection.context().running().cursors.close_after(subtransaction.cursors);
+        subtransaction.undo(connection)?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());
         self.data[block.caught[1]] = Datum::of(Type::Text, &*error.message);
-        let error = self.placed(error);
-        let outer = self.handling.replace(error);
-        let done = self.statements(&handler.body);
+        self.handle(block, handler, self.placed(error))
+    }
+
+    fn handle(&mut self, block: &'a Block, at: usize, error: SqlError) -> Result<Flow<'a>> {
+        let outer = self.handling.replace(error.clone());
+        let done = self.statements(&block.handlers[at].body);
         self.handling = outer;
-        done
+        done.map(|flow| self.leave(flow, || Turn::Handler(at, error)))
     }
 
     /// Adds to an error where this call was.

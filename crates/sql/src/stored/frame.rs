@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use catalog::objects::Declared;
-use host::Map;
-use syntax::plpgsql::{Conflict, Rows, Sql, Var};
+
+use syntax::plpgsql::{Conflict, Rows, Sql};
 use values::{Result, SqlError, SqlState, Type, Value, fail};
 
 use super::{
     assign::{convert, to_scalar},
     compile::Compiled,
     nested,
+    pause::Pausing,
     prepare::{Meaning, Prepared},
 };
 use crate::{
@@ -31,8 +32,8 @@ pub struct Frame<'a> {
     pub data: Vec<Datum>,
     /// Its result, or the rows of that so far.
     pub returned: Vec<Datum>,
-    /// Each open cursor's rows, and the number of the one that it is on.
-    pub cursors: Map<Var, (Outcome, usize)>,
+    /// Set if it may pause.
+    pub pausing: Option<Box<Pausing>>,
     pub transitions: Vec<Transition>,
     pub row_count: u64,
     /// The error that a handler is dealing with.
@@ -54,14 +55,14 @@ pub struct Outcome {
 impl<'a> Frame<'a> {
     pub fn new(connection: &'a Connection, compiled: &'a Compiled) -> Self {
         account::charge(compiled.nulls.len());
-        let (returned, cursors, row_count, handling, place) = Default::default();
+        let (returned, pausing, row_count, handling, place) = Default::default();
         let mut frame = Self {
             connection,
             compiled,
             data: compiled.nulls.clone(),
             transitions: Vec::new(),
             returned,
-            cursors,
+            pausing,
             row_count,
             handling,
             place,
@@ -117,13 +118,22 @@ impl<'a> Frame<'a> {
         Ok(Outcome { shape: prepared.shape.clone(), rows: rows.rows, count, prepared: Some(prepared) })
     }
 
-    pub fn query(&self, query: &Rows, wanted: Collected) -> Result<Outcome> {
-        let (text, using) = match query {
-            Rows::Written(sql) => return self.run(self.prepare(*sql)?, &self.data, wanted),
-            Rows::Dynamic(text, using) => (self.text(*text)?, using),
+    /// The text and the arguments of an EXECUTE.
+    pub fn dynamic(&self, text: Sql, using: &[Sql]) -> Result<(String, Vec<Datum>)> {
+        let Some(text) = self.text(text)? else {
+            fail!(NULL_NOT_ALLOWED, "query string argument of EXECUTE is null")
         };
-        let Some(text) = text else { fail!(NULL_NOT_ALLOWED, "query string argument of EXECUTE is null") };
-        let data = using.iter().map(|&sql| self.evaluate(sql)).collect::<Result<Vec<_>>>()?;
+        Ok((text, using.iter().map(|&sql| self.evaluate(sql)).collect::<Result<_>>()?))
+    }
+
+    pub fn query(&self, query: &Rows, wanted: Collected) -> Result<Outcome> {
+        let (text, data) = match query {
+            Rows::Written(sql) => return self.run(self.prepare(*sql)?, &self.data, wanted),
+            Rows::Dynamic(..) if let Some(given) = self.pausing.as_ref().and_then(|it| it.given.take()) => {
+                return Ok(given);
+            }
+            Rows::Dynamic(text, using) => self.dynamic(*text, using)?,
+        };
         let find = |parts: &[String]| {
             let number = parts[0].strip_prefix('$')?.parse::<usize>().ok()?;
             (1..=data.len()).contains(&number).then(|| (number - 1, 1))

@@ -12,12 +12,14 @@ use super::{
     assign::{check_structure, conform, convert, to_scalar},
     compile::Compiled,
     frame::{Frame, Outcome},
+    pause::Turn,
 };
 use crate::{
     Command,
     objects::Declared,
     plan::{Late, Step, Work},
     run::{Collected, Row},
+    steering::Awaited,
     variables::{Datum, Shape, unassigned},
 };
 
@@ -29,14 +31,18 @@ pub enum Flow<'p> {
     Exit(Option<&'p str>),
     Continue(Option<&'p str>),
     Return,
+    Pause(Awaited),
 }
 
 impl<'a> Frame<'a> {
     pub(super) fn block(&mut self, block: &'a Block) -> Result<Flow<'a>> {
-        for &variable in &block.declared {
+        for &variable in if self.is_retracing() { &[] } else { &block.declared[..] } {
             self.data[variable] = self.compiled.nulls[variable].clone();
-            self.cursors.remove(&variable);
-            match (self.compiled.program.variables[variable].default, &self.data[variable]) {
+            let own = &self.compiled.program.variables[variable];
+            match (own.default, &self.data[variable]) {
+                _ if let Typing::Cursor(Some(_)) = own.typing => {
+                    self.data[variable] = Datum::of(Type::Text, &*own.name)
+                }
                 (Some(default), _) => self.set(variable, self.evaluate(default)?)?,
                 // Its domain may forbid NULL.
                 (None, null @ Datum::Scalar(..)) => self.set(variable, null.clone())?,
@@ -54,12 +60,17 @@ impl<'a> Frame<'a> {
 
     pub(super) fn statements(&mut self, statements: &'a [Statement]) -> Result<Flow<'a>> {
         account::spend(STEPS_PER_STATEMENT)?;
-        for Statement { line, action } in statements {
+        let first = if let Some(Turn::At(at)) = self.retrace() { at } else { 0 };
+        for (at, Statement { line, action }) in statements.iter().enumerate().skip(first) {
             account::spend(STEPS_PER_STATEMENT)?;
             self.place = (*line, action.name());
             match self.act(action)? {
                 Flow::On => {}
-                other => return Ok(other),
+                other => {
+                    return Ok(self.leave(other, || {
+                        Turn::At(at + usize::from(matches!(action, Action::EndTransaction { .. })))
+                    }));
+                }
             }
         }
         Ok(Flow::On)
@@ -67,19 +78,18 @@ impl<'a> Frame<'a> {
 
     fn act(&mut self, action: &'a Action) -> Result<Flow<'a>> {
         match action {
-            Action::Block(block) => return self.block(block),
-            Action::If(arms, otherwise) => {
-                return self.statements(self.first_arm(arms)?.unwrap_or(otherwise));
+            _ if self.pausing.is_some()
+                && let Some(flow) = self.send_errand(action)? =>
+            {
+                return Ok(flow);
             }
+            Action::Block(block) => return self.block(block),
+            Action::If(arms, otherwise) => return self.branch(arms, Some(otherwise)),
             Action::Case { subject, arms, otherwise } => {
-                if let Some((variable, value)) = *subject {
+                if let Some((variable, value)) = subject.filter(|_| !self.is_retracing()) {
                     self.data[variable] = self.evaluate(value)?;
                 }
-                let missing = || {
-                    SqlError::new(SqlState::CASE_NOT_FOUND, "case not found")
-                        .with_hint("CASE statement is missing ELSE part.")
-                };
-                return self.statements(self.first_arm(arms)?.or(otherwise.as_deref()).ok_or_else(missing)?);
+                return self.branch(arms, otherwise.as_deref());
             }
             Action::Loop { label, cycle, body } => return self.repeat(label.as_deref(), cycle, body),
             Action::Leave { condition: Some(condition), .. } if !self.holds(*condition)? => {}
@@ -110,27 +120,35 @@ impl<'a> Frame<'a> {
             Action::Diagnostics(items) => {
                 items.iter().try_for_each(|(place, item)| self.put(place, self.diagnostic(*item)?))?
             }
-            Action::Open(cursor, arguments, query) => self.open(*cursor, arguments, query)?,
+            Action::Open(cursor, arguments, query) => self.open(*cursor, arguments, query, false)?,
             Action::Fetch(cursor, motion, places) => self.fetch(*cursor, motion, places)?,
             Action::Close(cursor) => self.close(*cursor)?,
-            Action::EndTransaction => {
-                return Err(SqlError::unsupported(
-                    "COMMIT or ROLLBACK in stored code",
-                    "Call it once for each transaction.",
-                ));
-            }
+            Action::EndTransaction { commits } => return self.end_transaction(*commits),
             Action::Nothing => {}
         }
         Ok(Flow::On)
     }
 
-    fn first_arm(&self, arms: &'a [(Sql, Vec<Statement>)]) -> Result<Option<&'a [Statement]>> {
-        for (test, body) in arms {
+    fn branch(
+        &mut self,
+        arms: &'a [(Sql, Vec<Statement>)],
+        otherwise: Option<&'a [Statement]>,
+    ) -> Result<Flow<'a>> {
+        let at = if let Some(Turn::At(at)) = self.retrace() { at } else { self.first_arm(arms)? };
+        let Some(body) = arms.get(at).map(|arm| &arm.1[..]).or(otherwise) else {
+            return Err(SqlError::new(SqlState::CASE_NOT_FOUND, "case not found")
+                .with_hint("CASE statement is missing ELSE part."));
+        };
+        self.statements(body).map(|flow| self.leave(flow, || Turn::At(at)))
+    }
+
+    fn first_arm(&self, arms: &[(Sql, Vec<Statement>)]) -> Result<usize> {
+        for (at, (test, _)) in arms.iter().enumerate() {
             if self.holds(*test)? {
-                return Ok(Some(body));
+                return Ok(at);
             }
         }
-        Ok(None)
+        Ok(arms.len())
     }
 
     #[inline(never)]

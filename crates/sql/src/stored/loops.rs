@@ -1,10 +1,36 @@
 //! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before the body first runs, so that may change its tables.
 
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::{Deserialize, Serialize};
 use syntax::plpgsql::{Cycle, Motion, Place, Sql, Statement};
 use values::{Result, Type, Value, fail};
 
-use super::{assign::conform, frame::Frame, interpret::Flow};
-use crate::{objects::Declared, run::Collected, variables::Datum};
+use super::{assign::conform, frame::Frame, interpret::Flow, pause::Turn};
+use crate::{
+    Command,
+    objects::Declared,
+    run::{Collected, Row},
+    variables::{Datum, Shape},
+};
+
+/// What a loop has yet to go through.
+#[derive(Serialize, Deserialize)]
+pub enum Course {
+    /// Its condition or its cursor says.
+    Open,
+    Numbers {
+        next: i64,
+        last: i64,
+        step: i64,
+    },
+    Rows {
+        shape: Arc<Shape>,
+        rows: VecDeque<Row>,
+        is_of_write: bool,
+    },
+    Elements(Declared, VecDeque<Value>),
+}
 
 impl<'a> Frame<'a> {
     #[inline(never)]
@@ -14,45 +40,49 @@ impl<'a> Frame<'a> {
         cycle: &'a Cycle,
         body: &'a [Statement],
     ) -> Result<Flow<'a>> {
-        // `next` readies the variables for another turn, if there is one.
-        let turns = |frame: &mut Self, next: &mut dyn FnMut(&mut Self) -> Result<bool>| {
-            let (place, mut has_run) = (frame.place, false);
-            let flow = loop {
-                frame.place = place;
-                if !next(frame)? {
-                    break Flow::On;
-                }
-                has_run = true;
-                match frame.statements(body)? {
-                    Flow::On => {}
-                    Flow::Continue(target) if target.is_none() || target == label => {}
-                    Flow::Exit(target) if target.is_none() || target == label => break Flow::On,
-                    further => break further,
-                }
-            };
-            if !matches!(cycle, Cycle::While(_)) {
-                frame.set_found(has_run);
+        let (place, mut has_run) = (self.place, false);
+        let mut course =
+            if let Some(Turn::Loop(course)) = self.retrace() { course } else { self.set_out(cycle)? };
+        let flow = loop {
+            self.place = place;
+            if !self.is_retracing() && !self.next_turn(cycle, &mut course)? {
+                break Flow::On;
             }
-            Ok(flow)
+            has_run = true;
+            match self.statements(body)? {
+                Flow::On => {}
+                Flow::Continue(target) if target.is_none() || target == label => {}
+                Flow::Exit(target) if target.is_none() || target == label => break Flow::On,
+                Flow::Pause(_) if matches!(course, Course::Rows { is_of_write: true, .. }) => {
+                    fail!(
+                        WRONG_OBJECT_STATE,
+                        "cannot perform transaction commands inside a cursor loop that is not read-only"
+                    )
+                }
+                pause @ Flow::Pause(_) => return Ok(self.leave(pause, || Turn::Loop(course))),
+                further => break further,
+            }
         };
-        match cycle {
-            Cycle::While(condition) => {
-                turns(self, &mut |frame| condition.map_or(Ok(true), |it| frame.holds(it)))
-            }
-            &Cycle::Count { variable, is_reversed, from, to, step } => {
-                let (from, to) = (self.bound(from, "lower bound")?, self.bound(to, "upper bound")?);
+        if let Cycle::Cursor { cursor, .. } = cycle {
+            self.close(*cursor)?;
+        }
+        if !matches!(cycle, Cycle::While(_)) {
+            self.set_found(has_run);
+        }
+        Ok(flow)
+    }
+
+    #[inline(never)]
+    fn set_out(&mut self, cycle: &Cycle) -> Result<Course> {
+        Ok(match cycle {
+            Cycle::While(_) => Course::Open,
+            &Cycle::Count { variable: _, is_reversed, from, to, step } => {
+                let (next, last) = (self.bound(from, "lower bound")?, self.bound(to, "upper bound")?);
                 let step = step.map_or(Ok(1), |step| self.bound(step, "BY value"))?;
                 if step <= 0 {
                     fail!(INVALID_PARAMETER, "BY value of FOR loop must be greater than zero");
                 }
-                let sign = if is_reversed { -1 } else { 1 };
-                let mut numbers = (sign * from..=sign * to).step_by(step as usize);
-                turns(self, &mut |frame| {
-                    Ok(numbers
-                        .next()
-                        .map(|it| frame.data[variable] = Datum::of(Type::Int4, sign * it))
-                        .is_some())
-                })
+                Course::Numbers { next, last, step: if is_reversed { -step } else { step } }
             }
             Cycle::Rows(places, query) => {
                 let outcome = self.query(query, Collected::all())?;
@@ -62,54 +92,63 @@ impl<'a> Frame<'a> {
                 if outcome.rows.is_empty() {
                     self.put_row(places, &shape, None)?;
                 }
-                let mut rows = outcome.rows.into_iter();
-                turns(self, &mut |frame| {
-                    rows.next()
-                        .map_or(Ok(false), |row| frame.put_row(places, &shape, Some(row)).map(|()| true))
-                })
+                let is_of_write = outcome.prepared.is_some_and(|it| it.plan.command != Command::Select);
+                Course::Rows { shape, rows: outcome.rows.into(), is_of_write }
             }
-            Cycle::Cursor { row, cursor, arguments, query } => {
-                self.open(*cursor, arguments, query)?;
-                let flow = turns(self, &mut |frame| {
-                    Ok(frame.advance(*cursor, &Motion::By(1), &[Place(*row, None)])? > 0)
-                });
-                self.cursors.remove(cursor);
-                flow
+            Cycle::Cursor { row: _, cursor, arguments, query } => {
+                self.open(*cursor, arguments, query, true).map(|()| Course::Open)?
             }
-            Cycle::Elements(places, array) => {
-                let (element, mut items) = match (self.evaluate(*array)?, &places[..]) {
-                    (null, _) if null.is_null() => {
-                        fail!(NULL_NOT_ALLOWED, "FOREACH expression must not be null")
-                    }
-                    (_, [Place(target, None)]) if matches!(self.data[*target], Datum::Scalar(own, _) if own.ty.is_array()) =>
-                    {
-                        fail!(DATATYPE_MISMATCH, "FOREACH loop variable must not be of an array type")
-                    }
-                    (Datum::Scalar(whole, Value::Array(items)), _)
-                        if let Some(ty) = whole.ty.element()
-                            && (places.len() == 1 || ty.holds_composites() || ty.holds_records()) =>
-                    {
-                        (Declared { ty, domain: None, ..whole }, items.into_iter())
-                    }
-                    _ => fail!(
-                        DATATYPE_MISMATCH,
-                        "FOREACH expression must yield an array that fits its variables"
-                    ),
-                };
-                turns(self, &mut |frame| {
-                    let Some(item) = items.next().map(|it| Datum::Scalar(element, it)) else {
-                        return Ok(false);
-                    };
-                    if let [only] = &places[..] {
-                        return frame.put(only, item).map(|()| true);
-                    }
-                    match conform(frame.connection, item, &Datum::Row(None, None))? {
-                        Datum::Row(Some(shape), row) => frame.put_row(places, &shape, row)?,
-                        null => places.iter().try_for_each(|place| frame.put(place, null.clone()))?,
-                    }
-                    Ok(true)
-                })
+            Cycle::Elements(places, array) => match (self.evaluate(*array)?, &places[..]) {
+                (null, _) if null.is_null() => fail!(NULL_NOT_ALLOWED, "FOREACH expression must not be null"),
+                (_, [Place(target, None)]) if matches!(self.data[*target], Datum::Scalar(own, _) if own.ty.is_array()) =>
+                {
+                    fail!(DATATYPE_MISMATCH, "FOREACH loop variable must not be of an array type")
+                }
+                (Datum::Scalar(whole, Value::Array(items)), _)
+                    if let Some(ty) = whole.ty.element()
+                        && (places.len() == 1 || ty.holds_composites() || ty.holds_records()) =>
+                {
+                    Course::Elements(Declared { ty, domain: None, ..whole }, items.into())
+                }
+                _ => {
+                    fail!(DATATYPE_MISMATCH, "FOREACH expression must yield an array that fits its variables")
+                }
+            },
+        })
+    }
+
+    /// Readies the variables for another turn, if there is one.
+    #[inline(never)]
+    fn next_turn(&mut self, cycle: &Cycle, course: &mut Course) -> Result<bool> {
+        match (cycle, course) {
+            (Cycle::While(condition), _) => return condition.map_or(Ok(true), |it| self.holds(it)),
+            (Cycle::Cursor { row, cursor, .. }, _) => {
+                return Ok(self.advance(*cursor, &Motion::By(1), &[Place(*row, None)])? > 0);
             }
+            (Cycle::Count { variable, .. }, Course::Numbers { next, last, step })
+                if (*last - *next) * step.signum() >= 0 =>
+            {
+                self.data[*variable] = Datum::of(Type::Int4, *next);
+                *next += *step;
+            }
+            (Cycle::Rows(places, _), Course::Rows { shape, rows, .. }) if !rows.is_empty() => {
+                self.put_row(places, shape, rows.pop_front())?
+            }
+            (Cycle::Elements(places, _), Course::Elements(element, items)) if !items.is_empty() => {
+                self.put_item(places, Datum::Scalar(*element, items.pop_front().unwrap_or_default()))?
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn put_item(&mut self, places: &[Place], item: Datum) -> Result<()> {
+        if let [only] = places {
+            return self.put(only, item);
+        }
+        match conform(self.connection, item, &Datum::Row(None, None))? {
+            Datum::Row(Some(shape), row) => self.put_row(places, &shape, row),
+            null => places.iter().try_for_each(|place| self.put(place, null.clone())),
         }
     }
 

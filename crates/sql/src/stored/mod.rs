@@ -9,6 +9,7 @@
 //! | `compile`, `prepare` | Read a body once for each schema, and plan each of its statements when it is first reached |
 //! | `frame`, `assign` | Hold a call's variables, and fit values to them |
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
+//! | `pause` | Leaves a procedure at COMMIT, or for another database, and comes back to it |
 //! | `nested` | Runs one statement of SQL inside another |
 //! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
 
@@ -22,6 +23,7 @@ mod interpret;
 mod loops;
 mod nested;
 mod overlap;
+mod pause;
 mod prepare;
 mod running;
 mod trigger;

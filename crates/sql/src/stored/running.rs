@@ -4,8 +4,13 @@ use std::sync::Arc;
 
 use values::{Notice, Result, SqlError, SqlState};
 
-use super::overlap::Overlap;
-use crate::{Statement, schema::Schema, sqlite::savepoint::Mark};
+use super::{cursor::Cursors, overlap::Overlap};
+use crate::{
+    Statement,
+    schema::Schema,
+    sqlite::savepoint::Mark,
+    steering::{Sequel, Steering},
+};
 
 /// An error carries them too, and outlives the account that paid for them.
 const MAX_NOTICE_BYTES: usize = 8 << 20;
@@ -18,6 +23,11 @@ pub struct Running {
     /// It stays set if the definition is undone, since SQLite has seen it.
     pub has_defined: bool,
     pub has_locking_cursor: bool,
+    pub is_in_block: bool,
+    /// The first code to be entered takes it.
+    pub steering: Steering,
+    pub sequel: Sequel,
+    pub cursors: Cursors,
     /// How many of the calls under way have set a search path of their own.
     pub own_paths: usize,
     /// The error that is on its way out came from RAISE.
@@ -51,6 +61,10 @@ impl Running {
             marks,
             stack,
             trigger_depth: 0,
+            is_in_block: false,
+            steering: Steering::None,
+            sequel: Sequel::default(),
+            cursors: Cursors::default(),
             notices,
             notice_bytes,
         }

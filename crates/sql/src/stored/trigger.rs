@@ -46,7 +46,7 @@ impl Firing<'_> {
         let schema = connection.context().running().schema.clone();
         let compiled = schema.compiled(Routine::plain(trigger.id), STORED_PATH, || {
             let test = Function::new(Language::Statements, format!("SELECT {condition}"), Returns::Trigger);
-            Compiled::new(&schema.catalog, STORED_PATH, "", &test)
+            Compiled::new(&schema.catalog, STORED_PATH, "", &test, Default::default())
         })?;
         let mut frame = Frame::new(connection, &compiled);
         self.show_rows(&mut frame)?;

@@ -20,6 +20,7 @@ impl Reader<'_> {
             reader.expect("begin")?;
             let mut block = Block { label, declared, body: reader.statements()?, ..Block::default() };
             if reader.tokens.eat("exception") {
+                reader.program.has_handlers = true;
                 block.caught =
                     ["sqlstate", "sqlerrm"].map(|name| reader.declare(name, Typing::Written("text".into())));
                 block

@@ -12,9 +12,10 @@ use crate::{
 };
 
 /// Reads the body of a function or of a DO. Each variable that its caller gives may have several names.
-pub fn read(text: &str, function: &str, given: &[Vec<String>]) -> Result<Program> {
+pub fn read(text: &str, function: &str, given: &[Vec<String>], cursors: &[Var]) -> Result<Program> {
     let tokens = Lexer::new(text).all()?;
     let mut reader = Reader::new(text, &tokens, function, given)?;
+    cursors.iter().for_each(|&it| reader.program.variables[it].typing = Typing::Cursor(None));
     reader.program.found = Some(reader.declare("found", Typing::Written("boolean".into())));
     while reader.tokens.eat("#") {
         match (&*reader.tokens.name()?, &*reader.tokens.name()?) {

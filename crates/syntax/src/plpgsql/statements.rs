@@ -62,9 +62,10 @@ impl Reader<'_> {
             "open" => self.open()?,
             verb @ ("fetch" | "move") => self.fetch(verb == "fetch")?,
             "close" => Action::Close(self.cursor()?),
-            "commit" | "rollback" => {
+            verb @ ("commit" | "rollback") => {
+                self.program.ends_transactions = true;
                 self.tokens.eat_any(&["and chain", "and no chain"]);
-                Action::EndTransaction
+                Action::EndTransaction { commits: verb == "commit" }
             }
             _ => {
                 self.tokens = start;
@@ -166,6 +167,7 @@ impl Reader<'_> {
     fn diagnostics(&mut self) -> Result<Action> {
         let is_stacked = !self.tokens.eat("current") && self.tokens.eat("stacked");
         self.expect("diagnostics")?;
+        self.program.reads_row_count |= !is_stacked;
         let item = |reader: &mut Self| {
             let place = reader.place()?;
             reader.program.diagnosed.extend(place.1.is_none().then_some(place.0));
@@ -189,7 +191,10 @@ impl Reader<'_> {
     }
 
     pub(super) fn cursor(&mut self) -> Result<Var> {
-        let variable = self.place()?.0;
+        let parts = self.dotted_name();
+        let Some((variable, _)) = self.find(&parts) else {
+            fail!(SYNTAX_ERROR, "\"{}\" is not a known variable", parts.join("."))
+        };
         match &self.program.variables[variable] {
             own if matches!(own.typing, Typing::Cursor(_)) => Ok(variable),
             own => fail!(DATATYPE_MISMATCH, "variable \"{}\" must be of type cursor or refcursor", own.name),

@@ -24,6 +24,9 @@ pub struct Program {
     pub forward_only: Vec<Var>,
     /// Those that GET DIAGNOSTICS sets.
     pub diagnosed: Vec<Var>,
+    pub ends_transactions: bool,
+    pub has_handlers: bool,
+    pub reads_row_count: bool,
     pub(super) bindings: Vec<Binding>,
 }
 
@@ -174,8 +177,10 @@ pub enum Action {
     /// MOVE has no places.
     Fetch(Var, Motion, Vec<Place>),
     Close(Var),
-    /// COMMIT or ROLLBACK.
-    EndTransaction,
+    /// COMMIT, or else ROLLBACK.
+    EndTransaction {
+        commits: bool,
+    },
     Nothing,
 }
 
@@ -268,7 +273,7 @@ impl Action {
             Self::Assert(..) => "ASSERT",
             Self::Perform(_) => "PERFORM",
             Self::Run(Rows::Dynamic(..), _) => "EXECUTE",
-            Self::Run(..) | Self::ReturnRowsOf(_) | Self::EndTransaction => "SQL statement",
+            Self::Run(..) | Self::ReturnRowsOf(_) | Self::EndTransaction { .. } => "SQL statement",
             Self::Diagnostics(_) => "GET DIAGNOSTICS",
             Self::Open(..) => "OPEN",
             Self::Fetch(..) => "FETCH",
