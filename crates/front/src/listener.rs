@@ -25,7 +25,9 @@ impl Interest {
     }
 
     pub fn wants(&self, database: &str, channel: &str) -> bool {
-        self.channels.contains(channel)
+        // Otherwise one merchant could notify in another's name.
+        let is_plain = !self.names_databases || database == sql::ALWAYS_THERE || !channel.contains('.');
+        is_plain && self.channels.contains(channel)
             || self.names_databases && self.channels.contains(&*format!("{database}.{channel}"))
     }
 }

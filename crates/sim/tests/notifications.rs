@@ -47,6 +47,7 @@ fn a_role_hears_only_the_databases_that_it_may_read() {
         let mut of_mill = listener(cluster, "postgres", "postgres", "\"mill.outbox\"").await;
         let mut pooled = listener(cluster, "clerk", "postgres", "outbox").await;
         let mut in_shop = listener(cluster, "clerk", "shop", "outbox").await;
+        assert_eq!(ask(cluster, "SET search_path = shop; NOTIFY \"mill.outbox\", 'forged'").await, "");
         notify_everywhere(cluster, "1").await;
         assert_eq!(heard(cluster, &mut platform).await, "shop.outbox=1 mill.outbox=1 outbox=1");
         assert_eq!(heard(cluster, &mut of_mill).await, "mill.outbox=1");
