@@ -37,9 +37,9 @@ is sent again. The first try may leave gaps in sequences. A `DO` with a word suc
 
 | Script | Statements | Same | Refused | Different |
 |---|---|---|---|---|
-| `plpgsql` | 930 | 878 | 52 | 0 |
-| `triggers` | 1,104 | 946 | 158 | 0 |
+| `plpgsql` | 930 | 881 | 49 | 0 |
+| `triggers` | 1,104 | 1,044 | 60 | 0 |
 
-"Same" includes statements that fail alike on both sides because an earlier one was refused. The commonest refusal in the first is an array of arrays. In the second, 141 are of partitions or inheritance.
+"Same" includes statements that fail alike on both sides because an earlier one was refused. The commonest refusal in the first is an array of arrays. In the second, most are of partitions or inheritance.
 `cargo run --release -p sql --example workloads -- stored` times a payment as two statements, in a function, under a handler and by a trigger.
 In one run of a dev build on a busy machine, the medians were 14.9, 16.5, 18.8 and 15.8 µs of the engine's processor time, and a turn of a loop took 0.4 µs.
