@@ -51,6 +51,8 @@ pub struct Column {
     pub is_fixed: bool,
     /// The oid and the modifier.
     pub data_type: (u32, i32),
+    /// Changes when it or its enum is altered, which can change every value with no row in the source's log.
+    pub version: String,
 }
 
 impl Relation {
@@ -101,7 +103,8 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
                  SELECT json_build_object(
                      'name', attname, 'key', array_position(k.conkey, attnum), 'is_text', attcollation <> 0,
                      'is_fixed', attidentity = 'a', 'data_type', ARRAY[atttypid::int8, atttypmod],
-                     'is_array', (SELECT typcategory = 'A' FROM pg_type WHERE oid = atttypid))
+                     'version', concat(xmin, ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = atttypid ORDER BY oid)),
+                    'is_array', (SELECT typcategory = 'A' FROM pg_type WHERE oid = atttypid))
                  FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
                  ORDER BY attnum))
          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace

@@ -50,7 +50,8 @@ pub(super) async fn bring(
     ensure!(tenant.refusals.is_empty(), "{}", tenant.refusals.join("; "));
     // A table that was dropped and made again has another oid, and was not published in between.
     let oids = Vec::from_iter(tenant.tables.iter().map(|table| table.oid));
-    let feed = slot.map_or(String::new(), |slot| hash(&format!("{slot} {oids:?}")));
+    let versions = Vec::from_iter(tenant.tables.iter().flat_map(|it| &it.columns).map(|it| &it.version));
+    let feed = slot.map_or(String::new(), |slot| hash(&format!("{slot} {oids:?} {versions:?}")));
     let load = Load { import, snapshot, tenant, feed, bar, shown: AtomicU64::new(0) };
     let outcome = patiently(import, || load.attempt()).await;
     load.show(u64::MAX);

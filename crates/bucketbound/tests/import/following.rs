@@ -158,6 +158,33 @@ async fn what_the_slot_cannot_carry_stops_it_before_the_cutover() -> Result<()> 
 }
 
 #[tokio::test]
+async fn values_that_change_with_no_row_in_the_log_are_not_missed() -> Result<()> {
+    let both = Move::start().await?;
+    both.there(
+        "CREATE SCHEMA m1; CREATE TYPE m1.state AS ENUM ('open');
+        CREATE TABLE m1.t (state m1.state PRIMARY KEY, cents int); INSERT INTO m1.t VALUES ('open', 1);
+        CREATE MATERIALIZED VIEW m1.counted AS SELECT count(*) FROM m1.t",
+    )
+    .await?;
+    for change in [
+        "ALTER TABLE m1.t ALTER cents TYPE int USING cents * 10",
+        "ALTER TYPE m1.state RENAME VALUE 'open' TO 'due'",
+    ] {
+        let run = both.follow(FOLLOW).await;
+        both.there(change).await?;
+        cut_over(run).await.exits(1).says("it has not cut over");
+        both.follow(FOLLOW).await.kill().await;
+        let rows = "SELECT t::text FROM m1.t";
+        assert_eq!(both.here("postgres", rows).await?, both.there(rows).await?);
+    }
+    let run = both.follow(FOLLOW).await;
+    both.there("DELETE FROM m1.t; REFRESH MATERIALIZED VIEW m1.counted").await?;
+    cut_over(run).await.exits(0);
+    assert_eq!(both.here("m1", "TABLE counted").await?, "0");
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_write_to_the_source_after_the_cutover_is_reported_and_not_applied() -> Result<()> {
     let both = Move::start().await?;
     both.there("CREATE SCHEMA m1 CREATE TABLE t (id serial PRIMARY KEY)").await?;

@@ -1,7 +1,7 @@
 //! The end of following.
 //!
-//! Writers wait only for the last transactions and the sequences. The comparison takes as long as reading every
-//! table, so it comes afterwards, and reads the cluster as it was at the cutover.
+//! Writers wait only for the last transactions, the sequences and materialized views. The comparison takes as long as
+//! reading every table, so it comes afterwards, and reads the cluster as it was at the cutover.
 
 use std::{sync::Arc, time::Duration};
 
@@ -49,13 +49,11 @@ pub(super) async fn prepare(
     loop {
         let (applied, quiet) = (follower.transactions, sleep(QUIET));
         check_unaltered(import, &source, tenants).await?;
-        let counting =
-            futures::stream::iter(follower.followed.values().filter(|it| !it.tenant.sequences.is_empty()))
-                .map(Ok);
         let source = &source;
-        counting
+        futures::stream::iter(follower.followed.values())
+            .map(Ok)
             .try_for_each_concurrent(DATABASES_AT_ONCE, |followed| {
-                patiently(import, move || copy_sequences(import, source, followed))
+                patiently(import, move || bring_what_the_slot_lacks(import, source, followed))
             })
             .await?;
         quiet.await;
@@ -87,13 +85,21 @@ async fn check_unaltered(import: &Import, source: &Connection<'_>, tenants: &[Ar
     Ok(())
 }
 
-async fn copy_sequences(import: &Import, source: &Connection<'_>, followed: &Followed<'_>) -> Result<()> {
+/// Sequences, and the rows of materialized views.
+async fn bring_what_the_slot_lacks(
+    import: &Import,
+    source: &Connection<'_>,
+    followed: &Followed<'_>,
+) -> Result<()> {
     let tenant = followed.tenant;
+    if tenant.sequences.is_empty() && tenant.definitions.refreshes.is_empty() {
+        return Ok(());
+    }
     let theirs = Contents::sequences(source, tenant, Relation::at_source).await?;
     let connection = target::connect(&import.cluster, &tenant.name).await?;
-    connection
-        .query(&(marker::guard(&tenant.name, followed.attempt) + &set_sequences(&theirs.sequences)))
-        .await?;
+    for sql in tenant.definitions.refreshes.iter().chain([&set_sequences(&theirs.sequences)]) {
+        connection.query(&(marker::guard(&tenant.name, followed.attempt) + sql)).await?;
+    }
     let difference =
         Contents::sequences(&connection, tenant, Relation::in_cluster).await?.difference(&theirs);
     difference.map_or(Ok(()), |how| Err(anyhow!(printable(&format!("in {}, {how}", tenant.name)))))
