@@ -52,9 +52,7 @@ owner by itself. `inherited-snapshot` is caught only by its test, because no suc
 
 ## What is not built
 
-- **Closing idle databases.** A list no longer opens them, but one that has been used stays open. Reopening within an epoch must go on with its version counter, its upload numbers, its era and its count of changes of existence.
-- **A list while new names keep being created** still ends with 40001, because two censuses must agree. Listing as of one moment would need only one.
 - **A database with entries in a sealed log** is opened to be listed, since an entry does not say whether it creates or drops.
-- **A truncation point still names each database that awaits a snapshot,** so that a damaged segment stops only those that are in it.
-- **`backup` and the walk for unowned history** get their names from directories, but still ask for each database. A record's `changed_at` is there for them to skip by.
-- **Packed checkpoints, daily purges and warm successors.**
+- **Packed checkpoints.** [What a transaction uploads](what-a-transaction-uploads.md) says what they would and would not save.
+
+[A million databases](a-million-databases.md) goes on from here.
