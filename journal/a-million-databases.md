@@ -39,7 +39,7 @@ Rolls alone left 44,128 bytes of points for a read beside 30,000 new databases, 
 That run led to five more changes:
 
 - Rows of `pg_database` took over 350 bytes each. They now share their last cells. The million were then listed in 10 to 12 s, and once in 26 s. Beside creators, one list got 40001 after 41 s and the next took 28 s.
-- Half of that node's time went into searching a tree of names. Censuses are now compared group by group, and names are sorted once.
+- Half of that node's time went into searching a tree of names. Censuses are now compared group by group, and names are sorted once. At a load average of 53 to 93, where it had been 35, that showed no gain: 15 s cold, 11 s again, and 55 and 31 s beside creators.
 - Each list listed 256 folders twice. Full folders are now remembered. This was not timed by itself.
 - Each CREATE listed the retention: 1,011,936 LISTs. Those that wait together now share one. Before that, 120,000 took 132 s on three nodes. That was not compared with the build before groups.
 - Placement goes through every open shard each second, and some 80,000 were open on each node. That is my guess for the p99, and the reason for the five minutes. **It was not measured again.**

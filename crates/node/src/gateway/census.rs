@@ -51,14 +51,6 @@ impl Census {
     }
 }
 
-/// The names that hold a database. Sorting by their first bytes first saves a cache miss for each comparison.
-pub(super) fn existing(listed: Listed) -> BTreeSet<ShardId> {
-    let mut names = Vec::from_iter(listed.into_iter().filter_map(|(name, it)| it.exists.then_some(name)));
-    let start = |name: &ShardId| std::array::from_fn(|at| name.0.as_bytes().get(at).copied().unwrap_or(0));
-    names.sort_by_cached_key(|name| u128::from_be_bytes(start(name)));
-    BTreeSet::from_iter(names)
-}
-
 impl Client {
     pub(super) async fn existence(&self, shard: &ShardId, cancel: &Cancel) -> Result<Existence, Refusal> {
         match self.ask(shard, Task::Exists, false, cancel).await {

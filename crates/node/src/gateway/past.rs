@@ -12,7 +12,7 @@ use sql::{ALWAYS_THERE, Statement};
 
 use super::client::{Client, new_part};
 use crate::rpc::{
-    message::{Reply, Survey, Task},
+    message::{Reply, Survey, Task, existing},
     plan::{Part, Results},
     refusal::Refusal,
 };
@@ -96,7 +96,7 @@ impl Client {
             None => {
                 self.fix_names(moment, cancel).await?;
                 let always = ShardId(ALWAYS_THERE.into());
-                let mut found = super::census::existing(self.list_all(Survey::At(moment), cancel).await?);
+                let mut found = existing(self.list_all(Survey::At(moment), cancel).await?);
                 found.remove(&always);
                 return Ok(found.into_iter().chain([always]).collect());
             }

@@ -351,6 +351,14 @@ pub enum Survey {
 
 pub type Listed = Vec<(ShardId, Existence)>;
 
+/// The names that hold a database. Sorting by their first bytes first saves a cache miss for each comparison.
+pub fn existing(listed: Listed) -> std::collections::BTreeSet<ShardId> {
+    let mut names = Vec::from_iter(listed.into_iter().filter_map(|(name, it)| it.exists.then_some(name)));
+    let start = |name: &ShardId| std::array::from_fn(|at| name.0.as_bytes().get(at).copied().unwrap_or(0));
+    names.sort_by_cached_key(|name| u128::from_be_bytes(start(name)));
+    names.into_iter().collect()
+}
+
 /// What a shard held at a moment.
 #[derive(Serialize, Deserialize)]
 pub struct Forked {

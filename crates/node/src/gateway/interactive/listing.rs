@@ -19,8 +19,11 @@ use sql::{ALWAYS_THERE, Statement};
 use values::SqlError;
 
 use crate::{
-    gateway::{census::existing, interactive::Interactive},
-    rpc::refusal::{Cause, Refusal},
+    gateway::interactive::Interactive,
+    rpc::{
+        message::existing,
+        refusal::{Cause, Refusal},
+    },
 };
 
 /// Each takes its shard's lock.
