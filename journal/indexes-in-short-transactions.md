@@ -25,6 +25,9 @@ The client's node sends the statement again and again, and each *slice* is an or
 
 None of those was built. A table without rowids has the same records as an index, but its key cannot be NULL. So each slice lays what SQLite calls an imposter table over the tree.
 
+**What went wrong.** VALIDATE at first only scanned, since a constraint that is NOT VALID already binds new writes. But a foreign key is not checked when only the row's own key changes.
+A second reader moved an orphan behind the scan that way, and the key was marked valid. A trigger now notes such rows: `an_orphan_that_moves_behind_the_scan_is_found`.
+
 ## Figures
 
 One real node of a dev build, a bucket of 20-80 ms, a million rows with a random text key, and 24 clients that each insert and update in a loop. One run, on a machine under a load of 45.

@@ -165,3 +165,18 @@ fn every_row_is_validated() {
         }
     }
 }
+
+#[test]
+fn an_orphan_that_moves_behind_the_scan_is_found() {
+    let database = &mut loaded(", PRIMARY KEY (id)");
+    database
+        .run(&format!("ALTER TABLE t ADD parent int DEFAULT 1; UPDATE t SET parent = 0 WHERE id = {ROWS}"));
+    database.run("ALTER TABLE t ADD CONSTRAINT c FOREIGN KEY (parent) REFERENCES t NOT VALID");
+    let moves = |database: &mut Database, _| {
+        drop(database.run("UPDATE t SET id = -id WHERE id = (SELECT max(id) FROM t)"))
+    };
+    assert!(define(database, "ALTER TABLE t VALIDATE CONSTRAINT c", moves).unwrap_err().starts_with("23503"));
+    database.run("DELETE FROM t WHERE parent = 0");
+    define(database, "ALTER TABLE t VALIDATE CONSTRAINT c", moves).unwrap();
+    assert_sound(database, 0);
+}

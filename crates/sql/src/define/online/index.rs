@@ -23,7 +23,7 @@ use crate::{
 const TRIGGERS: [(&str, &[&str]); 3] =
     [("INSERT", &["new"]), ("UPDATE", &["old", "new"]), ("DELETE", &["old"])];
 
-fn named(job: u64, part: &str) -> String {
+pub fn named(job: u64, part: &str) -> String {
     format!("\"{PREFIX} {job} {part}\"")
 }
 
@@ -56,7 +56,7 @@ fn list(count: usize, item: impl Fn(usize) -> String) -> String {
 }
 
 pub fn is_watching(connection: &Connection, job: u64) -> Result<bool> {
-    connection.has_object(&named(job, TRIGGERS[0].0))
+    connection.has_object(&named(job, "UPDATE"))
 }
 
 /// A table's key cannot be NULL, and an index's can. So the tree is used under a second name, which allows that.
@@ -90,7 +90,9 @@ pub fn clear_away(connection: &Connection, job: u64, allowance: &mut Allowance) 
     let drop = |kind, part| connection.execute_once(&format!("DROP {kind} IF EXISTS {}", named(job, part)));
     TRIGGERS.iter().try_for_each(|(event, _)| drop("TRIGGER", event))?;
     for part in ["runs", "changed"] {
-        if !empty(connection, &named(job, part), "rowid", allowance)? {
+        if connection.has_object(&named(job, part))?
+            && !empty(connection, &named(job, part), "rowid", allowance)?
+        {
             return Ok(false);
         }
     }

@@ -12,12 +12,12 @@ use values::{Result, SqlError, SqlState, fail};
 
 use self::{
     index::{Build, Shape},
-    rows::{Allowance, Entry, Scan},
+    rows::{Allowance, Entry, Query, Scan},
 };
 use super::Definer;
 use crate::{
     catalog::{Catalog, Id, Index, Table},
-    sqlite::{Connection, failure},
+    sqlite::{Connection, failure, layout},
 };
 
 /// How the names of all that jobs keep in SQLite begin.
@@ -104,8 +104,7 @@ impl Job {
     /// Returns whether nothing is left of it.
     fn clear_away(mut self, connection: &Connection, mut allowance: Allowance) -> Result<bool> {
         self.is_void = true;
-        if matches!(self.work, Work::Index(_)) && !index::clear_away(connection, self.number, &mut allowance)?
-        {
+        if !index::clear_away(connection, self.number, &mut allowance)? {
             return self.store(connection).map(|()| false);
         }
         connection.execute(&format!("DELETE FROM {JOBS} WHERE number = ?"), [self.number as i64])?;
@@ -161,17 +160,12 @@ impl Definer<'_> {
             self.headway.set(Headway::Small);
             return Ok(false);
         };
-        let connection = self.runner.connection;
         let shape = |number| Shape::new(self, table, index, &definition, number);
         let begin = |number| shape(number).begin().map(Work::Index);
         self.run_slice(table, &definition, begin, |job, finishes| {
             let (Work::Index(build), shape) = (&mut job.work, shape(job.number)) else {
                 return Err(disturbed());
             };
-            // Whatever copies the table leaves the copy without our triggers.
-            if !index::is_watching(connection, job.number)? {
-                return Err(disturbed());
-            }
             shape.advance(build, finishes)
         })
     }
@@ -184,16 +178,37 @@ impl Definer<'_> {
         breaks: &str,
         error: &SqlError,
     ) -> Result<bool> {
-        let scan = Scan::new(self.runner.connection, table);
-        self.run_slice(
-            table,
-            &format!("{name} {breaks}"),
-            |_| Ok(Work::Validation(None)),
-            |job, _| {
-                let Work::Validation(after) = &mut job.work else { return Err(disturbed()) };
-                scan.go_on(after, breaks, &[], &mut { Allowance::SLICE }, |_| Err(error.clone()))
-            },
-        )
+        let (connection, scan) = (self.runner.connection, Scan::new(self.runner.connection, table));
+        // A row that gets another key may move behind the scan, and a foreign key that stays as it is is not checked then.
+        let begin = |job| {
+            let key = Vec::from_iter(layout::locator(table).into_iter().map(|at| layout::column(table, at)));
+            let columns = Vec::from_iter((0..key.len()).map(|at| format!("c{at}"))).join(", ");
+            let ([trigger, moved], name) =
+                (["UPDATE", "changed"].map(|it| index::named(job, it)), layout::table(table));
+            let (of, new) = (key.join(", "), key.join(", new."));
+            connection.execute_once(&format!(
+                "CREATE TABLE {moved} ({columns});
+                 CREATE TRIGGER {trigger} AFTER UPDATE OF {of}, rowid ON {name} BEGIN INSERT INTO {moved} VALUES (new.{new}); END"
+))?;
+            Ok(Work::Validation(None))
+        };
+        self.run_slice(table, &format!("{name} {breaks}"), begin, |job, _| {
+            let Work::Validation(after) = &mut job.work else { return Err(disturbed()) };
+            let (moved, allowance) = (index::named(job.number, "changed"), &mut { Allowance::SLICE });
+            let next = Query::new(
+                connection,
+                &format!("DELETE FROM {moved} WHERE rowid = (SELECT min(rowid) FROM {moved}) RETURNING *"),
+            );
+            let broken = scan.look_up(breaks, &["1".into()]);
+            while let Some(key) = next.first(&[])? {
+                broken.first(&key)?.map_or(Ok(()), |_| Err(error.clone()))?;
+                allowance.spend(&key, 4);
+                if allowance.is_spent() {
+                    return Ok(false);
+                }
+            }
+            scan.go_on(after, breaks, &[], allowance, |_| Err(error.clone()))
+        })
     }
 
     /// `advance` is told whether to finish if it can, and says whether it could. Returns whether it did.
@@ -222,6 +237,10 @@ impl Definer<'_> {
             }
             (None, _) => return Err(disturbed()),
         };
+        // Whatever copies the table leaves the copy without our triggers.
+        if !index::is_watching(connection, job.number)? {
+            return Err(disturbed());
+        }
         let is_ready = slice != Slice::Begin && advance(&mut job, slice == Slice::Finish)?;
         if is_ready && slice == Slice::Finish {
             return job.clear_away(connection, Allowance::ENDLESS);
