@@ -30,4 +30,4 @@ The owner of a database of over 64 MiB and 5 tx/s tells the next node in line of
 | `--large 3GB --rate 2000 --bandwidth 80MB`, for 30 s | 61,899 ms | 1,189 ms | 142,917 and 3,162 |
 
 Each pair ran once, side by side. On a wide link a cold node fetches a gigabyte within the five seconds, so there is little to gain. On the narrow one, the warm successor still missed 250 ms.
-The third node had at once begun to fetch 2 GB as the next in line. An owner now waits 30 s before it tells anyone. That was not measured.
+The third node had at once begun to fetch 2 GB as the next in line. An owner now waits 30 s before it tells anyone. That was no cure: over 120 s, at a load average of 50 to 90, the p99 was 2,275 ms. The cause is not known.
