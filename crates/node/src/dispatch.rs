@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::BoxFuture;
-use host::Stage;
+use host::{Pushed, Stage, Work};
 use protocol::{ShardId, Timestamp};
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     rpc::{
         call::{Caller, Handler},
         message::{Load, Notice, Reply, Request, Response, Task},
+        place::LOCK_PATIENCE,
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
@@ -20,14 +21,26 @@ use crate::{
 
 impl Handler for Incarnation {
     fn serve(self: Arc<Self>, request: Request, caller: Caller) {
-        if !request.is_for_lane() {
-            let this = self.clone();
-            self.host.spawn(async move {
+        let this = self.clone();
+        match &request {
+            Request::Owner { shard, task: Task::Run(part, ..), .. } if part.may_write() => {
+                let shard = shard.clone();
+                match self.lanes.push(&shard, (request, caller, self.host.now())) {
+                    Pushed::Queued => {}
+                    Pushed::First => self.host.spawn_for(Work::Writes, this.run_lane(shard)),
+                    Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
+                }
+            }
+            // Its large future is made only when it runs, in memory that the read before it has just used.
+            Request::Owner { task: Task::Run(..), .. } => {
+                self.host.spawn_for(Work::Reads, async move {
+                    Box::pin(this.run_and_park(request, caller)).await
+                });
+            }
+            _ => self.host.spawn(async move {
                 let response = this.handle(request, Some(caller.cancel.clone())).await;
                 caller.respond(response);
-            });
-        } else if self.lanes.push((request, caller)) {
-            self.host.spawn(self.clone().run_lane());
+            }),
         }
     }
 
@@ -162,23 +175,28 @@ impl Incarnation {
         }
     }
 
-    async fn run_lane(self: Arc<Self>) {
+    async fn run_lane(self: Arc<Self>, shard: ShardId) {
         let delay = self.shared.config.tuning.lane_delay;
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
-        let begin = |(request, caller), queued| -> BoxFuture<()> {
-            self.admission.note_lane(queued);
-            Box::pin(self.clone().run_and_park(request, caller))
+        let begin = |(mut request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
+            let queued = self.host.now() - came;
+            if queued > LOCK_PATIENCE {
+                return Box::pin(async { caller.refuse(Cause::LockBusy.into()) });
+            } else if let Request::Owner { task: Task::Run(.., waited), .. } = &mut request {
+                *waited = waited.saturating_add(queued);
+            }
+            Box::pin(self.run_and_park(request, caller))
         };
-        self.lanes.run(&self.host, begin).await;
+        self.lanes.run(&self.host, &shard, begin).await;
     }
 
-    async fn run_and_park(self: Arc<Self>, mut request: Request, caller: Caller) {
+    async fn run_and_park(&self, mut request: Request, caller: Caller) {
         let Request::Owner { shard, task, creates, resolve } = &mut request else { return };
         let shard = match self.enter(shard, task, *creates, *resolve, &caller.cancel).await {
             Ok(shard) => shard.expect("only a plan goes on without its shard"),
-            Err(refusal) => return caller.respond(Response { result: Err(refusal), heat: None }),
+            Err(refusal) => return caller.refuse(refusal),
         };
         let Task::Run(part, goal, waited) = task else { return };
         match self.local.run_alone(&shard, part.clone(), *goal, *waited, &caller.cancel).await {

@@ -85,7 +85,8 @@ pub struct Incarnation {
     pub standbys: Arc<Standbys>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
-    pub lanes: Lanes<(Request, Caller)>,
+    /// The writes to each shard, with when they came.
+    pub lanes: Lanes<protocol::ShardId, (Request, Caller, host::Instant)>,
     pub parking: Arc<Parking>,
     pub local: Arc<LocalTransactions>,
     pub sequences: Arc<Sequences>,
@@ -205,7 +206,7 @@ impl Incarnation {
             standbys: Standbys::new(cx, &peers, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
-            lanes: Lanes::new(shared.config.tuning.lanes.unwrap_or(host.threads())),
+            lanes: Lanes::new(crate::shard::state::LONGEST_QUEUE),
             parking: Parking::new(cx, &health, &prover, &writer),
             health,
             prover,

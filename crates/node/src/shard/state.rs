@@ -28,7 +28,7 @@ use crate::rpc::{
 };
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
-const LONGEST_QUEUE: usize = 4096;
+pub const LONGEST_QUEUE: usize = 4096;
 const REBUILDS_AT_ONCE: usize = 4;
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 /// Locks per second at which a shard stops being cold.
