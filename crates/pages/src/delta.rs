@@ -165,7 +165,10 @@ fn push_differences(out: &mut Vec<u8>, old: &[u8], new: &[u8]) {
 fn first_difference(old: &[u8], new: &[u8], from: usize) -> Option<usize> {
     fn equal_prefix<const STEP: usize>(old: &[u8], new: &[u8], from: usize) -> usize {
         let steps = old[from..].as_chunks::<STEP>().0.iter().zip(new[from..].as_chunks::<STEP>().0);
-        from + STEP * steps.take_while(|(old, new)| old == new).count()
+        // `==` would call the C library for each step.
+        let differences =
+            |old: &[u8; STEP], new| old.iter().zip(new).fold(0, |all, (old, new)| all | (old ^ new));
+        from + STEP * steps.take_while(|(old, new)| differences(old, *new) == 0).count()
     }
     let from = equal_prefix::<8>(old, new, equal_prefix::<128>(old, new, from));
     (from..new.len()).find(|&index| old[index] != new[index])
