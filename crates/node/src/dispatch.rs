@@ -37,10 +37,13 @@ impl Handler for Incarnation {
                     Box::pin(this.run_and_park(request, caller)).await
                 });
             }
-            _ => self.host.spawn(async move {
-                let response = this.handle(request, Some(caller.cancel.clone())).await;
-                caller.respond(response);
-            }),
+            _ => {
+                let is_step = matches!(request, Request::Owner { task: Task::Step { .. }, .. });
+                self.host.spawn_for(if is_step { Work::Reads } else { Work::Node }, async move {
+                    let response = this.handle(request, Some(caller.cancel.clone())).await;
+                    caller.respond(response);
+                });
+            }
         }
     }
 

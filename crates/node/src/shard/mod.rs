@@ -10,6 +10,7 @@ pub mod closing;
 pub mod expiry;
 pub mod filing;
 pub mod group;
+mod habit;
 pub mod handover;
 pub mod lock;
 pub mod lock_waits;

@@ -15,6 +15,7 @@ use protocol::{Chores, Epoch, History, Outcome, ShardId, Timestamp, Tip, Version
 
 use super::{
     group::{Closed, Group},
+    habit::Habit,
     lock::{Guard, Lock},
     precedence::Precedence,
     write_rate::Debt,
@@ -56,6 +57,7 @@ pub struct Shard {
     pub archive: tokio::sync::Mutex<Archive>,
     pub staging: Staging,
     pub debt: Debt,
+    pub habit: Habit,
     lock: Arc<Lock>,
     pub precedence: Arc<Precedence>,
     /// Made when the first is taken.
@@ -230,6 +232,7 @@ impl Shard {
             staging: archive.staging(),
             archive: archive.into(),
             debt: Debt::default(),
+            habit: Habit::default(),
             lock: Arc::default(),
             precedence: Arc::default(),
             row_locks: Default::default(),

@@ -97,11 +97,12 @@ impl LocalTransactions {
             loop {
                 // Asked for now, the confirmation travels while we fetch any pages that are missing.
                 let (ticket, mut effort) = (self.prover.ticket(&tip, part.terms.reads), Effort::default());
-                effort.passing = passing.take();
+                (effort.passing, effort.long) = (passing.take(), shard.habit.expects_long(&part));
                 let ran = {
                     let run = pin!(self.runner.run_unlocked(shard, &tip.state, &part, goal, &mut effort));
                     self.health.unless_canceled(cancel, run).await?
                 };
+                shard.habit.note(&part, effort.long);
                 // It has waited for a locked row, and must see what its holder wrote.
                 if !is_newest && effort.passing.is_some() {
                     (tip, is_newest) = (shard.tip(self.host.now())?, true);
