@@ -23,9 +23,7 @@ impl Files {
         let shown = tls.clone();
         tokio::spawn(async move {
             while let (Some(shown), Some(())) = (&shown, hangups.recv().await) {
-                let files = self.clone();
-                match tokio::task::spawn_blocking(move || files.read()).await.expect("a panic stops the node")
-                {
+                match tokio::task::block_in_place(|| self.read()) {
                     Ok(renewed) => {
                         renewed.iter().for_each(|renewed| shown.replace_with(renewed));
                         tracing::info!("read the certificate again");

@@ -1,4 +1,4 @@
-//! The operating system's clock and randomness, and threads: a node's own, or in any other process tokio's.
+//! The operating system's clock and randomness, and tokio's threads.
 
 use std::{
     sync::{Arc, LazyLock, OnceLock},
@@ -8,16 +8,15 @@ use std::{
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Instant, Machine, Work, scheduler::Scheduler};
+use crate::{Instant, Machine, workers::Workers};
 
-static SCHEDULER: OnceLock<Arc<Scheduler>> = OnceLock::new();
+static WORKERS: OnceLock<Arc<Workers>> = OnceLock::new();
 
-/// Starts the threads of a node's process. They run the tasks of every [`RealMachine`], and drive `runtime`, which must have no
-/// workers of its own.
-pub fn start_serving(runtime: Runtime, threads: usize, on_start: fn()) -> std::io::Result<()> {
-    let scheduler = Scheduler::start(runtime, threads, on_start)?;
-    assert!(SCHEDULER.set(scheduler).is_ok(), "a process starts serving once");
-    Ok(())
+/// Builds the process's one runtime for serving requests.
+pub fn start_runtime(builder: &mut Builder, threads: usize) -> std::io::Result<Runtime> {
+    let (runtime, workers) = Workers::start(builder, threads)?;
+    assert!(WORKERS.set(workers).is_ok(), "a process has one runtime that serves requests");
+    Ok(runtime)
 }
 
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
@@ -73,14 +72,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.spawn_for(Work::Node, task);
-    }
-
-    fn spawn_for(&self, work: Work, task: BoxFuture<'static, ()>) {
-        match SCHEDULER.get() {
-            Some(scheduler) => scheduler.spawn(work, task),
-            None => drop(self.runtime.spawn(task)),
-        }
+        self.runtime.spawn(task);
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
@@ -92,7 +84,7 @@ impl Machine for RealMachine {
     }
 
     fn threads(&self) -> usize {
-        SCHEDULER.get().map_or_else(|| self.runtime.metrics().num_workers(), |scheduler| scheduler.threads)
+        self.runtime.metrics().num_workers()
     }
 
     fn random(&self) -> u64 {
@@ -105,10 +97,11 @@ impl Machine for RealMachine {
     }
 
     fn backlog(&self) -> usize {
-        SCHEDULER.get().map_or(0, |scheduler| scheduler.backlog())
+        let metrics = self.runtime.metrics();
+        metrics.global_queue_depth() / metrics.num_workers()
     }
 
     fn busy_time(&self) -> Duration {
-        SCHEDULER.get().map_or(Duration::ZERO, |scheduler| scheduler.busy_time())
+        WORKERS.get().map_or(Duration::ZERO, |workers| workers.busy_time())
     }
 }

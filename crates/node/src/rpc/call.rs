@@ -18,7 +18,6 @@ use super::{
     large::Large,
     message::{Load, Notice, Reply, Request, Response},
     plan::Heat,
-    refusal::Refusal,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,10 +85,6 @@ impl Caller {
         if let Way::Peer { tenant, .. } = &mut self.way {
             *tenant = None;
         }
-    }
-
-    pub fn refuse(self, refusal: Refusal) {
-        self.respond(Response { result: Err(refusal), heat: None });
     }
 
     pub fn respond(self, response: Response) {

@@ -12,7 +12,7 @@ use super::{
     channel::{Frame, Inbox, Outbox},
     incoming::Incoming,
     large::{Assembly, Large},
-    message::Request,
+    message::{Request, Response},
     peers::Peers,
     refusal::{Cause, Refusal},
     relay::OPENING,
@@ -139,7 +139,7 @@ impl Server {
             _ if transit.could_hold(bytes) => Cause::Overloaded.into(),
             _ => Refusal::Failed(Box::new(no_room(transit))),
         };
-        caller.refuse(refusal);
+        caller.respond(Response { result: Err(refusal), heat: None });
     }
 }
 

@@ -1,0 +1,157 @@
+//! Runs the work that needs one lock in one task.
+//!
+//! In the shared [lanes](crate::Lanes), a busy lock would pass from thread to thread. It would be idle while the next
+//! holder woke, and all that it guards would follow it into another processor's cache. So the pieces for one key queue
+//! here, and its *lane* takes one after another. Nearly all end at their first poll, and the next then reuses their
+//! memory. One that has to wait holds up nobody, and goes on in the same lane. As a task of its own it would
+//! take the lock from the lane, whose next pieces would then have to wait too.
+
+use std::{
+    collections::VecDeque,
+    future::poll_fn,
+    hash::Hash,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::task::coop::has_budget_remaining;
+
+use crate::{Host, Map};
+
+/// For how long a lane keeps its thread from other tasks.
+const TURN: Duration = Duration::from_millis(2);
+
+pub struct KeyedLanes<K, T> {
+    longest_queue: usize,
+    /// Those that have a task.
+    lanes: Mutex<Map<K, Lane<T>>>,
+}
+
+struct Lane<T> {
+    queue: VecDeque<T>,
+    /// Its task, while that only waits.
+    idle: Option<Waker>,
+}
+
+#[must_use]
+pub enum Pushed<T> {
+    Queued,
+    /// The caller must begin the lane, as a task that calls [`KeyedLanes::run`].
+    First,
+    NoRoom(T),
+}
+
+impl<K: Hash + Eq + Clone, T> KeyedLanes<K, T> {
+    pub fn new(longest_queue: usize) -> Self {
+        Self { longest_queue, lanes: Mutex::default() }
+    }
+
+    pub fn push(&self, key: &K, piece: T) -> Pushed<T> {
+        let mut lanes = self.lanes.lock();
+        let Some(lane) = lanes.get_mut(key) else {
+            lanes.insert(key.clone(), Lane { queue: [piece].into(), idle: None });
+            return Pushed::First;
+        };
+        if lane.queue.len() >= self.longest_queue {
+            return Pushed::NoRoom(piece);
+        }
+        lane.queue.push_back(piece);
+        let idle = lane.idle.take();
+        drop(lanes);
+        idle.into_iter().for_each(Waker::wake);
+        Pushed::Queued
+    }
+
+    /// One lane, which ends with its last piece.
+    pub async fn run<'a>(&self, host: &Host, key: &K, begin: impl Fn(T) -> BoxFuture<'a, ()>) {
+        let turn_ends = &Mutex::new(Default::default());
+        let must_give_way = move |context: &Context| {
+            let is_over = host.now() > *turn_ends.lock() || !has_budget_remaining();
+            is_over.then(|| context.waker().wake_by_ref()).is_some()
+        };
+        let mut waiting = None;
+        poll_fn(|context| {
+            *turn_ends.lock() = host.now() + TURN;
+            while let Some(Poll::Ready(Some(()))) =
+                waiting.as_mut().map(|waiting: &mut FuturesUnordered<_>| waiting.poll_next_unpin(context))
+            {
+            }
+            loop {
+                let is_waiting = waiting.as_ref().is_some_and(|waiting| !waiting.is_empty());
+                let Some(piece) = self.next(key, is_waiting.then(|| context.waker())) else {
+                    return if is_waiting { Poll::Pending } else { Poll::Ready(()) };
+                };
+                let mut work = begin(piece);
+                if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+                    waiting.get_or_insert_default().push(poll_fn(move |context| {
+                        if must_give_way(context) { Poll::Pending } else { work.as_mut().poll(context) }
+                    }));
+                    // It has yet to be polled with a waker of its own.
+                    context.waker().wake_by_ref();
+                }
+                if must_give_way(context) {
+                    return Poll::Pending;
+                }
+            }
+        })
+        .await;
+    }
+
+    /// If there is none, the lane ends, unless its `task` has more to wait for.
+    fn next(&self, key: &K, task: Option<&Waker>) -> Option<T> {
+        let mut lanes = self.lanes.lock();
+        let lane = lanes.get_mut(key).expect("only its own task ends a lane");
+        let piece = lane.queue.pop_front();
+        match (&piece, task) {
+            (Some(_), _) => {}
+            (None, Some(task)) => lane.idle = Some(task.clone()),
+            (None, None) => drop(lanes.remove(key)),
+        }
+        piece
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::sync::Notify;
+
+    use super::*;
+    use crate::give_way;
+
+    #[tokio::test]
+    async fn a_lane_keeps_its_order_passes_a_piece_that_waits_and_ends_with_that() {
+        let (host, lanes, ended) = (Host::real(), KeyedLanes::new(usize::MAX), &Mutex::new(Vec::new()));
+        let release = &Notify::new();
+        let piece = async |number| {
+            if number == 0 {
+                release.notified().await;
+            }
+            ended.lock().push(number);
+        };
+        assert!(matches!(lanes.push(&(), 0), Pushed::First));
+        let feed = async {
+            for number in 1..100 {
+                assert!(matches!(lanes.push(&(), number), Pushed::Queued));
+                while number % 3 == 0 && ended.lock().len() < number {
+                    give_way().await;
+                }
+            }
+            release.notify_one();
+        };
+        let lane = lanes.run(&host, &(), |number| piece(number).boxed());
+        // Each is polled only when it has been woken.
+        FuturesUnordered::from_iter([lane.left_future(), feed.right_future()]).count().await;
+        assert!(ended.lock().iter().copied().eq((1..100).chain([0])));
+        assert!(matches!(lanes.push(&(), 0), Pushed::First));
+    }
+
+    #[test]
+    fn a_full_lane_refuses_only_its_own_pieces() {
+        let lanes = KeyedLanes::new(2);
+        let pushed = ["busy", "busy", "busy", "quiet"].map(|key| lanes.push(&key, key));
+        assert!(matches!(pushed, [Pushed::First, Pushed::Queued, Pushed::NoRoom("busy"), Pushed::First]));
+    }
+}
