@@ -13,6 +13,6 @@ turn in a list that belongs to their worker, and no other can take from it. They
 **Cost.** What standby had saved: on a node with twice the threads that its load needs, a transaction took about 260 µs of CPU
 without it and 205 with it. At saturation no worker was spare, so the ceiling does not move.
 
-**Test.** `a_task_that_has_used_up_its_turn_runs_again_while_most_workers_are_spare`, in `host`.
+**Test.** `tasks_that_never_rest_starve_no_kind_of_work`, in `host`, now that a node has [a scheduler of its own](a-scheduler-of-our-own.md).
 
 With all the other fixes, the month-end run takes [7% more processor time](what-the-edge-fixes-cost.md).

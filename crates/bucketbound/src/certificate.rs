@@ -23,7 +23,9 @@ impl Files {
         let shown = tls.clone();
         tokio::spawn(async move {
             while let (Some(shown), Some(())) = (&shown, hangups.recv().await) {
-                match tokio::task::block_in_place(|| self.read()) {
+                let files = self.clone();
+                match tokio::task::spawn_blocking(move || files.read()).await.expect("a panic stops the node")
+                {
                     Ok(renewed) => {
                         renewed.iter().for_each(|renewed| shown.replace_with(renewed));
                         tracing::info!("read the certificate again");

@@ -142,7 +142,7 @@ fn main() -> ExitCode {
         allocator::prepare_for_node(args.memory);
     }
     let rehearses = matches!(command, Command::Export(_) | Command::Verify(_));
-    let code = match process.run(rehearses, command.run()) {
+    let code = match process.run(rehearses, matches!(command, Command::Node(_)), command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<migrate::OnlyBehind>() => migrate::OnlyBehind::EXIT_CODE.into(),
         Err(error) => {

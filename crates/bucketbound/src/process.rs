@@ -9,7 +9,10 @@ use std::{
 use anyhow::Context;
 use pages::heap::{self, Keep};
 use rustix::process::Signal;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    runtime::{Builder, Handle},
+    signal::unix::{SignalKind, signal},
+};
 use tracing_subscriber::EnvFilter;
 
 use crate::logging;
@@ -49,35 +52,20 @@ impl Args {
     pub fn run(
         self,
         rehearses: bool,
+        is_node: bool,
         command: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
         logging::start().context("cannot start the log")?;
         self.subscribe(rehearses)?;
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        // One log write wakes hundreds of tasks, and the overflow goes to the shared queue. By
-        // default a busy thread looks there so rarely that those tasks become the slowest 1%.
-        builder.global_queue_interval(3);
-        builder.max_blocking_threads(BLOCKING_THREADS).thread_stack_size(host::STACK_BYTES);
         let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
-        // The workers start first. The threads after them are for blocking work, and there may be many.
-        let started = AtomicUsize::new(0);
-        let roomy = if heap::is_tight() { 0 } else { threads };
-        let keep = move || if started.fetch_add(1, Relaxed) < roomy { Keep::Much } else { Keep::Little };
-        builder
-            .on_thread_start(move || heap::start_keeping_blocks(keep()))
-            .on_thread_stop(heap::stop_keeping_blocks);
-        let runtime = host::start_runtime(builder.enable_all(), threads).context("cannot start threads")?;
+        let runtime = start_threads(threads, is_node).context("cannot start threads")?;
         // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.
         let _ = runtime.block_on(async { signal(SignalKind::from_raw(Signal::XFSZ.as_raw())) });
         // The usual soft limit of 1,024 is far below a busy node's connections.
         if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        let outcome = runtime.block_on(command);
-        // The command has finished all that matters: a stray blocking task must not delay the exit.
-        // Yet no thread may be detached, since the C library can crash if that thread ends at the same instant.
-        std::mem::forget(std::thread::Builder::new().spawn(move || drop(runtime)));
-        outcome
+        runtime.block_on(command)
     }
 
     fn subscribe(&self, rehearses: bool) -> anyhow::Result<()> {
@@ -93,6 +81,29 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// They are never stopped. When the command ends it has finished all that matters, and a stray task must not delay the exit.
+fn start_threads(threads: usize, is_node: bool) -> std::io::Result<Handle> {
+    let keep_much = || heap::start_keeping_blocks(if heap::is_tight() { Keep::Little } else { Keep::Much });
+    let (mut builder, workers) =
+        if is_node { (Builder::new_current_thread(), 0) } else { (Builder::new_multi_thread(), threads) };
+    builder.max_blocking_threads(BLOCKING_THREADS).thread_stack_size(host::STACK_BYTES);
+    // By default a busy thread looks at the shared queue so rarely that its tasks become the slowest 1%.
+    builder.worker_threads(threads).global_queue_interval(3);
+    // The workers start first. The threads after them are for blocking work, and there may be many.
+    let started = AtomicUsize::new(0);
+    builder.on_thread_start(move || match started.fetch_add(1, Relaxed) < workers {
+        true => keep_much(),
+        false => heap::start_keeping_blocks(Keep::Little),
+    });
+    let runtime = builder.on_thread_stop(heap::stop_keeping_blocks).enable_all().build()?;
+    let handle = runtime.handle().clone();
+    match is_node {
+        true => host::start_serving(runtime, threads, keep_much)?,
+        false => std::mem::forget(runtime),
+    }
+    Ok(handle)
 }
 
 /// Ends at Ctrl-C or SIGTERM, neither of which kills the process once this has been called.

@@ -5,24 +5,22 @@
 //! not vary between runs, and only `biased` selects.
 
 mod fair;
-mod keyed_lanes;
 mod lanes;
 mod network;
 mod paused;
 mod real;
+mod scheduler;
 mod time;
 pub mod units;
 mod usage;
-mod workers;
 
 use std::{sync::Arc, time::Duration};
 
 pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Thread, UnderWay, give_way};
 use futures::future::BoxFuture;
-pub use keyed_lanes::{KeyedLanes, Pushed};
-pub use lanes::Lanes;
+pub use lanes::{Lanes, Pushed};
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
-pub use real::{RealMachine, start_runtime};
+pub use real::{RealMachine, start_serving};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
@@ -33,6 +31,20 @@ pub const STACK_BYTES: usize = 128 << 20;
 
 pub type Map<K, V> = rustc_hash::FxHashMap<K, V>;
 pub type Set<K> = rustc_hash::FxHashSet<K>;
+
+/// What a task does. Those of one kind run the same code, so it pays to run them one after another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Work {
+    /// Links, logs, payments and all else that others may be waiting for.
+    Node,
+    Sessions,
+    Reads,
+    Writes,
+}
+
+impl Work {
+    const ALL: [Self; 4] = [Self::Node, Self::Sessions, Self::Reads, Self::Writes];
+}
 
 /// What a real or simulated machine provides.
 pub trait Machine: Send + Sync + 'static {
@@ -51,6 +63,9 @@ pub trait Machine: Send + Sync + 'static {
     fn wall_micros(&self) -> i64;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    fn spawn_for(&self, _: Work, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs work that blocks or computes for long, away from the threads that serve requests.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
     /// The same for a tenant's work, on threads that the node's own work never waits for.
@@ -64,8 +79,7 @@ pub trait Machine: Send + Sync + 'static {
     fn threads(&self) -> usize {
         1
     }
-    /// Tasks per thread that are ready and have found no room in a thread's own queue. Always zero
-    /// on a machine where work takes no time.
+    /// Tasks per thread that are ready to run. Always zero on a machine where work takes no time.
     fn backlog(&self) -> usize {
         0
     }
@@ -172,6 +186,11 @@ impl Host {
     /// Starts a task that ends by itself.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.machine.spawn(Box::pin(task));
+    }
+
+    /// The same for a client's work.
+    pub fn spawn_for(&self, work: Work, task: impl Future<Output = ()> + Send + 'static) {
+        self.machine.spawn_for(work, Box::pin(task));
     }
 
     /// Starts a task that also ends when this scope is stopped.

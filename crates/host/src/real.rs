@@ -1,4 +1,4 @@
-//! The operating system's clock and randomness, and tokio's threads.
+//! The operating system's clock and randomness, and threads: a node's own, or in any other process tokio's.
 
 use std::{
     sync::{Arc, LazyLock, OnceLock},
@@ -8,15 +8,16 @@ use std::{
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Instant, Machine, workers::Workers};
+use crate::{Instant, Machine, Work, scheduler::Scheduler};
 
-static WORKERS: OnceLock<Arc<Workers>> = OnceLock::new();
+static SCHEDULER: OnceLock<Arc<Scheduler>> = OnceLock::new();
 
-/// Builds the process's one runtime for serving requests.
-pub fn start_runtime(builder: &mut Builder, threads: usize) -> std::io::Result<Runtime> {
-    let (runtime, workers) = Workers::start(builder, threads)?;
-    assert!(WORKERS.set(workers).is_ok(), "a process has one runtime that serves requests");
-    Ok(runtime)
+/// Starts the threads of a node's process. They run the tasks of every [`RealMachine`], and drive `runtime`, which must have no
+/// workers of its own.
+pub fn start_serving(runtime: Runtime, threads: usize, on_start: fn()) -> std::io::Result<()> {
+    let scheduler = Scheduler::start(runtime, threads, on_start)?;
+    assert!(SCHEDULER.set(scheduler).is_ok(), "a process starts serving once");
+    Ok(())
 }
 
 /// Used only for its pool of blocking threads. [`TenantThreads`](crate::TenantThreads) bounds how many are busy.
@@ -72,7 +73,14 @@ impl Machine for RealMachine {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.runtime.spawn(task);
+        self.spawn_for(Work::Node, task);
+    }
+
+    fn spawn_for(&self, work: Work, task: BoxFuture<'static, ()>) {
+        match SCHEDULER.get() {
+            Some(scheduler) => scheduler.spawn(work, task),
+            None => drop(self.runtime.spawn(task)),
+        }
     }
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
@@ -84,7 +92,7 @@ impl Machine for RealMachine {
     }
 
     fn threads(&self) -> usize {
-        self.runtime.metrics().num_workers()
+        SCHEDULER.get().map_or_else(|| self.runtime.metrics().num_workers(), |scheduler| scheduler.threads)
     }
 
     fn random(&self) -> u64 {
@@ -97,11 +105,10 @@ impl Machine for RealMachine {
     }
 
     fn backlog(&self) -> usize {
-        let metrics = self.runtime.metrics();
-        metrics.global_queue_depth() / metrics.num_workers()
+        SCHEDULER.get().map_or(0, |scheduler| scheduler.backlog())
     }
 
     fn busy_time(&self) -> Duration {
-        WORKERS.get().map_or(Duration::ZERO, |workers| workers.busy_time())
+        SCHEDULER.get().map_or(Duration::ZERO, |scheduler| scheduler.busy_time())
     }
 }

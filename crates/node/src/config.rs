@@ -42,10 +42,6 @@ pub struct Tuning {
     pub clean_up_after: Duration,
     /// A run that needs more steps than this starts again on a thread of its own. The default is about 2 ms.
     pub inline_steps: u64,
-    /// How many [lanes](host::Lanes) may run at once. `None` for one on each thread.
-    pub lanes: Option<usize>,
-    /// The heat from which a shard's writes have a lane of their own.
-    pub own_lane_from: u8,
     /// For a simulation, in which transactions would otherwise reach a lane one by one.
     pub lane_delay: Duration,
     /// Whether long statements may block their thread on a page miss. A simulation has one thread.
@@ -67,9 +63,6 @@ impl Default for Tuning {
             inline_steps: 100_000,
             purge_after: Duration::from_secs(24 * 3600),
             most_open: None,
-            lanes: None,
-            // About 4,000 writes a second, which hold the lock for a fifth of the time.
-            own_lane_from: 9,
             lane_delay: Duration::ZERO,
             threads_may_block: true,
             stall_after_reserving: None,

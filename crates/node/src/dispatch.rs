@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::BoxFuture;
-use host::{Instant, Pushed, Stage};
+use host::{Pushed, Stage, Work};
 use protocol::{ShardId, Timestamp};
 
 use crate::{
@@ -13,39 +13,37 @@ use crate::{
         call::{Caller, Handler},
         message::{Load, Notice, Reply, Request, Response, Task},
         place::LOCK_PATIENCE,
-        plan::{Goal, Part},
         refusal::{Cause, Refusal},
     },
     shard::state::Shard,
     txn::{past::Question, repin::Repinning},
 };
 
-/// A write in its shard's own lane.
-pub struct BusyWrite {
-    shard: Arc<Shard>,
-    part: Arc<Part>,
-    goal: Goal,
-    /// For how long it had waited when it came, and when that was.
-    waited: (Duration, Instant),
-    caller: Caller,
-}
-
-impl BusyWrite {
-    fn refuse(self, why: impl Into<Refusal>) {
-        self.caller.respond(Response { result: Err(why.into()), heat: Some(self.shard.heat()) });
-    }
-}
-
 impl Handler for Incarnation {
     fn serve(self: Arc<Self>, request: Request, caller: Caller) {
-        if !request.is_for_lane() {
-            let this = self.clone();
-            self.host.spawn(async move {
-                let response = this.handle(request, Some(caller.cancel.clone())).await;
-                caller.respond(response);
-            });
-        } else if self.lanes.push((request, caller)) {
-            self.host.spawn(self.clone().run_lane());
+        let this = self.clone();
+        match &request {
+            Request::Owner { shard, task: Task::Run(part, ..), .. } if part.may_write() => {
+                let shard = shard.clone();
+                match self.lanes.push(&shard, (request, caller, self.host.now())) {
+                    Pushed::Queued => {}
+                    Pushed::First => self.host.spawn_for(Work::Writes, this.run_lane(shard)),
+                    Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
+                }
+            }
+            // Its large future is made only when it runs, in memory that the read before it has just used.
+            Request::Owner { task: Task::Run(..), .. } => {
+                self.host.spawn_for(Work::Reads, async move {
+                    Box::pin(this.run_and_park(request, caller)).await
+                });
+            }
+            _ => {
+                let is_step = matches!(request, Request::Owner { task: Task::Step { .. }, .. });
+                self.host.spawn_for(if is_step { Work::Reads } else { Work::Node }, async move {
+                    let response = this.handle(request, Some(caller.cancel.clone())).await;
+                    caller.respond(response);
+                });
+            }
         }
     }
 
@@ -180,60 +178,31 @@ impl Incarnation {
         }
     }
 
-    async fn run_lane(self: Arc<Self>) {
+    async fn run_lane(self: Arc<Self>, shard: ShardId) {
         let delay = self.shared.config.tuning.lane_delay;
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
-        let begin = |(request, caller), queued| -> BoxFuture<()> {
-            self.admission.note_lane(queued);
-            Box::pin(self.clone().run_and_park(request, caller))
+        let begin = |(mut request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
+            let queued = self.host.now() - came;
+            if queued > LOCK_PATIENCE {
+                return Box::pin(async { caller.refuse(Cause::LockBusy.into()) });
+            } else if let Request::Owner { task: Task::Run(.., waited), .. } = &mut request {
+                *waited = waited.saturating_add(queued);
+            }
+            Box::pin(self.run_and_park(request, caller))
         };
-        self.lanes.run(&self.host, begin).await;
+        self.lanes.run(&self.host, &shard, begin).await;
     }
 
-    async fn run_and_park(self: Arc<Self>, mut request: Request, caller: Caller) {
+    async fn run_and_park(&self, mut request: Request, caller: Caller) {
         let Request::Owner { shard, task, creates, resolve } = &mut request else { return };
         let shard = match self.enter(shard, task, *creates, *resolve, &caller.cancel).await {
             Ok(shard) => shard.expect("only a plan goes on without its shard"),
-            Err(refusal) => return caller.respond(Response { result: Err(refusal), heat: None }),
+            Err(refusal) => return caller.refuse(refusal),
         };
         let Task::Run(part, goal, waited) = task else { return };
-        let (part, goal, waited) = (part.clone(), *goal, *waited);
-        if !part.may_write() || shard.heat().0 < self.shared.config.tuning.own_lane_from {
-            return self.run_alone(shard, part, goal, waited, caller).await;
-        }
-        let (id, waited) = (shard.id.clone(), (waited, self.host.now()));
-        match self.own_lanes.push(&id, BusyWrite { shard, part, goal, waited, caller }) {
-            Pushed::Queued => {}
-            Pushed::First => self.host.spawn(self.clone().run_own_lane(id)),
-            Pushed::NoRoom(write) => write.refuse(Cause::Overloaded),
-        }
-    }
-
-    async fn run_own_lane(self: Arc<Self>, id: ShardId) {
-        let begin = |write: BusyWrite| -> BoxFuture<()> {
-            let queued = self.host.now() - write.waited.1;
-            if write.caller.cancel.initialized() {
-                return Box::pin(async { write.refuse(Refusal::Canceled) });
-            } else if queued > LOCK_PATIENCE {
-                return Box::pin(async { write.refuse(Cause::LockBusy) });
-            }
-            let BusyWrite { shard, part, goal, waited: (waited, _), caller } = write;
-            Box::pin(self.run_alone(shard, part, goal, waited.saturating_add(queued), caller))
-        };
-        self.own_lanes.run(&self.host, &id, begin).await;
-    }
-
-    async fn run_alone(
-        &self,
-        shard: Arc<Shard>,
-        part: Arc<Part>,
-        goal: Goal,
-        waited: Duration,
-        caller: Caller,
-    ) {
-        match self.local.run_alone(&shard, part, goal, waited, &caller.cancel).await {
+        match self.local.run_alone(&shard, part.clone(), *goal, *waited, &caller.cancel).await {
             Ok((results, awaited)) => self.parking.park(shard, results, awaited, caller),
             Err(refusal) => caller.respond(Response { result: Err(refusal), heat: Some(shard.heat()) }),
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bucket::Bucket;
-use host::{Admission, Host, KeyedLanes, Lanes, POLL_EVERY, TICK};
+use host::{Admission, Host, Lanes, POLL_EVERY, TICK};
 use parking_lot::RwLock;
 use protocol::{Compactor, Decisions, IncarnationId, Log, LogRecovery, Members, Resolver, Sequencer, TxnId};
 
@@ -25,7 +25,6 @@ use crate::{
         routes::Router,
         time::Timekeeper,
     },
-    dispatch::BusyWrite,
     gateway::pacing::Pacing,
     health::Health,
     proof::Prover,
@@ -86,8 +85,8 @@ pub struct Incarnation {
     pub standbys: Arc<Standbys>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
-    pub lanes: Lanes<(Request, Caller)>,
-    pub own_lanes: KeyedLanes<protocol::ShardId, BusyWrite>,
+    /// The writes to each shard, with when they came.
+    pub lanes: Lanes<protocol::ShardId, (Request, Caller, host::Instant)>,
     pub parking: Arc<Parking>,
     pub local: Arc<LocalTransactions>,
     pub sequences: Arc<Sequences>,
@@ -207,8 +206,7 @@ impl Incarnation {
             standbys: Standbys::new(cx, &peers, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
-            own_lanes: KeyedLanes::new(crate::shard::state::LONGEST_QUEUE),
-            lanes: Lanes::new(shared.config.tuning.lanes.unwrap_or(host.threads())),
+            lanes: Lanes::new(crate::shard::state::LONGEST_QUEUE),
             parking: Parking::new(cx, &health, &prover, &writer),
             health,
             prover,

@@ -117,9 +117,9 @@ impl Node {
     /// no more should be accepted until then.
     pub async fn welcome(self: &Arc<Self>, stream: impl Stream + 'static, address: std::net::SocketAddr) {
         let (arrival, node) = (self.shared.front.arrive(Some(address)).await, self.clone());
-        self.shared
-            .host
-            .spawn(async move { node.shared.front.serve_arrival(arrival, stream, node.client()).await });
+        self.shared.host.spawn_for(host::Work::Sessions, async move {
+            node.shared.front.serve_arrival(arrival, stream, node.client()).await
+        });
     }
 
     /// Serves a client from inside this process to the end of its connection.

@@ -70,11 +70,8 @@ impl Setup {
 /// The defaults, or each chore at some pace between frantic and eager.
 fn tuning(dice: &Dice) -> node::Tuning {
     let mut tuning = node::Tuning { threads_may_block: false, ..node::Tuning::default() };
-    (tuning.lanes, tuning.lane_delay) = (Some(dice.within(1..5)), micros(dice.pick(&[0, 0, 200, 1000])));
-    if tuning.lanes == Some(4) {
-        tuning.own_lane_from = 0;
-    }
     tuning.purge_after = Duration::ZERO;
+    tuning.lane_delay = dice.within(1..5_usize) as u32 * micros(dice.pick(&[0, 0, 50, 250]));
     if dice.chance(0.85) {
         let soon = || dice.any_scale(millis(50), secs(2));
         tuning.protocol.compact_every = soon();

@@ -12,13 +12,7 @@
 //! Each stage has a queue of its own. A node that is swamped by one of its shards must still
 //! forward its own clients' work, and one that is swamped by clients must still serve its shards.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -26,10 +20,8 @@ use tokio::sync::Notify;
 use super::queue::{FairQueue, Place};
 use crate::{Host, Instant, give_way};
 
-/// Tasks per thread. Every log write wakes a crowd, which is not yet a queue.
-const BEHIND: usize = 32;
-/// Transactions in the queue of each [lane](crate::Lanes), which take some 20 ms.
-const LANE_BEHIND: usize = 512;
+/// Tasks per thread, which take some 10 ms. Every log write wakes a crowd, which is not yet a queue.
+const BEHIND: usize = 512;
 /// About a millisecond of work.
 const AT_ONCE: usize = 16;
 /// A burst is waited out for this long.
@@ -70,7 +62,6 @@ impl Stage {
 pub struct Admission {
     queues: [Mutex<FairQueue<()>>; 2],
     knocked: Notify,
-    lanes_are_behind: AtomicBool,
 }
 
 /// What the task that serves a queue remembers of it.
@@ -81,18 +72,9 @@ struct Watch {
 }
 
 impl Admission {
-    /// A lane says how many are queued for it whenever it takes one.
-    pub fn note_lane(&self, queued: usize) {
-        if self.lanes_are_behind.load(Relaxed) != (queued > LANE_BEHIND) {
-            self.lanes_are_behind.store(queued > LANE_BEHIND, Relaxed);
-        }
-    }
-
     /// Whether a transaction may begin without waiting.
     pub fn is_open(&self, host: &Host, stage: Stage) -> bool {
-        host.backlog() <= BEHIND
-            && !self.lanes_are_behind.load(Relaxed)
-            && self.queues[stage as usize].lock().is_empty()
+        host.backlog() <= BEHIND && self.queues[stage as usize].lock().is_empty()
     }
 
     /// Returns whether the transaction may begin. The queue bounds the wait, so it needs no timer.

@@ -122,6 +122,10 @@ impl Machine for FaultyClock {
         self.dial.real.spawn(task);
     }
 
+    fn spawn_for(&self, work: host::Work, task: BoxFuture<'static, ()>) {
+        self.dial.real.spawn_for(work, task);
+    }
+
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.dial.real.offload(work);
     }

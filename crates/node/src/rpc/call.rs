@@ -18,6 +18,7 @@ use super::{
     large::Large,
     message::{Load, Notice, Reply, Request, Response},
     plan::Heat,
+    refusal::Refusal,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,6 +86,10 @@ impl Caller {
         if let Way::Peer { tenant, .. } = &mut self.way {
             *tenant = None;
         }
+    }
+
+    pub fn refuse(self, refusal: Refusal) {
+        self.respond(Response { result: Err(refusal), heat: None });
     }
 
     pub fn respond(self, response: Response) {

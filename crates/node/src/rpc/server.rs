@@ -12,7 +12,7 @@ use super::{
     channel::{Frame, Inbox, Outbox},
     incoming::Incoming,
     large::{Assembly, Large},
-    message::{Request, Response},
+    message::Request,
     peers::Peers,
     refusal::{Cause, Refusal},
     relay::OPENING,
@@ -139,7 +139,7 @@ impl Server {
             _ if transit.could_hold(bytes) => Cause::Overloaded.into(),
             _ => Refusal::Failed(Box::new(no_room(transit))),
         };
-        caller.respond(Response { result: Err(refusal), heat: None });
+        caller.refuse(refusal);
     }
 }
 

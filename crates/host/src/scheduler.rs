@@ -1,0 +1,329 @@
+//! Decides which of a node's tasks runs next, and on how many threads.
+//!
+//! A transaction's code and data are far larger than a core's cache, so much of its time is spent waiting for memory. A
+//! general scheduler makes that worse. It wakes another thread whenever two tasks are ready, so all of them keep falling
+//! asleep and waking up cold, and it mixes all kinds of work on each. Here tasks queue by [kind](Work), and a thread takes
+//! many of one kind in a row. Only as many threads *run* as the recent load needs, and the last to sleep is the first to wake.
+//!
+//! No task belongs to a thread, so one that sleeps or is held up strands nothing. Sockets, timers and the S3 client's
+//! connections are tokio's. It has no threads: ours take turns to *drive* it, and the last one awake waits there.
+
+use std::{
+    cell::Cell,
+    collections::VecDeque,
+    future::poll_fn,
+    sync::Arc,
+    task::{Poll, Waker},
+    thread,
+    time::{Duration, Instant},
+};
+
+use async_task::Runnable;
+use futures::future::BoxFuture;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tokio::{runtime::Runtime, task::coop::has_budget_remaining};
+
+use crate::{STACK_BYTES, Work};
+
+/// A thread then looks at the sockets. Its tasks share tokio's budget of 128 operations, and use two or three each.
+const TURN: Duration = Duration::from_micros(500);
+const TASKS_IN_A_TURN: usize = 40;
+/// The node's own tasks go first once they have waited this long. Until then, frames gather for the next write to a peer.
+const URGENT_AFTER: Duration = Duration::from_micros(400);
+/// A thread keeps to its kind of work unless another has waited so much longer.
+const LOYALTY: Duration = Duration::from_millis(2);
+/// Waking a thread costs as much as a few tasks do, so it is done only for a task that has waited this long.
+const HELP_AFTER: Duration = Duration::from_micros(150);
+/// After this long, it is done whatever the recent load was.
+const LATE: Duration = Duration::from_millis(2);
+/// The load is measured over this long, which is a few writes of the log.
+const PERIOD: Duration = Duration::from_millis(30);
+/// There may be enough threads running that each is idle for the rest of the time.
+const BUSY_SHARE: f64 = 0.8;
+const LOOK_OUT_EVERY: Duration = Duration::from_millis(10);
+
+thread_local! {
+    static IS_RUNNING: Cell<bool> = const { Cell::new(false) };
+    /// The clients' work whose code this thread has run last.
+    static WARM_FOR: Cell<Work> = const { Cell::new(Work::Sessions) };
+}
+
+pub struct Scheduler {
+    runtime: Runtime,
+    pub threads: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// For each kind, its tasks that are ready, and since when.
+    queues: [VecDeque<(Instant, Runnable)>; Work::ALL.len()],
+    running: usize,
+    /// How many threads the last period's load calls for.
+    needed: usize,
+    is_driven: bool,
+    /// Wakes the thread that drives, if that has nothing else to do.
+    driver: Option<Waker>,
+    sleepers: Vec<Arc<Condvar>>,
+    /// The time that all threads had spent running at `counted_at`.
+    busy: Duration,
+    counted_at: Instant,
+    /// Those two when this period began.
+    period: (Duration, Instant),
+    /// When a thread last came for a task.
+    served_at: Instant,
+}
+
+impl State {
+    fn new(running: usize, now: Instant) -> Self {
+        Self {
+            queues: Default::default(),
+            running,
+            needed: 1,
+            is_driven: false,
+            driver: None,
+            sleepers: Vec::new(),
+            busy: Duration::ZERO,
+            counted_at: now,
+            period: (Duration::ZERO, now),
+            served_at: now,
+        }
+    }
+
+    /// Must be called before `running` changes.
+    fn count_time(&mut self, now: Instant) {
+        self.busy += (now - self.counted_at) * self.running as u32;
+        self.counted_at = self.counted_at.max(now);
+        if now - self.period.1 > PERIOD {
+            let load = (self.busy - self.period.0).div_duration_f64(now - self.period.1);
+            (self.needed, self.period) = (1 + (load / BUSY_SHARE) as usize, (self.busy, now));
+        }
+    }
+
+    fn waited(&self, work: Work, now: Instant) -> Option<Duration> {
+        self.queues[work as usize].front().map(|(since, _)| now - *since)
+    }
+
+    /// The kind to turn to after the `last`. The node's own never has two turns in a row while older work waits.
+    fn choose(&self, last: Option<Work>, warm_for: Work, now: Instant) -> Option<Work> {
+        if last != Some(Work::Node) && self.waited(Work::Node, now) > Some(URGENT_AFTER) {
+            return Some(Work::Node);
+        }
+        let claim = |work| Some((self.waited(work, now)? + LOYALTY * u32::from(work == warm_for), work));
+        Work::ALL.into_iter().filter_map(claim).max_by_key(|(claim, _)| *claim).map(|(_, work)| work)
+    }
+
+    fn wants_help(&self, now: Instant) -> bool {
+        let patience = if self.running < self.needed { HELP_AFTER } else { LATE };
+        Work::ALL.into_iter().any(|work| self.waited(work, now) > Some(patience))
+    }
+}
+
+/// Has one more thread run, if there is one.
+fn wake_thread(mut state: MutexGuard<State>, now: Instant) {
+    state.count_time(now);
+    if let Some(driver) = state.driver.take() {
+        state.running += 1;
+        drop(state);
+        driver.wake();
+    } else if let Some(sleeper) = state.sleepers.pop() {
+        state.running += 1;
+        drop(state);
+        sleeper.notify_one();
+    }
+}
+
+impl Scheduler {
+    /// Its threads last as long as the process.
+    pub fn start(runtime: Runtime, threads: usize, on_start: fn()) -> std::io::Result<Arc<Self>> {
+        let scheduler =
+            Arc::new(Self { runtime, threads, state: Mutex::new(State::new(threads, Instant::now())) });
+        for this in std::iter::repeat_n(scheduler.clone(), threads) {
+            thread::Builder::new().name("serving".into()).stack_size(STACK_BYTES).spawn(move || {
+                on_start();
+                this.serve();
+            })?;
+        }
+        let this = scheduler.clone();
+        thread::Builder::new().name("lookout".into()).spawn(move || this.look_out())?;
+        Ok(scheduler)
+    }
+
+    pub fn spawn(self: &Arc<Self>, work: Work, task: BoxFuture<'static, ()>) {
+        let this = self.clone();
+        let (runnable, task) = async_task::spawn(task, move |runnable| this.push(work, runnable));
+        task.detach();
+        runnable.schedule();
+    }
+
+    /// The tasks that are ready, for each thread.
+    pub fn backlog(&self) -> usize {
+        self.state.lock().queues.iter().map(VecDeque::len).sum::<usize>() / self.threads
+    }
+
+    /// How long the average thread has had tasks to run.
+    pub fn busy_time(&self) -> Duration {
+        let mut state = self.state.lock();
+        state.count_time(Instant::now());
+        state.busy / self.threads as u32
+    }
+
+    fn push(&self, work: Work, runnable: Runnable) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        state.queues[work as usize].push_back((now, runnable));
+        // A thread that a socket has just woken may as well do the work.
+        if !IS_RUNNING.get() && state.running < state.needed {
+            wake_thread(state, now);
+        }
+    }
+
+    fn serve(&self) {
+        let (mut last, alarm) = (None, Arc::new(Condvar::new()));
+        loop {
+            IS_RUNNING.set(true);
+            last = self.runtime.handle().block_on(async { self.take_turn(last) });
+            let mut state = self.state.lock();
+            let has_work = state.queues.iter().any(|queue| !queue.is_empty());
+            if !has_work {
+                state.count_time(Instant::now());
+                state.running -= 1;
+                IS_RUNNING.set(false);
+            }
+            if !state.is_driven && (has_work || state.running < state.needed) {
+                self.drive(state, has_work);
+            } else if !has_work {
+                state.sleepers.push(alarm.clone());
+                alarm.wait(&mut state);
+            }
+        }
+    }
+
+    /// Looks at the sockets once if this thread `has_work`, and otherwise until it is woken.
+    fn drive(&self, mut state: MutexGuard<State>, has_work: bool) {
+        (state.is_driven, state.driver) = (true, (!has_work).then(|| Waker::noop().clone()));
+        drop(state);
+        if has_work {
+            self.runtime.block_on(tokio::task::yield_now());
+        } else {
+            self.runtime.block_on(poll_fn(|context| {
+                let Some(driver) = &mut self.state.lock().driver else { return Poll::Ready(()) };
+                driver.clone_from(context.waker());
+                Poll::Pending
+            }));
+        }
+        self.state.lock().is_driven = false;
+    }
+
+    /// Returns the kind that it ran last, or `None` if nothing was left.
+    fn take_turn(&self, mut last: Option<Work>) -> Option<Work> {
+        let began = Instant::now();
+        let mut now = began;
+        for taken in 0..TASKS_IN_A_TURN {
+            let mut state = self.state.lock();
+            state.count_time(now);
+            state.served_at = now;
+            let same = last.filter(|&work| taken > 0 && !state.queues[work as usize].is_empty());
+            last = same.or_else(|| state.choose(last, WARM_FOR.get(), now));
+            let work = last?;
+            let (_, runnable) = state.queues[work as usize].pop_front().expect("it has waited");
+            if state.wants_help(now) {
+                wake_thread(state, now);
+            } else {
+                drop(state);
+            }
+            if work != Work::Node {
+                WARM_FOR.set(work);
+            }
+            runnable.run();
+            now = Instant::now();
+            if now - began > TURN || !has_budget_remaining() {
+                break;
+            }
+        }
+        last
+    }
+
+    /// While every running thread is in a long task, or off its processor, nobody would call for help or look at the sockets.
+    fn look_out(&self) {
+        loop {
+            thread::sleep(LOOK_OUT_EVERY);
+            let (now, mut state) = (Instant::now(), self.state.lock());
+            if state.running > 0 && now - state.served_at > LATE {
+                state.needed = state.needed.max(state.running + 1);
+                wake_thread(state, now);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    };
+
+    use tokio::runtime::Builder;
+
+    use super::*;
+    use crate::give_way;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn start(threads: usize) -> Arc<Scheduler> {
+        Scheduler::start(Builder::new_current_thread().enable_all().build().unwrap(), threads, || {}).unwrap()
+    }
+
+    #[test]
+    fn tasks_that_never_rest_starve_no_kind_of_work() {
+        for threads in [1, 4, 16] {
+            let (scheduler, is_over) = (start(threads), Arc::new(AtomicBool::new(false)));
+            let (ended, ends) = mpsc::channel();
+            for work in Work::ALL.into_iter().cycle().take(400) {
+                let (is_over, ended) = (is_over.clone(), ended.clone());
+                let restless = async move {
+                    while !is_over.load(Relaxed) {
+                        give_way().await;
+                    }
+                };
+                let modest = async move {
+                    for _ in 0..5 {
+                        tokio::time::sleep(Duration::from_millis(1)).await;
+                        tokio::task::yield_now().await;
+                    }
+                    ended.send(()).unwrap();
+                };
+                scheduler.spawn(work, Box::pin(restless));
+                scheduler.spawn(work, Box::pin(modest));
+            }
+            assert!((0..400).all(|_| ends.recv_timeout(PATIENCE).is_ok()));
+            is_over.store(true, Relaxed);
+        }
+    }
+
+    #[test]
+    fn tasks_that_block_all_threads_but_one_hold_up_neither_other_tasks_nor_timers() {
+        let (scheduler, (ended, ends)) = (start(4), mpsc::channel());
+        let (releases, waits): (Vec<_>, Vec<_>) = (0..3).map(|_| mpsc::channel::<()>()).unzip();
+        for wait in waits {
+            scheduler.spawn(Work::Node, Box::pin(async move { _ = wait.recv() }));
+        }
+        let sleeper = async move {
+            tokio::time::sleep(4 * PERIOD).await;
+            ended.send(()).unwrap();
+        };
+        scheduler.spawn(Work::Node, Box::pin(sleeper));
+        assert!(ends.recv_timeout(PATIENCE).is_ok());
+        drop(releases);
+    }
+
+    #[test]
+    fn the_threads_follow_the_load() {
+        let mut now = Instant::now();
+        let mut state = State::new(0, now);
+        for (running, needed) in [(1, 2), (2, 3), (8, 11), (0, 1)] {
+            (state.running, now) = (running, now + 2 * PERIOD);
+            state.count_time(now);
+            assert_eq!(state.needed, needed);
+        }
+    }
+}
