@@ -185,7 +185,9 @@ impl Incarnation {
         }
         let begin = |(mut request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
             let queued = self.host.now() - came;
-            if queued > LOCK_PATIENCE {
+            if caller.cancel.initialized() {
+                return Box::pin(async { caller.refuse(Refusal::Canceled) });
+            } else if queued > LOCK_PATIENCE {
                 return Box::pin(async { caller.refuse(Cause::LockBusy.into()) });
             } else if let Request::Owner { task: Task::Run(.., waited), .. } = &mut request {
                 *waited = waited.saturating_add(queued);
