@@ -2,6 +2,8 @@
 
 Kind: decision. Area: speed. Status: current.
 
+The shared lanes of step 1 have since given way to [a scheduler, and a lane for each database](a-scheduler-of-our-own.md).
+
 ## The problem
 
 At saturation a transaction cost the nodes 173 µs. A C server with SQLite and one batched hop suggests a floor of 35, and the goal was 75.
