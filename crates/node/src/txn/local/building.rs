@@ -81,8 +81,9 @@ impl LocalTransactions {
             Err(Refusal::Failed(error)) => Some(&**error),
             Err(_) => None,
         };
-        error.is_some_and(|error| error.state == SqlState::OUT_OF_MEMORY || *error == sql::writes_too_much())
-            && is_lone_copy(part)
+        error.is_some_and(|error| {
+            error.state == SqlState::OUT_OF_MEMORY || error.message == sql::writes_too_much().message
+        }) && is_lone_copy(part)
             && goal == Goal::Commit
             && self.shared.config.tuning.threads_may_block
     }
