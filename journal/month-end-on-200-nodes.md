@@ -13,3 +13,5 @@ A rehearsal on four machines, with each one's share of the data and the load, sa
 The first run left a second question. Are the refusals after a restart a wave of aborts that feeds itself, or do slow voters keep starting new ones? That needs the 200 nodes, but little data.
 
 The second run showed that the busiest databases' locks jam, with no aborts. The simulator does not jam in the same way, so a third run, as small, logs each refusal and tries two cures.
+
+The last run asks whether the cure holds over 1 TB, through ten minutes and every fault. It also tries the breaking of waves again, now that the jam no longer hides its effect.

@@ -30,6 +30,10 @@ pub struct Likeness {
 }
 
 impl Likeness {
+    pub fn is_listing(&self) -> bool {
+        self.verb == Verb::List
+    }
+
     pub fn of_listing(prefix: &str) -> Self {
         Self { verb: Verb::List, key: prefix.to_owned(), bytes: 0, has_conflicted: false }
     }

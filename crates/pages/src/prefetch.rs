@@ -215,7 +215,8 @@ fn disk_has_room(store: &PageStore) -> bool {
 fn is_link_busy(store: &PageStore) -> bool {
     let (now, longest) = (store.host.now(), LONGEST_READ + LONGEST_TRANSFER);
     let late = store.bucket.any_older_than(longest);
-    let is_stuck = late.is_some_and(|request| store.bucket.stalled_for(&request) > longest);
+    // A late listing does not count as stalled, since it is no fault of the node's. It is still a reason to hold back.
+    let is_stuck = late.is_some_and(|it| it.request.is_listing() || store.bucket.stalled_for(&it) > longest);
     let is_wanted = store.bucket.are_takeovers_queueing();
     let state = store.prefetcher.state.lock();
     is_stuck || is_wanted || (state.is_queueing(now) && state.is_opening(now))
