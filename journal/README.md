@@ -43,6 +43,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [Deciding a chain of payments at once](chains-of-verdicts.md) | replaced |
 | committing | [A verdict that its coordinator has in hand is not forced](forcing-storms.md) | replaced |
 | committing | [Transactions that fight over a row take turns, and the owner remembers the fight](turns.md) | replaced |
+| ownership | [A million databases, nearly all of them idle](a-million-databases.md) | current |
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
@@ -59,6 +60,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [One judge of a node's health](one-judge.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
+| failover | [The judge's loose ends](the-judges-loose-ends.md) | current |
 | bucket | [Bad luck is not congestion](bad-luck-is-not-congestion.md) | current |
 | bucket | [Deletes go a hundred keys at a time](deleting-in-small-batches.md) | current |
 | bucket | [One scheduler for the bucket, and writers who wait for it](flow-control.md) | current |
@@ -67,6 +69,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [The batch window, log depth and resends](window-depth-and-resends.md) | current |
 | bucket | [When to send a bucket request again](resending-overdue-requests.md) | replaced |
 | storage | [When the busy rows exceed memory](beyond-memory.md) | current |
+| storage | [Hot objects are fetched at once, and the rest slowly](fetching-hot-objects-first.md) | current |
 | storage | [First answers first](first-answers-first.md) | current |
 | storage | [Images, and connections that belong to no database](images-and-shared-connections.md) | current |
 | storage | [Building an index that is larger than memory](large-indexes.md) | current |
@@ -76,6 +79,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [The layout of a snapshot](snapshot-layout.md) | current |
 | storage | [Which shard gets a snapshot when memory is short](snapshots-under-pressure.md) | current |
 | storage | [Spare root pages, in place of auto-vacuum](spare-root-pages.md) | current |
+| storage | [Snapshots use Zstandard, and successors keep large databases on disk](what-a-transaction-uploads.md) | current |
 | history | [Checking the past, and asking the whole fleet](checking-the-past.md) | current |
 | history | [Copies that share pages, and backups of one moment](copies-and-backups.md) | current |
 | history | [Reading the past: timestamps, retention, copies and backups](reading-the-past.md) | current |
@@ -83,10 +87,14 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
 | sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
+| sql | [An index is built in short transactions, and SQLite's triggers watch its table](indexes-in-short-transactions.md) | current |
 | sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |
 | sql | [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md) | current |
+| sql | [Partitioned tables](partitioned-tables.md) | current |
 | sql | [Planning without statistics](planning-without-statistics.md) | current |
 | sql | [Plans and connections belong to a schema, and each thread has its own](plans-by-schema.md) | current |
+| sql | [Procedures pause, and their session does the rest](procedures.md) | current |
+| sql | [Reports that were quadratic](reports-that-were-quadratic.md) | current |
 | sql | [A row is a value that carries its own fields](rows-as-values.md) | current |
 | sql | [The client's node scans, and only the owner parses](scanning-without-parsing.md) | current |
 | sql | [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md) | current |
@@ -118,16 +126,19 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [Sharing a node among tenants](sharing-a-node.md) | current |
 | security | [The front door: strangers, dismissed roles and stored limits](the-front-door.md) | current |
 | security | [TLS between nodes, with one raw key in the bucket](tls-between-nodes.md) | current |
+| operations | [Importing from PostgreSQL](importing-from-postgres.md) | current |
 | operations | [Migrating 40,000 databases, with a ledger in each and no lock](migrating-the-fleet.md) | current |
 | operations | [Tools for being on call](tools-for-being-on-call.md) | current |
 | operations | [`verify` and `export` write nothing to the bucket](verify-and-export.md) | current |
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
+| speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
+| speed | [Other statements against PostgreSQL, and reads that are always long](other-statements-against-postgres.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
 | speed | [PostgreSQL as a rival](postgres-as-a-rival.md) | current |
 | speed | [What changed when the nodes left one machine](separate-machines.md) | current |
@@ -161,7 +172,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
-| bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
@@ -173,6 +183,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
+| speed | [Some writes of a saturated database wait for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | open |
 
 ## Fixed bugs
 
@@ -188,6 +199,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A stall of 0.7 s refused payments that were sent whole](bug-a-short-stall-refused-payments.md) | fixed |
 | committing | [When a paused node came back, its busiest database's backlog stalled bystanders for over a second](bug-a-stand-in-coordinated-a-busy-database.md) | fixed |
 | committing | [An answer matched no group, and its node panicked](bug-answer-matched-no-group.md) | fixed |
+| committing | [First locks jammed the busiest databases](bug-first-locks-jammed-the-busiest-databases.md) | fixed |
 | committing | [Losing the only copy of a decision undid a payment, or halved it](bug-one-copy-of-a-decision-was-not-enough.md) | fixed |
 | committing | [Payments missed every deadline beside a node that was a little slow](bug-payments-miss-their-deadline-beside-a-slow-node.md) | fixed |
 | committing | [Under overload, a slow payment was refused long after it was sent](bug-slow-payments-were-refused-late.md) | fixed |
@@ -221,6 +233,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | bucket | [A failed renewal of credentials failed requests](bug-a-failed-renewal-of-credentials-failed-requests.md) | fixed |
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
+| bucket | [An old sounding of the link holds back a lost upload](bug-an-old-sounding-holds-back-a-lost-upload.md) | fixed |
 | bucket | [A bucket without order was accepted, and a wrong setting was called unreachable](bug-an-unsound-bucket-was-accepted.md) | fixed |
 | bucket | [Delete markers stopped recovery](bug-delete-markers-stopped-recovery.md) | fixed |
 | bucket | [A listing that failed with status 200 was taken for an empty folder](bug-failed-listing-erases-a-database.md) | fixed |
@@ -239,6 +252,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [After DROP and CREATE of one name, `verify` condemned a sound bucket](bug-dropped-pages-counted-as-live.md) | fixed |
 | storage | [A lone COPY ran out of memory before it was large enough to be set aside](bug-lone-copy-outgrew-a-small-node.md) | fixed |
 | storage | [Transactions that had ended kept their memory for ten minutes](bug-pins-outlive-transactions.md) | fixed |
+| storage | [Snapshots held every turn to compress, for good](bug-snapshots-held-every-turn-to-compress.md) | fixed |
 | storage | [Two stuck snapshots stopped every other snapshot on their node](bug-stuck-snapshots-stop-the-others.md) | fixed |
 | storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
 | history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
@@ -296,6 +310,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [FOR UPDATE locked nothing through a view, or beside one](bug-for-update-locked-nothing-beside-a-view.md) | fixed |
 | sql | [A prepared statement failed in every database whose types differed from its first](bug-guessed-types-in-another-database.md) | fixed |
 | sql | [`lag` failed on a row that it never reached](bug-lag-worked-out-a-row-that-it-never-reached.md) | fixed |
+| sql | [A logarithm panicked after its statement was stopped](bug-logarithm-after-a-stop.md) | fixed |
 | sql | [A transaction that read a sequence and drew from it got 40001 at every try](bug-lone-transaction-conflicts-with-its-sequence.md) | fixed |
 | sql | [A thousand ORs overflowed the stack](bug-long-expressions-overflow-the-stack.md) | fixed |
 | sql | [Two new columns drew from one sequence in the wrong order](bug-new-columns-drew-one-after-another.md) | fixed |
@@ -351,6 +366,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
 | operations | [The billing example reported "insufficient funds" for an invoice that was then paid](bug-billing-example-forgets-a-doubt.md) | fixed |
 | operations | [One damaged database stopped `query`, `migrate` and `backup` for every merchant](bug-damaged-database-stops-the-tools.md) | fixed |
+| operations | [Following missed changes that leave no row in the source's log](bug-import-missed-changes-without-rows.md) | fixed |
 | operations | [`migrate` exited with 0 although a database lacked a file](bug-migrate-misses-a-replaced-database.md) | fixed |
 | operations | [`migrate` ran the Down half of a file](bug-migrate-ran-the-down-half.md) | fixed |
 | operations | [`migrate` and `query` did not wait for a cluster that was away when they started](bug-patience-began-after-the-first-login.md) | fixed |
@@ -380,6 +396,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
+| speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
 | speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
 | speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
 | speed | [Runs on separate machines](runs-on-separate-machines.md) | done |

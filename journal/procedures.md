@@ -9,7 +9,8 @@ So no owner holds anything between two transactions. Replaying the procedure fro
 
 **A payment's procedure runs at the client's node,** on a copy of its definition. At the owner of `postgres`, every payment would pass through one node, and stop when that failed.
 Each `EXECUTE` is sent as the client's own statement, so rights, the order of locks and running again are those of any transaction.
-The price is that a new definition takes up to two seconds to reach other nodes, and that a node's first call in a second waits for a read.
+At first a node kept its copy for up to two seconds (628841c2). The independent check then made a payment through a procedure whose DROP had been acknowledged, which breaks strict serializability.
+So every call reads the definitions, and the copy only saves compiling them. The figures below are from before that. Checking the digest beside the transaction, or having a definition wait out a lease, would save the round trip, and neither has been tried.
 
 **`SECURITY DEFINER` gives no rights.** There are no rights on functions, so `REVOKE EXECUTE` could keep nobody from calling one.
 

@@ -162,3 +162,20 @@ async fn a_node_sets_the_default_for_reads_and_a_session_may_differ() -> Result<
     assert_eq!(client.query("SET bucketbound.reads = stale").await.unwrap_err().code(), Some("22023"));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_lock_on_a_partition_keeps_its_rows_from_others() -> anyhow::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = lab::cluster::Cluster::start(common::without_latency(dir.path(), 1)).await?;
+    let (holder, other) =
+        (&mut common::connect(&cluster, 0).await?, &mut common::connect(&cluster, 0).await?);
+    let set_up = "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (10); INSERT INTO p VALUES (1)";
+    common::insist(holder, set_up).await?;
+    holder.query("BEGIN; LOCK p1 IN EXCLUSIVE MODE").await?;
+    for table in ["p1", "p"] {
+        let refused = other.query(&format!("SELECT id FROM {table} FOR UPDATE NOWAIT")).await.err();
+        assert_eq!(refused.as_ref().and_then(|it| it.code()), Some("55P03"), "{table}");
+    }
+    Ok(())
+}

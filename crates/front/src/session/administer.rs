@@ -183,9 +183,6 @@ impl<B: Backend> Session<'_, B> {
         for change in std::mem::take(&mut self.block.changes) {
             self.has_changed_settings |= matches!(change.action, "set" | "reset");
             self.front.audit.change(&self.seat.line, &change, outcome);
-            if change.database.as_deref() == Some(sql::ALWAYS_THERE) {
-                self.front.procedures.lock().note_change(self.front.host.now());
-            }
             self.used.dropped.extend(change.database.filter(|_| change.action == "drop database"));
         }
         if self.block.changes_roles {

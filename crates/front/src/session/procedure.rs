@@ -9,7 +9,6 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use host::Instant;
 use pages::Image;
 use sql::{
     ALWAYS_THERE, Answer, Command, Statement,
@@ -26,30 +25,10 @@ use super::{
 };
 use crate::{Backend, Ending, Outcome};
 
-/// After so long, one session reads the definitions again. The others go by the old ones for as long once more.
-const FRESH_FOR: Duration = Duration::from_secs(1);
 const MAX_NOTICE_BYTES: usize = 8 << 20;
 
-/// A node's copy of the procedures of `postgres`.
-#[derive(Default)]
-pub struct Procedures {
-    latest: Option<Copied>,
-    changed_at: Option<Instant>,
-}
-
-#[derive(Clone)]
-struct Copied {
-    image: Image,
-    digest: [u8; 16],
-    asked_at: Instant,
-    is_being_renewed: bool,
-}
-
-impl Procedures {
-    pub fn note_change(&mut self, now: Instant) {
-        *self = Self { latest: None, changed_at: Some(now) };
-    }
-}
+/// A node's copy of the procedures of `postgres`, with their digest. Each call checks that it is still current.
+pub type Procedures = Option<([u8; 16], Image)>;
 
 pub fn may_run_across(query: &Query, database: &str) -> bool {
     database == ALWAYS_THERE && query.is_call()
@@ -102,16 +81,6 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn procedures(&mut self) -> Result<Image> {
-        let (known, now) = (&self.front.procedures, self.front.host.now());
-        let earlier = match &mut known.lock().latest {
-            Some(it) if now < it.asked_at + FRESH_FOR * (1 + u32::from(it.is_being_renewed)) => {
-                return Ok(it.image.clone());
-            }
-            latest => latest.as_mut().map(|it| {
-                it.is_being_renewed = true;
-                it.clone()
-            }),
-        };
         let (routed, limit) =
             (self.routed(ALWAYS_THERE.into(), Statement::list_procedures()).await?, self.time_limit());
         let Outcome { mut answers, error } = {
@@ -123,17 +92,12 @@ impl<B: Backend> Session<'_, B> {
             fail!(INTERNAL, "a database's owner left a statement unanswered")
         };
         let digest = listed.digest();
-        let image = match earlier.filter(|it| it.digest == digest) {
-            Some(same) => same.image,
-            None => {
-                self.at_length(move |engine, options| engine.image_of_procedures(&listed, options)).await?
-            }
-        };
-        let mut known = known.lock();
-        if known.changed_at.max(known.latest.as_ref().map(|it| it.asked_at)) < Some(now) {
-            known.latest =
-                Some(Copied { image: image.clone(), digest, asked_at: now, is_being_renewed: false });
+        if let Some((_, same)) = self.front.procedures.lock().clone().filter(|(known, _)| *known == digest) {
+            return Ok(same);
         }
+        let image =
+            self.at_length(move |engine, options| engine.image_of_procedures(&listed, options)).await?;
+        *self.front.procedures.lock() = Some((digest, image.clone()));
         Ok(image)
     }
 

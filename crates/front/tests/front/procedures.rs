@@ -4,6 +4,7 @@ use tokio_postgres::Client;
 
 use crate::{
     Server,
+    databases::Caller,
     roles::{ask, log_in, platform},
 };
 
@@ -65,4 +66,15 @@ async fn a_procedure_has_only_its_callers_rights() {
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
     assert_eq!(ask(&merchant, "CALL postgres.public.pay('mine', 'mine', 1)").await, "42501");
     assert_eq!(ask(&administrator, BALANCES).await, "7,0");
+}
+
+#[tokio::test]
+async fn a_definition_is_in_force_at_once_on_another_node() {
+    let (server, administrator) = bank().await;
+    let elsewhere = Server::over(server.databases.clone(), Default::default(), Caller::Duties);
+    let client = log_in(&elsewhere, "postgres", "", "postgres").await.unwrap();
+    assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 1)").await, "");
+    administrator.batch_execute("DROP PROCEDURE pay").await.unwrap();
+    assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 1)").await, "42883");
+    assert_eq!(ask(&client, BALANCES).await, "6,1");
 }

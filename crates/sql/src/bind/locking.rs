@@ -148,6 +148,12 @@ impl Binder<'_> {
                 let view = self.catalog.views.iter().filter(|view| view.id == id);
                 relations.extend(self.catalog.partitions(id).map(|partition| partition.id));
                 relations.extend(view.flat_map(|view| &view.uses).map(|part| part.relation));
+                // A partition's rows are locked under its ancestor, so only a lock on that can keep them from others.
+                if let Some(crate::catalog::Relation::Table(table)) = self.catalog.find_id(id)
+                    && !matches!(mode, Mode::AccessShare | Mode::RowShare | Mode::RowExclusive)
+                {
+                    relations.push(self.catalog.locked_as(table));
+                }
             }
         }
     }
