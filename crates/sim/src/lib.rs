@@ -12,6 +12,9 @@
 //! - A [`Forecast`] times the month-end mix, and prices its requests.
 //! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
+// To see that a node is `Sync`, the compiler follows its plans down into the syntax trees.
+#![recursion_limit = "256"]
+
 mod aborts;
 mod bulk;
 mod chores;
