@@ -430,4 +430,5 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The check after the fixes at the edges](the-check-after-the-edge-fixes.md) | done |
 | testing | [The check after the harder fixes](the-check-after-the-harder-fixes.md) | done |
 | testing | [A check of groups, the judge, row locks and stored code](the-check-of-groups-the-judge-and-locks.md) | done |
+| testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
 | testing | [The last check](the-last-check.md) | done |
