@@ -9,6 +9,7 @@ The rest is our reading. A payment between two busy databases holds the quieter 
 Only 32 brief waiters were let through between two of them, so once a hold took 100 ms a database served 320 a second, which is less than it is asked for.
 Its queue then lengthened the holds on every quieter busy database.
 
-Now all the brief waiters that gathered during one hold go before the next. [The runs](month-end-on-200-nodes.md) have the figures.
+Now all the brief waiters that gathered during one hold go before the next. [The runs](month-end-on-200-nodes.md) have the figures: one pair, of which the run with the change caught up in 18 s and the other in 27.
+That is thin evidence, and it did not make restarts short. Later runs were held back by aborts, and some of their tries still waited 4 s.
 
 Two simulations of such a backlog, on five and six busy databases, did not jam with either rule. So the only test is of the order, in `node/src/shard/lock.rs`, and there is no story or deliberate mistake.

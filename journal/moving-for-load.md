@@ -34,4 +34,5 @@ and long statements do not run on the serving threads. A slow machine with an or
 Nodes now compare *strain*: the share of the time that the serving threads are busy, plus a share for each database that has a long statement. A node sheds a group after three strained seconds.
 It also pings its peers meanwhile. Before, it went by what each had said at its last ping, which for most was when they first met.
 
-The rule is tested by a table in `node/src/shard/strain.rs`. Its gain has not been measured by itself.
+The rule is tested by a table in `node/src/shard/strain.rs`. Its gain has not been measured by itself. In [a load of 1 TB](month-end-on-200-nodes.md), nodes logged about 140 such takeovers, and three were replaced for being slow.
+In the load before, on other machines and without this, over twenty were.
