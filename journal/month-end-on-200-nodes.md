@@ -33,7 +33,7 @@ Hosts withheld up to two thirds of a machine's time. Together they took 364 core
 | 4 | | Waves are broken too | Not in 30 | Over 30 | 11,486 |
 | 4 | | `711e38e4` on 192 nodes, without the two most starved machines | Not in 90 | 35 | 29,472 |
 
-The aim was 30 s, 15 s and none. **No run met it.** The fourth set was worse than `83518944` had been, on other machines and with another generator. Its build was also the first with our own scheduler, warm successors
+The aim was 30 s, 15 s and none. **No run met it.** The fourth set was worse than `83518944` had been, on other machines and with another generator. Its build was also the first with warm successors
 and Zstandard for pages. We did not separate those from the machines. Its nodes logged up to 140,000 slow statements a minute.
 
 ![The restart of 200 nodes over 1 TB](plots/restart-of-200.svg)
