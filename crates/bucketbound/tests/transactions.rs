@@ -174,7 +174,8 @@ async fn a_lock_on_a_partition_keeps_its_rows_from_others() -> anyhow::Result<()
     common::insist(holder, set_up).await?;
     holder.query("BEGIN; LOCK p1 IN EXCLUSIVE MODE").await?;
     for table in ["p1", "p"] {
-        let refused = other.query(&format!("SELECT id FROM {table} FOR UPDATE NOWAIT")).await.err();
+        let refused =
+            other.query(&format!("SET lock_timeout = 100; SELECT id FROM {table} FOR UPDATE")).await.err();
         assert_eq!(refused.as_ref().and_then(|it| it.code()), Some("55P03"), "{table}");
     }
     Ok(())

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use bucket::{Bucket, Class, envelope::Corrupt};
+use bucket::{Bucket, Class, LONGEST_WAIT, envelope::Corrupt};
 use host::{Host, Map, REST_AFTER_FAILURE, Set, TICK};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
@@ -17,6 +17,7 @@ use super::{
     message::{DecisionQuery, DecisionReport},
 };
 use crate::{
+    keys,
     names::{Decision, IncarnationId, Term, TxnId},
     stored::Stored,
 };
@@ -161,10 +162,7 @@ impl Resolver {
             let result = sealing.clone();
             tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
-                let sealed =
-                    log::seal(&resolver.bucket, term, resolver.decisions.stored_below(term), cause == STUCK)
-                        .await
-                        .map(Arc::new);
+                let sealed = resolver.seal_unless_overtaken(term, cause == STUCK).await.map(Arc::new);
                 match sealed.and_then(|it| it.expect(resolver.decisions.stored_below(term)).map(|()| it)) {
                     Ok(sealed) => {
                         let count = resolver.decisions.learn_term(term, sealed.clone()) as u64;
@@ -190,6 +188,25 @@ impl Resolver {
             sealing
         };
         self.state.lock().sealing.entry(term).or_insert_with(start).clone()
+    }
+
+    /// A node whose requests are slow sends few at a time, and its seals can take half a minute. Once another node has
+    /// finished, a fresh start has only the final copy to read.
+    async fn seal_unless_overtaken(&self, term: Term, is_writing: bool) -> Result<Sealed, Corrupt> {
+        let seal = || log::seal(&self.bucket, term, self.decisions.stored_below(term), is_writing);
+        let afresh = async {
+            loop {
+                self.host.sleep(LONGEST_WAIT / 2).await;
+                if self.bucket.get(&keys::final_decision(term)).await.is_some() {
+                    return seal().await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            sealed = seal() => sealed,
+            sealed = afresh => sealed,
+        }
     }
 
     /// Takes the counts of the transactions resolved by sealing since the last call.
