@@ -224,6 +224,7 @@ OTHER = [  # The neighbour's session stays open after these.
     "SELECT id FROM secrets WHERE word = 'swordfish'",
 ]
 TIMES = [b"backend_start", b"xact_start", b"query_start", b"state_change"]
+TOTALS = (b"numbackends", b"sessions", b"xact_commit", b"xact_rollback", b"tup_", b"cpu_time", b"size")
 LOGINS = [{"dbname": "other"}, {"dbname": "other", "password": "wrong"}, {"options": "-c search_path=other"}]
 
 
@@ -239,6 +240,10 @@ def told(result, own):
     columns = [result.fname(c) for c in range(result.nfields)]
     rows = [[result.get_value(r, c) for c in range(result.nfields)] for r in range(result.ntuples)]
     rows = [["its own" if is_own(name, value, own) else value for name, value in zip(columns, row)] for row in rows]
+    if b"xact_commit" in columns:
+        # The totals of its own database grow with its own attempts. Any other row is kept whole.
+        for row in (row for row in rows if row[columns.index(b"datname")] == b"mine"):
+            row[:] = ["its own" if name.startswith(TOTALS) else value for name, value in zip(columns, row)]
     return [result.status, result.command_status, columns, rows, result.error_message]
 
 

@@ -139,6 +139,11 @@ impl Wires {
         self.disturb(|ends| ends == (one, other) || ends == (other, one), |pipe| pipe.is_reset = true);
     }
 
+    /// What `from` has sent to `to` still arrives, but not that it has closed the connection.
+    pub fn lose_hang_ups(&self, from: usize, to: usize) {
+        self.disturb(|ends| ends == (from, to), |pipe| pipe.chunks.retain(|(_, chunk)| !chunk.is_empty()));
+    }
+
     fn disturb(&self, chosen: impl Fn((usize, usize)) -> bool, change: impl Fn(&mut Pipe)) {
         let state = self.state.lock();
         let pipes = state.pipes.iter().filter(|(from, to, _)| chosen((*from, *to)));

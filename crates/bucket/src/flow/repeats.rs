@@ -44,6 +44,8 @@ pub struct Flight {
     pub retry_at: Option<Instant>,
     /// Whether its last attempt was sent after a later listing had been answered, and so not into an outage.
     pub(super) was_repeated_among_answers: bool,
+    /// Whether our writes have gone unanswered too while it waited, which delete markers would not explain.
+    pub(super) has_met_an_outage: bool,
 }
 
 impl Flight {
@@ -52,7 +54,9 @@ impl Flight {
     fn is_slow_listing(&self, pending: usize, now: Instant) -> bool {
         let longest = if self.request.class == Class::Background { Duration::MAX } else { 2 * LONGEST_WAIT };
         let gap = (3 * (self.last_sent - self.first_sent)).min(longest);
-        let is_early = now - self.first_sent < LONGEST_WAIT / 2
+        // Payments in doubt wait for a recovery's listing, and so do all those behind them.
+        let is_likely_lost = self.has_met_an_outage && self.request.class == Class::Recovery;
+        let is_early = !is_likely_lost && now - self.first_sent < LONGEST_WAIT / 2
             || self.was_repeated_among_answers && now - self.last_sent < gap;
         self.request.verb == Verb::List && !self.request.class.is_urgent() && pending > 1 && is_early
     }

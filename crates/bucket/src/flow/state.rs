@@ -79,6 +79,7 @@ impl State {
                 paid: 0,
                 retry_at: None,
                 was_repeated_among_answers: false,
+                has_met_an_outage: false,
             }
         });
         Some((waiter, flight))
@@ -221,6 +222,7 @@ impl State {
             self.admission.slow_prefixes.entry(request.prefix).or_default().note_try(&request, now);
             flight.path = Path::Slow;
         }
+        flight.has_met_an_outage |= self.silence(now) > 3 * self.timing.round_trip;
         if flight.retry_at.is_none() && self.can_wait(flight, now) {
             return false;
         }

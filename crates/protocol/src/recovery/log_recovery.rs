@@ -136,7 +136,11 @@ impl LogRecovery {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
             missing = match self.close(writer, &point, peers).await {
-                Ok(()) => None,
+                Ok(None) => None,
+                Ok(Some(next)) => {
+                    (point, missing) = (next, None);
+                    continue;
+                }
                 Err(Damage::Missing(key)) => Some((key, point.number)),
                 Err(Damage::Corrupt(corrupt)) => return Err(corrupt),
             };
@@ -158,12 +162,14 @@ impl LogRecovery {
     /// Seals the log, compacts its tail, and tries to publish a final truncation point as the successor of
     /// `point`. The caller must then read the newest point: if `point` was stale, our seal may be void, and
     /// our point is not the newest. For the same reason, a missing object need not be lost.
+    ///
+    /// If a living writer has published that successor first, returns it. It may be stale too, and is as safe to close from.
     async fn close(
         &self,
         writer: IncarnationId,
         point: &TruncationPoint,
         peers: &impl RecoveryPeers,
-    ) -> Result<(), Damage> {
+    ) -> Result<Option<TruncationPoint>, Damage> {
         let indexes =
             join_all(point.segments.iter().map(|&name| segment::read_index(&self.bucket, writer, name)));
         let indexes = indexes.map(Ok);
@@ -237,12 +243,14 @@ impl LogRecovery {
             filed: point.filed.clone(),
             ..TruncationPoint::default()
         };
-        if self.bucket.create(&keys::truncation_point(writer, last.number), envelope::wrap(&last)).await
-            == Created::Ours
-        {
+        let key = keys::truncation_point(writer, last.number);
+        let Created::Taken(body) = self.bucket.create(&key, envelope::wrap(&last)).await else {
             tracing::info!(%writer, seal = seal.0, tail = seal.0 - point.position.0, "recovered a log");
-        }
-        Ok(())
+            return Ok(None);
+        };
+        Ok(TruncationPoint::decode(&key, &body)
+            .ok()
+            .filter(|next| next.sealed_index.is_none() && next.number == last.number))
     }
 
     /// Returns all that the votes in these terms will ever say of `writer`'s log. To read the last decision so far

@@ -114,6 +114,7 @@ pub const STORIES: &[Story] = &stories![
     following::row_locks_are_handed_over in following::prepare,
     sleepers::a_woken_node_runs_no_abandoned_write in trio,
     sleepers::a_healed_link_delivers_no_abandoned_write in trio,
+    sleepers::a_healed_link_delivers_a_write_without_its_hang_up in trio,
     gray::one_nodes_bucket_is_slow in gray::prepare,
     gray::one_nodes_bucket_has_any_latency in gray::prepare,
     gray::one_nodes_bucket_slows_gradually in gray::prepare,

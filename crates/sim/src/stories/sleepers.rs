@@ -40,11 +40,21 @@ pub async fn a_woken_node_runs_no_abandoned_write(cluster: &Cluster) -> Step {
 
 /// The write waits in a cut between its node and the owner. Neither is replaced, and they talk through the third.
 pub async fn a_healed_link_delivers_no_abandoned_write(cluster: &Cluster) -> Step {
+    write_across_a_cut(cluster, |_, _| {}).await
+}
+
+/// The end of the stream would cancel the write, but it need not arrive with it.
+pub async fn a_healed_link_delivers_a_write_without_its_hang_up(cluster: &Cluster) -> Step {
+    write_across_a_cut(cluster, |gateway, owner| cluster.wires.lose_hang_ups(gateway, owner)).await
+}
+
+async fn write_across_a_cut(cluster: &Cluster, before_healing: impl FnOnce(usize, usize)) -> Step {
     let [owner, gateway, _] = cluster.cast()?;
     create_payees(cluster).await?;
     cluster.wires.set_cut(gateway, owner, true);
     set_all(cluster, gateway, "old").await?;
     set_all(cluster, gateway, "new").await?;
+    before_healing(gateway, owner);
     cluster.wires.set_cut(gateway, owner, false);
     cluster.sleep(secs(2)).await;
     expect_new(cluster, owner).await
