@@ -55,3 +55,18 @@ Shares of a saturated node's time, by call graph. The machine has no hardware co
 
 So plans named by number could gain 2 or 3%, and a mutable tip under 9%. Neither was built. Comparing pages without calling `memcmp` removed a function that had 0.4%, which is too little to time.
 Side by side at 5,000 tx/s, text cost 240 µs, pipelines 240 and prepared statements 248.
+
+## Release builds, against 83518944
+
+Three alternate runs on a quiet machine. cfd180f3 had a freshly recorded profile and many other changes, so this is not the scheduler's gain alone.
+
+| | 83518944 | cfd180f3 |
+|---|---|---|
+| Node time at 60,000 tx/s, in µs | 259, 253, 260 | 166, 168, 177 |
+| At 120,000 | 188, 184, 187 | 170, 170, 173 |
+| At 160,000, which neither held | 182, 176, 178 | 150, 152, 156 |
+| Interactive, at 30,000 | 701, 709, 710 | 743, 748, 758 |
+| PUTs for a thousand transactions, at 120,000 | 8.5 | 9.5 |
+
+An earlier comparison gave 5f3cbdc8 158 µs at 120,000 and 139 at 160,000, which it held in two runs of three. 83518944 took 185 and 167 then. So near saturation we have probably lost 3 to 6% since.
+The scheduler's 2% and the counting for `pg_stat_database` are the suspects, and the second has not been timed.
