@@ -4,14 +4,12 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::format;
+
 const MAGIC: [u8; 3] = *b"BKB";
-/// Raised whenever a stored format changes. A node refuses any that it does not [know](is_known).
-pub const FORMAT: u8 = 12;
-/// Earlier formats lack only the last fields of some values. We read those as zero, or empty.
-pub const OLDEST_FORMAT: u8 = 9;
-/// Enough for those fields.
+/// Earlier formats lack only the last fields of some values. We read those from this, as zero or empty.
 const PADDING: [u8; 16] = [0; 16];
-/// The magic, the format, and the checksum of all that follows.
+/// The magic, the format, and the checksum of all that follows. No format may change these, or an older build would take it for damage.
 pub const HEADER: usize = 12;
 /// What follows the header is a Zstandard frame if it begins with this, and otherwise a size and an LZ4 block.
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
@@ -53,8 +51,17 @@ fn serialize<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
         .expect("stored types serialize")
 }
 
+/// An envelope that says only its format.
+pub fn empty(format: u8) -> Bytes {
+    seal_in(format, &lz4_flex::block::compress_prepend_size(&[]))
+}
+
 fn seal(packed: &[u8]) -> Bytes {
-    [&MAGIC[..], &[FORMAT], &checksum(FORMAT, packed), packed].concat().into()
+    seal_in(format::active(), packed)
+}
+
+fn seal_in(format: u8, packed: &[u8]) -> Bytes {
+    [&MAGIC[..], &[format], &checksum(format, packed), packed].concat().into()
 }
 
 /// It covers the format too, or one wrong bit could turn that into another that we know. Before 11 it did not.
@@ -84,13 +91,13 @@ pub fn unwrap<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T, Corrupt
     postcard::from_bytes(&plain).map_err(|error| Corrupt::new(key, error))
 }
 
-pub fn is_known(format: u8) -> bool {
-    (OLDEST_FORMAT..=FORMAT).contains(&format)
+pub fn format_of(sound: &[u8]) -> u8 {
+    sound[3]
 }
 
-/// Whether a sound envelope is in an earlier format than ours.
-pub fn is_outdated(bytes: &[u8]) -> bool {
-    bytes[3] < FORMAT
+/// Whether an envelope is in a format that we no longer write.
+pub fn is_outdated(sound: &[u8]) -> bool {
+    format_of(sound) < format::OLDEST_WRITTEN
 }
 
 /// The value as it was serialized.
@@ -99,9 +106,11 @@ pub fn inflate(key: &str, bytes: &[u8]) -> Result<Vec<u8>, Corrupt> {
     if bytes.len() < HEADER + 4 || bytes[..3] != MAGIC {
         return Err(corrupt(&"it is not a Bucketbound object"));
     }
-    if !is_known(bytes[3]) {
-        let known = format!("{OLDEST_FORMAT} to {FORMAT}");
-        return Err(corrupt(&format!("it has format {}, and this build knows only {known}", bytes[3])));
+    if !format::is_known(bytes[3]) {
+        if is_intact(bytes) {
+            format::stop_if_newer(format_args!("object {key}"), bytes[3]);
+        }
+        return Err(corrupt(&format::unknown(bytes[3])));
     }
     if !is_intact(bytes) {
         return Err(corrupt(&"its checksum is wrong"));
@@ -141,7 +150,7 @@ mod tests {
     fn fields_that_the_oldest_format_lacks_are_empty() {
         let mut old = wrap(&7u64).to_vec();
         assert!(unwrap::<(u64, Vec<u8>)>("key", &old).is_err());
-        old[3] = OLDEST_FORMAT;
+        old[3] = format::OLDEST_READ;
         assert_eq!(inflate("key", &old), Err(Corrupt::new("key", "its checksum is wrong")));
         let sum = xxh3_64(&old[HEADER..]).to_le_bytes();
         old[4..HEADER].copy_from_slice(&sum);

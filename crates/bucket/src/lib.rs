@@ -9,7 +9,7 @@ mod client;
 mod deletion;
 pub mod envelope;
 mod flow;
-mod format;
+pub mod format;
 mod probe;
 mod retry;
 mod sounding;

@@ -77,7 +77,7 @@ async fn open_target(host: &Host, location: &Location, source: &ClusterKey) -> a
     bucket.probe().await.map_err(anyhow::Error::msg)?;
     let target = Target::new(host, &bucket);
     target.reserve(source.fingerprint()).await?;
-    bucket.adopt_format().await.map_err(anyhow::Error::msg)?;
+    bucket.raise_format(bucket::format::active()).await.map_err(anyhow::Error::msg)?;
     ClusterKey::adopt(&bucket).await?;
     Ok(target)
 }

@@ -58,7 +58,7 @@ impl Location {
     /// For a tool, which needs a cluster to be there already.
     pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
         let bucket = self.open(host)?;
-        let format = self.reach(host, &bucket, bucket.check_format()).await?;
+        let format = self.reach(host, &bucket, bucket.follow_format()).await?;
         format.map_err(|why| anyhow!("refusing {}: {why}", self.bucket))?;
         Ok(bucket)
     }

@@ -1,7 +1,7 @@
 //! The command line: one module per command, and what every command needs from its process.
 //!
 //! The `lab` feature, which is on by default, adds the commands that try a cluster out. Without it the
-//! binary has only `node`, `status`, `verify`, `export`, `backup`, `import`, `migrate` and `query`, and no fault can be injected
+//! binary has only `node`, `check-bucket`, `status`, `upgrade`, `verify`, `export`, `backup`, `import`, `migrate` and `query`, and no fault can be injected
 //! into it.
 
 mod allocator;
@@ -28,18 +28,19 @@ mod process;
 mod progress;
 mod query;
 mod status;
+mod upgrade;
 mod verify;
 
 use std::{process::ExitCode, sync::LazyLock};
 
-use bucket::envelope::{FORMAT, OLDEST_FORMAT};
+use bucket::format::{self, OLDEST_READ};
 use clap::{Parser, Subcommand};
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let (version, commit, peers) =
-        (env!("CARGO_PKG_VERSION"), env!("BUCKETBOUND_COMMIT"), ::node::PEER_FORMAT);
+    let (version, commit, stored) = (env!("CARGO_PKG_VERSION"), env!("BUCKETBOUND_COMMIT"), format::newest());
+    let peers = ::node::peer_format(stored);
     format!(
-        "{version}\ncommit: {commit}\nstored format: {FORMAT} (opens {OLDEST_FORMAT} to {FORMAT})\npeer format: {peers}"
+        "{version}\ncommit: {commit}\nstored format: {stored} (opens {OLDEST_READ} to {stored})\npeer format: {peers}"
     )
 });
 
@@ -67,6 +68,8 @@ enum Command {
     CheckBucket(check_bucket::Args),
     /// Show the nodes, and what each owns
     Status(status::Args),
+    /// Show the cluster's format and what each node can read, or raise the format
+    Upgrade(upgrade::Args),
     /// Check everything in a stopped cluster's bucket, without writing to it
     Verify(verify::Args),
     /// Write one database as a plain SQLite file, from a running cluster or a stopped one
@@ -107,6 +110,7 @@ impl Command {
             Self::Node(args) => node::run(*args).await,
             Self::CheckBucket(args) => check_bucket::run(args).await,
             Self::Status(args) => status::run(args).await,
+            Self::Upgrade(args) => upgrade::run(args).await,
             Self::Verify(args) => verify::run(args).await,
             Self::Backup(args) => backup::run(args).await,
             Self::Export(args) => export::run(args).await,

@@ -39,6 +39,10 @@ pub struct Args {
         value_name = "FORMAT"
     )]
     log_format: LogFormat,
+    /// Stand in for a release of the next format, to rehearse an upgrade. No release can open a bucket that is raised to it
+    #[cfg(feature = "lab")]
+    #[arg(long, global = true, hide = true, env = "BUCKETBOUND_REHEARSE_NEXT_FORMAT")]
+    rehearse_next_format: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -57,6 +61,15 @@ impl Args {
     ) -> anyhow::Result<()> {
         logging::start().context("cannot start the log")?;
         self.subscribe(rehearses)?;
+        bucket::format::stop_with(|why| {
+            logging::say(&format!("error: {why}"));
+            logging::finish();
+            std::process::exit(1)
+        });
+        #[cfg(feature = "lab")]
+        if self.rehearse_next_format {
+            bucket::format::rehearse_next();
+        }
         let threads = self.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let runtime = start_threads(threads, is_node).context("cannot start threads")?;
         // With a handler, a log or cache file that reaches the limit on size gives an error, and kills nobody.

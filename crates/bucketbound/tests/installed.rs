@@ -18,8 +18,11 @@ fn the_version_gives_the_commit_and_the_formats() -> Result<()> {
     let said = String::from_utf8(Command::new(binary()).arg("--version").output()?.stdout)?;
     let commit = said.lines().find_map(|line| line.strip_prefix("commit: ")).expect(&said);
     assert!(binary() == BINARY || hex::decode(commit.trim_end_matches("-dirty")).is_ok(), "{said}");
-    assert!(said.contains(&format!("stored format: {} (opens 9 to", bucket::envelope::FORMAT)), "{said}");
-    assert!(said.contains(&format!("peer format: {}", node::PEER_FORMAT)), "{said}");
+    assert!(said.contains(&format!("stored format: {} (opens 9 to", bucket::format::newest())), "{said}");
+    assert!(
+        said.contains(&format!("peer format: {}", node::peer_format(bucket::format::newest()))),
+        "{said}"
+    );
     Ok(())
 }
 

@@ -48,7 +48,7 @@ pub use config::{Config, Tuning};
 pub use gateway::client::Client;
 pub use protocol::NodeId;
 pub use rpc::{
-    channel::PEER_FORMAT,
+    channel::peer_format,
     secure::{ClusterKey, SecureNetwork},
     status::{Doubt, NodeStatus, ShardStatus},
 };

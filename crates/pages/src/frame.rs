@@ -12,7 +12,7 @@
 
 use std::{cell::RefCell, ops::Range, sync::Arc};
 
-use bucket::envelope::{self, FORMAT};
+use bucket::format;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zstd::{
@@ -126,7 +126,7 @@ pub fn pack(nonce: u64, mut pages: &[Packed], frame_pages: usize) -> (Bytes, Vec
         };
         let count = pages.iter().take(frame_pages).take_while(fits).count();
         object.put_bytes(0, CHECKSUM_BYTES);
-        object.put_u8(FORMAT);
+        object.put_u8(format::active());
         object.put_u16_le(count as u16);
         for page in pages.split_off(..count).expect("counted above") {
             let (at, length) = (object.len(), record_bytes(page.bytes.len()));
@@ -155,7 +155,7 @@ pub fn unpack(nonce: u64, first: usize, bytes: &Bytes) -> Result<Vec<Packed>, St
             return Err(format!("the checksum of frame {frame} is wrong"));
         };
         read_frame(bytes.slice_ref(content), &mut pages)
-            .ok_or_else(|| format!("frame {frame} is not in format {FORMAT}"))?;
+            .ok_or_else(|| format!("frame {frame} is in no format that we know"))?;
     }
     let ordered = pages.is_sorted_by(|earlier, later| earlier.number < later.number);
     if ordered { Ok(pages) } else { Err("its pages are out of order".into()) }
@@ -169,7 +169,9 @@ pub fn pages_in(key: &str, body: &Bytes) -> Vec<u8> {
 }
 
 fn read_frame(mut content: Bytes, pages: &mut Vec<Packed>) -> Option<()> {
-    content.try_get_u8().ok().filter(|&format| envelope::is_known(format))?;
+    let format = content.try_get_u8().ok()?;
+    format::stop_if_newer("an object of pages", format);
+    format::is_known(format).then_some(())?;
     for _ in 0..content.try_get_u16_le().ok()? {
         pages.push(read_record(&mut content)?.0);
     }

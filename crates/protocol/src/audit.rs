@@ -79,7 +79,7 @@ impl Audit {
     /// Decodes and records one object. Returns `Ok(false)` if the key is not one of the protocol's.
     pub fn show(&mut self, key: &str, body: &Bytes) -> Result<bool, Corrupt> {
         self.keys.insert(key.to_owned());
-        if keys::parse_mark(key).is_some() {
+        if keys::parse_mark(key).is_some() || keys::parse_bar(key).is_some() {
             return envelope::unwrap(key, body).map(|()| true);
         }
         if keys::parse_time_mark(key).is_some() {

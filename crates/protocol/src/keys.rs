@@ -10,6 +10,7 @@
 //! audit/<time>-<random>                 lines of the audit log that standard error did not take; only operators read them
 //! nodes/<incarnation>-at-<node>-<address>   heartbeat; also -gone
 //! nodes/-time-<moment>                  the latest moment that a client has been told
+//! nodes/upgrade-<format>                the bar: no build may run that cannot read this format
 //! cluster/groups                        every database is in a directory
 //! <group's first digits>/lease/<group>/<epoch>-<revision>.main   directories, newest first; each has a copy, !witness
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
@@ -117,6 +118,14 @@ pub fn parse_mark(key: &str) -> Option<(IncarnationId, Option<(NodeId, String)>)
     let (node, address) = kind.strip_prefix("at-")?.split_once('-')?;
     let (node, address) = (NodeId::parse(node)?, unescape(address)?);
     (key == heartbeat(of, node, &address)).then_some((of, Some((node, address))))
+}
+
+pub(crate) fn bar(format: u8) -> String {
+    format!("{NODES}upgrade-{format}")
+}
+
+pub(crate) fn parse_bar(key: &str) -> Option<u8> {
+    key.strip_prefix(NODES)?.strip_prefix("upgrade-")?.parse().ok().filter(|&format| bar(format) == key)
 }
 
 pub(crate) fn time_mark(moment: Timestamp) -> String {

@@ -41,7 +41,7 @@ pub use commit::{
     Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
     Sequencers, dependency,
 };
-pub use membership::{Beat, Location, Member, Members, Roster};
+pub use membership::{Beat, Location, Member, Members, Roster, upgrade};
 pub use names::{
     Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
     Version,

@@ -23,4 +23,5 @@ mod strangers;
 mod support;
 mod surroundings;
 mod tenants;
+mod upgrading;
 mod verify;

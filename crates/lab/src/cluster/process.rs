@@ -64,6 +64,8 @@ pub struct Process {
     pub launch: Launch,
     family: Arc<Family>,
     life: Mutex<Life>,
+    /// Variables for its later lives, which override the launch's.
+    later_env: Mutex<BTreeMap<String, String>>,
 }
 
 #[derive(Clone)]
@@ -74,7 +76,8 @@ struct Life {
 
 impl Process {
     pub(crate) fn spawn(family: Arc<Family>, launch: Launch) -> anyhow::Result<Self> {
-        Ok(Self { life: Mutex::new(launch.spawn(&family)?), launch, family })
+        let life = Mutex::new(launch.spawn(&family, &BTreeMap::new())?);
+        Ok(Self { life, launch, family, later_env: Mutex::default() })
     }
 
     /// Of its latest life.
@@ -162,10 +165,15 @@ impl Process {
         self.signal(Signal::CONT);
     }
 
+    /// Takes effect when it is next started.
+    pub fn set_variable(&self, name: &str, value: impl ToString) {
+        self.later_env.lock().insert(name.into(), value.to_string());
+    }
+
     /// Kills it if need be, and starts it again without waiting until it is [ready](Self::ready).
     pub async fn respawn(&self) -> anyhow::Result<()> {
         self.kill().await;
-        *self.life.lock() = self.launch.spawn(&self.family)?;
+        *self.life.lock() = self.launch.spawn(&self.family, &self.later_env.lock())?;
         Ok(())
     }
 
@@ -191,13 +199,13 @@ impl Process {
 }
 
 impl Launch {
-    fn spawn(&self, family: &Family) -> anyhow::Result<Life> {
+    fn spawn(&self, family: &Family, more_env: &BTreeMap<String, String>) -> anyhow::Result<Life> {
         let log = File::options().create(true).append(true).open(&self.log);
         let log = log.with_context(|| format!("cannot write {}", self.log.display()))?;
         // A developer's own AWS settings must never point a test cluster at a real bucket.
         let inherited = std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"AWS_"));
         let mut command = tokio::process::Command::new(&self.argv[0]);
-        command.args(&self.argv[1..]).env_clear().envs(inherited).envs(&self.env);
+        command.args(&self.argv[1..]).env_clear().envs(inherited).envs(&self.env).envs(more_env);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         command.process_group(family.leader.id() as i32);
         let mut child = command.spawn().with_context(|| format!("cannot start {}", self.argv[0]))?;

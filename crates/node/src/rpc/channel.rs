@@ -12,6 +12,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use bucket::format;
 use bytes::{Buf, Bytes, BytesMut};
 use front::UNCOUNTED_BYTES;
 use host::{Host, Instant};
@@ -28,15 +29,20 @@ use super::{
     message::{Load, Notice, Request, Response, Task},
 };
 
-/// Opens each direction of a connection. Its last byte is raised whenever a message changes.
-const PREAMBLE: [u8; 8] = *b"BKBPEER\x14";
+/// Opens each direction of a connection. The peer format that the sender speaks follows it.
+const MAGIC: [u8; 7] = *b"BKBPEER";
 /// Above the largest result and the largest pipeline.
 const LARGEST_FRAME: usize = 1 << 30;
-pub const PEER_FORMAT: u8 = PREAMBLE[7];
 /// A buffer that has grown past this is not kept.
 const BUFFER: usize = 256 << 10;
 /// Less than any packet in the middle of a large frame.
 const TRICKLE: usize = 256;
+
+/// The peer format that goes with a stored one. Each node speaks that of the cluster's active format, which all understand.
+/// A later one only adds variants, so a connection goes on when the format is raised.
+pub fn peer_format(stored: u8) -> u8 {
+    stored + 8
+}
 
 /// How a node introduces itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,7 +107,7 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(clock: &Arc<Clock>) -> Self {
         let gathered = Mutex::new(Gathered {
-            bytes: PREAMBLE.to_vec(),
+            bytes: [&MAGIC[..], &[peer_format(format::active())]].concat(),
             haste: Haste::Urgent,
             has_piece: false,
             next_number: 0,
@@ -266,16 +272,16 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
     fn parse(&mut self) -> io::Result<Option<Frame>> {
         let invalid = |problem: String| io::Error::new(io::ErrorKind::InvalidData, problem);
         if !self.greeted {
-            let Some(&preamble) = self.buffer.first_chunk::<8>() else { return Ok(None) };
-            if preamble[..7] != PREAMBLE[..7] {
+            let Some(&[magic @ .., spoken]) = self.buffer.first_chunk::<8>() else { return Ok(None) };
+            let (oldest, newest) = (peer_format(format::OLDEST_WRITTEN), peer_format(format::newest()));
+            if magic != MAGIC {
                 return Err(invalid("the other end is not a Bucketbound node".into()));
-            } else if preamble != PREAMBLE {
+            } else if !(oldest..=newest).contains(&spoken) {
                 return Err(invalid(format!(
-                    "it speaks format {}, and this build only {}",
-                    preamble[7], PREAMBLE[7]
+                    "it speaks format {spoken}, and this build only {oldest} to {newest}"
                 )));
             }
-            self.buffer.advance(PREAMBLE.len());
+            self.buffer.advance(MAGIC.len() + 1);
             self.greeted = true;
         }
         if let Some(length) = self.length().filter(|&length| length > LARGEST_FRAME) {

@@ -5,7 +5,7 @@
 //! orders heartbeats, because a PUT that timed out can land a minute later. It must then neither make a dead
 //! node look alive, nor bring back a cordon that has been lifted.
 
-use bucket::envelope;
+use bucket::{envelope, format};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -34,17 +34,24 @@ impl Beat {
         (u64::from(last.count) + COUNTS - u64::from(self.count) % COUNTS) % COUNTS > MOST_BEHIND
     }
 
-    /// The body is random, so that compression cannot change its size.
+    /// The body begins with the newest format that we read. The rest is random, so that compression cannot change its size.
     pub(crate) fn encode(self, seed: u64) -> Bytes {
         let length = LEAST_BYTES + 2 * u64::from(self.count) + u64::from(self.cordoned);
-        let noise = (0..length).map(|index| xxh3_64_with_seed(&[index as u8], seed) as u8);
-        envelope::wrap(&noise.collect::<Vec<_>>())
+        let noise = (1..length).map(|index| xxh3_64_with_seed(&[index as u8], seed) as u8);
+        envelope::wrap(&Vec::from_iter([format::newest()].into_iter().chain(noise)))
     }
 
     pub(crate) fn of_size(size: u64) -> Self {
         let code = size.saturating_sub(LEAST_BYTES + ENVELOPE_BYTES);
         Self { count: (code / 2 % COUNTS) as u8, cordoned: code % 2 == 1 }
     }
+}
+
+/// The format that a heartbeat's node wrote it in, and the newest that it reads.
+pub(super) fn formats(body: &[u8]) -> Option<(u8, u8)> {
+    let said = *envelope::unwrap::<Vec<u8>>("", body).ok()?.first()?;
+    let written = envelope::format_of(body);
+    Some((written, if envelope::is_outdated(body) { written } else { said }))
 }
 
 #[cfg(test)]

@@ -12,13 +12,14 @@ use std::{
     time::Duration,
 };
 
-use bucket::{Bucket, Class, LONGEST_WAIT, Listed, envelope};
+use bucket::{Bucket, Class, LONGEST_WAIT, envelope, format};
 use host::{Host, Instant, Set, TICK};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, OnceCell};
 
 use super::{
     heartbeat::Beat,
+    marks::{self, Marks, STANDBY},
     roster::{Location, Member, Roster},
     time_marks::TimeMarks,
 };
@@ -42,8 +43,6 @@ const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
 /// After this long without a listing, a heartbeat's counter may have come so far round that it seems to be behind.
 const FORGET_BEATS_AFTER: Duration = BEAT_EVERY.saturating_mul(30);
 
-/// A late write under this key cannot undo an enlisting, since the usual key sorts first.
-const STANDBY: &str = "-standby";
 /// So many of our heartbeats show whether our clock races. They span a second, the unit of S3's dates, at 16 times the speed.
 const PACES: usize = 4;
 
@@ -116,6 +115,8 @@ struct State {
     date: Option<i64>,
     /// How far that has moved with each of the last few.
     paces: VecDeque<Duration>,
+    /// The format of the highest [bar](super::upgrade) in the last listing.
+    bar: u8,
 }
 
 pub struct Members {
@@ -183,7 +184,7 @@ impl Members {
     /// Lists the nodes that are not marked gone, with their addresses, for a tool that is not itself a
     /// member.
     pub async fn survey(bucket: &Bucket) -> Vec<(IncarnationId, Arc<str>)> {
-        let marks = read_marks(bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await);
+        let marks = marks::read(bucket.list(keys::NODES, keys::PAST_TIME_MARKS).await);
         marks
             .into_iter()
             .filter(|(_, marks)| !marks.gone)
@@ -362,6 +363,9 @@ impl Members {
             let until_expiry = LEASE_TERM.saturating_sub(stillest.unwrap_or_default());
             self.host.sleep(until_expiry.clamp(TICK, WATCH_EVERY)).await;
             self.refresh().await;
+            if self.state.lock().bar > format::active() {
+                self.host.timeout(WATCH_EVERY, self.bucket.follow_format()).await;
+            }
             // Announcing a dead node is its recovery owner's job, but that node may not share our view. If
             // only we had given up on a node, it would keep its shards, and our clients could never reach
             // them.
@@ -388,12 +392,15 @@ impl Members {
         };
         let began = self.host.now();
         let listed = self.time_marks.list_nodes(self.log.clock()).await;
+        let bar = listed.iter().filter_map(|it| keys::parse_bar(&it.key)).max().unwrap_or(0);
+        format::stop_if_newer("the cluster", bar);
+        self.state.lock().bar = bar;
         // A time mark is never rewritten, so a date that was wrong would stay wrong.
         let of_nodes = listed.iter().filter(|mark| keys::parse_mark(&mark.key).is_some());
         if let Some(newest) = of_nodes.filter_map(|mark| mark.modified).max() {
             self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
         }
-        self.observe(number, read_marks(listed));
+        self.observe(number, marks::read(listed));
         self.state.lock().listed_as_of = Some(began);
         *completed = number;
     }
@@ -474,39 +481,6 @@ impl Members {
         *roster = Arc::new(Roster { live, gone, successors, changed_at });
         self.changed.notify_one();
     }
-}
-
-/// What a listing shows of one node.
-#[derive(Default)]
-struct Marks {
-    /// The node's location and its heartbeat.
-    beat: Option<(Location, Beat)>,
-    /// When the heartbeat was stored, by the bucket's clock.
-    date: Option<i64>,
-    is_on_standby: bool,
-    gone: bool,
-}
-
-fn read_marks(listed: Vec<Listed>) -> BTreeMap<IncarnationId, Marks> {
-    let mut seen: BTreeMap<IncarnationId, Marks> = BTreeMap::new();
-    for Listed { key, size, modified, .. } in listed {
-        let Some((of, location)) = keys::parse_mark(&key) else { continue };
-        let marks = seen.entry(of).or_default();
-        match location {
-            // Any later one is from its standby, or is somebody's copy with more at the end of its name.
-            Some(_) if marks.beat.is_some() => {}
-            Some((node, name)) => {
-                let address = name.strip_suffix(STANDBY).unwrap_or(&name).into();
-                marks.beat = Some((Location { node, address }, Beat::of_size(size)));
-                (marks.date, marks.is_on_standby) = (modified, name.ends_with(STANDBY));
-            }
-            None => marks.gone = true,
-        }
-    }
-    // A delayed PUT can recreate a mark after its node was removed. We treat a node without a heartbeat as
-    // gone, so that it is removed again.
-    seen.values_mut().for_each(|marks| marks.gone |= marks.beat.is_none());
-    seen
 }
 
 #[cfg(test)]

@@ -17,9 +17,11 @@
 //! wrong answer.
 
 mod heartbeat;
+mod marks;
 mod members;
 mod roster;
 mod time_marks;
+pub mod upgrade;
 
 pub use heartbeat::Beat;
 pub use members::Members;

@@ -1,0 +1,116 @@
+//! Upgrades and rollbacks under load. This build stands in for the next release, whose objects it otherwise cannot read.
+
+use anyhow::Result;
+use bucket::{Bucket, envelope, format};
+use host::Host;
+use lab::{
+    chaos::{self, Rig},
+    cluster::{Cache, Cluster},
+    history::check,
+};
+use serde_json::Value;
+use tokio::time::timeout;
+
+use crate::support::*;
+
+const NEXT: &str = "--rehearse-next-format";
+const IS_NEXT: &str = "BUCKETBOUND_REHEARSE_NEXT_FORMAT";
+
+async fn restart(rig: &Rig, node: usize, on_next_release: bool) -> Result<()> {
+    rig.terminate(node).await;
+    rig.cluster.node(node).set_variable(IS_NEXT, on_next_release);
+    rig.revive(node, Cache::Empty).await?;
+    rig.await_service().await;
+    Ok(())
+}
+
+async fn shown(cluster: &Cluster) -> Result<Value> {
+    Ok(serde_json::from_str(&printed(cluster, &["upgrade", "--json", NEXT]).await?)?)
+}
+
+async fn until_all_write(cluster: &Cluster, format: u8) -> Result<()> {
+    let all_do =
+        |shown: Value| shown["nodes"].as_array().unwrap().iter().all(|node| node["writes"] == format);
+    eventually("every node writes the new format", async || Ok(all_do(shown(cluster).await?))).await
+}
+
+async fn assert_it_stops(cluster: &Cluster, node: usize) -> Result<()> {
+    assert_eq!(timeout(60 * SECOND, cluster.node(node).exited()).await?.code(), Some(1));
+    let log = log_of(cluster, node)?;
+    assert!(log.contains("needs a newer release"), "{log}");
+    assert!(!log.contains("corrupt") && !log.contains("damaged"), "{log}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_is_upgraded_rolled_back_and_upgraded_past_a_paused_node() -> Result<()> {
+    let (dir, old, new) = (tempfile::tempdir()?, format::newest(), format::newest() + 1);
+    let rig = Rig::start(options(dir.path(), 3, &["--collect-eagerly"]), chaos::shape(3, 24, 20), 1).await?;
+    let cluster = &rig.cluster;
+
+    restart(&rig, 0, true).await?;
+    let refusal = complaint(cluster, &["upgrade", "--finish", NEXT]).await?;
+    let names = |node| refusal.contains(&rig.wires.proxy_address(node).to_string());
+    assert_eq!([0, 1, 2].map(names), [false, true, true], "{refusal}");
+    restart(&rig, 1, true).await?;
+    restart(&rig, 2, true).await?;
+    assert_eq!(shown(cluster).await?["format"], old);
+    for node in rig.nodes() {
+        restart(&rig, node, false).await?;
+    }
+
+    restart(&rig, 0, true).await?;
+    restart(&rig, 1, true).await?;
+    rig.workload.ambush(2, SECOND).await;
+    cluster.node(2).pause().await;
+    let finishes = async || Ok(command(cluster, &["upgrade", "--finish", NEXT]).await?.status.success());
+    eventually("the paused node is sealed, and the upgrade ends", finishes).await?;
+    assert_eq!(shown(cluster).await?["format"], new);
+    until_all_write(cluster, new).await?;
+    rig.await_service().await;
+    cluster.node(2).resume();
+    assert_it_stops(cluster, 2).await?;
+
+    let refusal = cluster.node(2).restart(Cache::Kept).await.unwrap_err().to_string();
+    assert!(refusal.contains("object cluster/format needs a newer release"), "{refusal}");
+    assert!(complaint(cluster, &["verify"]).await?.contains("needs a newer release"));
+    restart(&rig, 2, true).await?;
+    let (history, crashes) = rig.finish().await?;
+    let findings = check(&history);
+    assert!(findings.passed(), "{findings}");
+    assert!(matches!(&crashes[..], [only] if only.starts_with("node 2 ended by itself")), "{crashes:#?}");
+    printed(cluster, &["verify", NEXT]).await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_older_node_that_may_wake_keeps_the_format_until_its_log_is_sealed() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    cluster.node(0).pause().await;
+    assert!(complaint(&cluster, &["upgrade", "--finish", NEXT]).await?.contains("cannot read format"));
+    cluster.node(0).resume();
+    insist(&mut connect(&cluster, 0).await?, "CREATE DATABASE shop").await?;
+
+    cluster.node(0).set_variable(IS_NEXT, true);
+    cluster.node(0).restart(Cache::Kept).await?;
+    let is_ready = async || Ok(printed(&cluster, &["upgrade", NEXT]).await?.contains("Every node can read"));
+    eventually("the killed node's log is sealed", is_ready).await?;
+    for _ in 0..2 {
+        assert!(printed(&cluster, &["upgrade", "--finish", NEXT]).await?.contains("nothing more"));
+    }
+    until_all_write(&cluster, format::newest() + 1).await
+}
+
+/// As when it joins just as an upgrade is being finished.
+#[tokio::test]
+async fn an_older_node_stops_at_the_bar() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    let bucket = Bucket::new(Host::real(), std::sync::Arc::new(cluster.store()?));
+    bucket.put(&format!("nodes/upgrade-{}", format::newest() + 1), envelope::wrap(&())).await;
+    assert_it_stops(&cluster, 0).await?;
+    assert!(cluster.node(0).restart(Cache::Kept).await.is_err());
+    assert_eq!(log_of(&cluster, 0)?.matches("accepting clients").count(), 1);
+    Ok(())
+}
