@@ -131,6 +131,9 @@ impl Transaction for Agreeable {
     ) -> Result<Vec<String>, SqlError> {
         unreachable!()
     }
+    async fn window(&mut self, _: u64, _: u32, _: &Cancel) -> Result<sql::Answer, SqlError> {
+        unreachable!()
+    }
     fn savepoint(&mut self, _: Option<u32>) -> u32 {
         unreachable!()
     }

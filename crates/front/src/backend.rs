@@ -152,6 +152,16 @@ pub trait Backend: Send + 'static {
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Description, SqlError>> + Send;
 
+    /// As [`Transaction::window`], for a query that has been [detached](Transaction::detach).
+    fn window(
+        &mut self,
+        _: Routed,
+        _number: u32,
+        _: &Cancel,
+    ) -> impl Future<Output = Result<Answer, SqlError>> + Send {
+        async { Err(no_past()) }
+    }
+
     /// For a connection's `dbname`. It is true now, and no part of a transaction.
     fn exists(&mut self, database: &str) -> impl Future<Output = Result<bool, SqlError>> + Send;
 
@@ -231,6 +241,24 @@ pub trait Transaction: Send + 'static {
         early_counts: bool,
         cancel: &Cancel,
     ) -> impl Future<Output = Outcome> + Send;
+
+    /// Another [window](sql::window) of the rows of a query that it has run.
+    fn window(
+        &mut self,
+        query: u64,
+        number: u32,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<Answer, SqlError>> + Send;
+
+    /// Whether its next query could be detached. No past moment holds only some of a transaction's writes.
+    fn may_detach(&self) -> bool {
+        false
+    }
+
+    /// A statement that gives the same rows as that query after the transaction has ended.
+    fn detach(&self, _query: u64) -> Option<Routed> {
+        None
+    }
 
     /// Sees the transaction's own DDL.
     fn describe(

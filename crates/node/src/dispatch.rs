@@ -294,6 +294,9 @@ impl Incarnation {
             Task::Step { part, pin, footing, reveal } => {
                 Box::pin(self.overlays.step(&shard, &part, pin, footing, reveal, cancel)).await
             }
+            Task::Window(part, pin) => {
+                Box::pin(self.health.unless_canceled(cancel, self.overlays.window(&shard, &part, pin))).await
+            }
             Task::Repin { part, pin, anchor, has_written } => {
                 let repinning = Repinning { host: &self.host, pins: &self.pins, past: &self.past };
                 let repin = repinning.repin(&shard, part, pin, anchor, has_written);

@@ -31,6 +31,7 @@ pub struct Answer {
     /// Its stored code has defined or truncated something.
     pub has_defined: bool,
     pub sequel: Option<Box<crate::steering::Sequel>>,
+    pub window: Option<Box<crate::window::Window>>,
     /// If that was [asked for](crate::Statement::lists_rows), a hash of each row that a write has updated or deleted. For a
     /// query FOR UPDATE, those of the rows behind each of its own in turn, or none if they are not known.
     pub listed_rows: Box<[u64]>,
@@ -138,6 +139,7 @@ impl Answer {
             reads_afresh: false,
             has_defined: false,
             sequel: None,
+            window: None,
             listed_rows: Box::default(),
             locks: Box::default(),
             notices: Box::default(),
@@ -156,23 +158,7 @@ impl Answer {
             row.extend(field.iter().flatten());
         }
         let rows = [&(row.len() as u32).to_be_bytes()[..], &row].concat().into();
-        Self {
-            command,
-            count: 1,
-            columns: Some(columns),
-            parameters: Box::default(),
-            may_be_outdated: false,
-            reads_afresh: false,
-            has_defined: false,
-            sequel: None,
-            listed_rows: Box::default(),
-            locks: Box::default(),
-            notices: Box::default(),
-            fetched: None,
-            drew: None,
-            read: None,
-            rows,
-        }
+        Self { columns: Some(columns), rows, ..Self::counted(command, 1) }
     }
 
     /// Stands for an error that a transaction has got over, so that a replay can compare it.
@@ -244,6 +230,12 @@ impl Answer {
         (self.rows, self.count) = ([&self.rows[..], &row].concat().into(), self.count + 1);
     }
 
+    /// The rows of all these answers to one query, of which there is at least one.
+    pub fn joined(parts: &[Self]) -> Self {
+        let rows = Vec::from_iter(parts.iter().map(|part| &part.rows[..])).concat().into();
+        Self { rows, count: parts.iter().map(|part| part.count).sum(), ..parts[0].clone() }
+    }
+
     /// What is left in a portal when all of it has been read.
     pub fn emptied(self) -> Self {
         Self { count: 0, rows: Bytes::new(), ..self }
@@ -276,8 +268,15 @@ impl Answer {
             .columns
             .as_ref()
             .map(|all| Vec::from_iter(all.iter().map(|it| (&it.name, it.oid, it.modifier))));
-        let head =
-            postcard::to_stdvec(&(self.command, self.count, columns, &self.parameters, drew, &self.notices));
+        let head = postcard::to_stdvec(&(
+            self.command,
+            self.count,
+            columns,
+            &self.parameters,
+            drew,
+            &self.notices,
+            &self.window,
+        ));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         for cursor in self.sequel.iter().flat_map(|it| &it.cursors) {
             hasher

@@ -54,6 +54,7 @@ mod temporary;
 mod transaction;
 mod tree;
 mod variables;
+pub mod window;
 mod worker;
 
 use ::catalog::{self, composite, namespace, objects};

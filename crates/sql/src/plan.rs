@@ -122,7 +122,6 @@ impl Pin {
 pub enum Work {
     /// The members of a WITH that writes, each leaving its rows for those after it, then the statement itself.
     Steps(Vec<Member>, Step),
-    Scan(Box<Scan>),
     Define(Arc<Tree>),
     /// These foreign keys, and whether they are now deferred.
     SetConstraints(Vec<Id>, bool),
@@ -146,14 +145,6 @@ pub struct Labelled {
     pub alias: String,
     pub label: String,
     pub table: Option<Id>,
-}
-
-/// COPY TO of a table. Each query gives the plan's columns and then the row's key, in the order of the keys.
-pub struct Scan {
-    pub from_start: Sql,
-    /// Its inputs are the key to go on after.
-    pub onward: Sql,
-    pub key_types: Vec<Type>,
 }
 
 pub struct Member {

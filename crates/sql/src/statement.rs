@@ -17,8 +17,7 @@
 //! `$k` is the k-th argument. A client's parameters keep their numbers, and literals follow them.
 //!
 //! `COPY t (a, b) FROM STDIN` is a template too. Its arguments are the fields, row after row, or one NULL for each row if it fills no column.
-//! Describing it gives the columns' types as its parameters. The arguments of `COPY t TO STDOUT` ask for a slice of
-//! the table: see `run::scan`.
+//! Describing it gives the columns' types as its parameters.
 
 use std::{borrow::Cow, sync::Arc, time::Duration};
 
@@ -124,6 +123,11 @@ pub enum Piece {
     /// All of them, which have been set aside in the database.
     Staged(Staging),
     Slice(crate::Slice),
+    /// Some of a query's rows: see [`window`](crate::window).
+    Window {
+        number: u32,
+        least_rows: u32,
+    },
 }
 
 /// What a statement may do, as far as its words tell.

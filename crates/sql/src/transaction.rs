@@ -217,12 +217,7 @@ impl<'a> Transaction<'a> {
         } else {
             self.work(runner, plan, statement)
         }?;
-        if let Some(export) = statement.settings.as_ref().and_then(|settings| settings.export.as_ref()) {
-            export.check(&answer)?;
-        }
-        if plan.copied.is_none() && statement.leaves_types_to_infer() {
-            answer.parameters = parameter_types(plan, statement).collect();
-        }
+        complete(&mut answer, plan, statement)?;
         answer.read = self.connection.context().counters.read.take();
         if plan.writes || (may_interpret && statement.may_write()) {
             Counters::store(self.connection)?;
@@ -253,7 +248,6 @@ impl<'a> Transaction<'a> {
             Work::Steps(members, step) => {
                 run::steps(runner, &self.schema, plan, members, step, statement, &mut self.carried)?
             }
-            Work::Scan(scan) => run::scan(runner, plan, scan, statement)?,
             Work::Define(_) => {
                 self.begin_defining()?;
                 let answer;
@@ -372,6 +366,17 @@ fn check_zone(plan: &Plan, statement: &Statement, values: &[Value]) -> Result<()
             "a time without an offset in a statement that was prepared in another time zone or DateStyle",
             "Prepare it again, or write the time with its offset.",
         ));
+    }
+    Ok(())
+}
+
+/// Readies an answer for the client.
+pub fn complete(answer: &mut Answer, plan: &Plan, statement: &Statement) -> Result<()> {
+    if let Some(export) = statement.settings.as_ref().and_then(|settings| settings.export.as_ref()) {
+        export.check(answer)?;
+    }
+    if plan.copied.is_none() && statement.leaves_types_to_infer() {
+        answer.parameters = parameter_types(plan, statement).collect();
     }
     Ok(())
 }

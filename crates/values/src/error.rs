@@ -113,6 +113,7 @@ impl SqlState {
     pub const TOO_MANY_ARGUMENTS: Self = Self(*b"54023");
     pub const WRONG_OBJECT_STATE: Self = Self(*b"55000");
     pub const OBJECT_IN_USE: Self = Self(*b"55006");
+    pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
     pub const FIXED_SETTING: Self = Self(*b"55P02");
     pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
     pub const UNSAFE_NEW_LABEL: Self = Self(*b"55P04");

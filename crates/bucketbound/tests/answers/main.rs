@@ -4,6 +4,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod cursors;
 mod defined;
 mod generated;
 mod generator;

@@ -78,7 +78,7 @@ async fn a_dump_of_postgres_restores_here() {
     }
 }
 
-/// Each table is several times what one statement may hold, and has another kind of key to go on after.
+/// Each table is several times what one statement may hold, and has another kind of key.
 #[tokio::test]
 async fn a_large_table_is_dumped_in_slices_of_one_snapshot() {
     const KEYS: [&str; 3] = ["", ", PRIMARY KEY (n)", ", PRIMARY KEY (part, amount, name)"];
@@ -105,13 +105,19 @@ async fn a_large_table_is_dumped_in_slices_of_one_snapshot() {
         }
     };
     run(&mut psql(pay)).await;
-    let dump = tokio::select! {
-        dump = both.ours.dump("shop", &[]) => dump,
+    let in_parallel = ["--format=directory", "--jobs=3"];
+    let dumps = tokio::select! {
+        dumps = async { [both.ours.dump("shop", &[]).await, both.ours.dump("shop", &in_parallel).await] } => dumps,
         () = payments => unreachable!(),
     };
-    both.real.restore("copy", dump, true).await;
     let check = "SELECT count(*), count(DISTINCT n), sum(cents) FROM (TABLE t0 UNION ALL TABLE t1 UNION ALL TABLE t2) t";
-    assert_eq!(run(both.real.client("psql").args(["-At", "--command", check, "copy"])).await, "12000|4000|0");
+    for (name, dump) in ["copy", "parallel"].into_iter().zip(dumps) {
+        both.real.restore(name, dump, name == "copy").await;
+        assert_eq!(
+            run(both.real.client("psql").args(["-At", "--command", check, name])).await,
+            "12000|4000|0"
+        );
+    }
 
     let (file, count) = (both.ours.dir.path().join("binary"), "SELECT count(DISTINCT n) FROM t2");
     run(&mut psql(&format!(r"\copy t2 TO '{}' BINARY", file.display()))).await;
@@ -120,7 +126,11 @@ async fn a_large_table_is_dumped_in_slices_of_one_snapshot() {
         run(both.real.client("psql").args(["-Atq", "-c", "TRUNCATE t2", "-c", &load, "-c", count, "copy"]))
             .await;
     assert_eq!(loaded, "4000");
-    let whole = attempt(&mut psql("COPY (TABLE t0) TO STDOUT")).await.unwrap_err();
+    let sorted = run(&mut psql("COPY (TABLE t0 ORDER BY name) TO STDOUT")).await;
+    assert_eq!(sorted.lines().count(), 4000);
+    let fetched = run(psql("SELECT * FROM t0").args(["--set", "FETCH_COUNT=3000"])).await;
+    assert_eq!(fetched.lines().count(), 4000);
+    let whole = attempt(&mut psql("TABLE t0")).await.unwrap_err();
     assert!(whole.contains("memory"), "the limit would not have stopped a dump in one piece: {whole:.200}");
 }
 

@@ -8,7 +8,7 @@ use sql::{
     Format,
     scan::{CopyFormat, CopyOptions},
 };
-pub use write::{finish, write, write_slice};
+pub use write::{finish, write_slice};
 
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 

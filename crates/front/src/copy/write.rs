@@ -9,11 +9,6 @@ use sql::{
 use super::{BINARY_SIGNATURE, field_format};
 use crate::wire::Replies;
 
-pub fn write(replies: &mut Replies, answer: &Answer, options: &CopyOptions) {
-    write_slice(replies, answer, options, true);
-    finish(replies, answer.count, options);
-}
-
 /// All but the last slice have at least one row.
 pub fn write_slice(replies: &mut Replies, answer: &Answer, options: &CopyOptions, is_first: bool) {
     let columns = answer.columns.as_deref().unwrap_or_default();

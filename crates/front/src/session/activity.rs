@@ -67,7 +67,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) fn show_waiting(&self) {
         let mut activity = self.seat.line.activity.lock();
         let state = match self.block.status {
-            _ if self.copying.is_some() || self.dump.is_some() => return,
+            _ if self.copying.is_some() || self.outflow.is_some() => return,
             Status::Failed(_) => SessionState::InFailedTransaction,
             _ if self.block.is_begun() => SessionState::InTransaction,
             _ => SessionState::Idle,

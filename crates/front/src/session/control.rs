@@ -27,6 +27,7 @@ pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
     let column = |name: &str, ty: Type| Column::new(name, ty.oid(), -1);
     let of_call = |call: &Call| match call.function {
         SessionFunction::SetConfig | SessionFunction::CurrentSetting => column(&call.label, Type::Text),
+        SessionFunction::ExportSnapshot => column(&call.label, Type::Text),
         SessionFunction::CurrentDatabase => column(&call.label, Type::Name),
         SessionFunction::BackendPid => column(&call.label, Type::Int4),
         SessionFunction::AdvisoryUnlockAll => column(&call.label, Type::Void),
@@ -94,6 +95,7 @@ impl<B: Backend> Session<'_, B> {
                 self.set_modes(*modes)?;
                 "SET"
             }
+            Control::SetSnapshot(name) => self.import_snapshot(name).boxed().await.map(|()| "SET")?,
             Control::SetDefaultModes(modes) => self.set_default_modes(*modes).map(|()| "SET")?,
             Control::Reset(Some(name)) => self.reset(name, false).map(|()| "RESET")?,
             Control::Reset(None) => self.reset_all().map(|()| "RESET")?,
@@ -250,6 +252,8 @@ impl<B: Backend> Session<'_, B> {
                     self.spend(0).await?;
                     if call.function == SessionFunction::AdvisoryUnlockAll {
                         self.release_session_locks().boxed().await?;
+                    } else if call.function == SessionFunction::ExportSnapshot {
+                        self.export_snapshot().boxed().await?;
                     }
                     let as_of = self.as_of();
                     let field = match asks_for_retention(call, arguments) {
@@ -295,6 +299,7 @@ impl<B: Backend> Session<'_, B> {
                 }
             }
             (SessionFunction::SetConfig | SessionFunction::CurrentSetting, _) => self.show(&name)?,
+            (SessionFunction::ExportSnapshot, _) => self.snapshot_name(),
             (SessionFunction::CurrentDatabase, _) => self.own.to_string(),
             (SessionFunction::BackendPid, _) if format == Format::Binary => {
                 return Ok(Some(self.seat.process.to_be_bytes().into()));

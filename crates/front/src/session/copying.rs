@@ -57,11 +57,7 @@ impl<B: Backend> Session<'_, B> {
             if options.null.len() > MAX_NULL_BYTES {
                 fail!(LIMIT_EXCEEDED, "COPY's null string may hold at most {MAX_NULL_BYTES} bytes");
             }
-            if let Some(database) = database.clone().filter(|_| self.may_dump(copy, ends_query)) {
-                return self.begin_dump(database, copy).await;
-            }
-            let statement = self.exporting(query, query.literals.clone(), options);
-            return self.submit(database, statement, query, Reply::Copy(Box::new(options.clone()))).await;
+            return self.copy_out(database, copy, ends_query).await;
         }
         let Some(database) = database.filter(|_| ends_query) else {
             return Err(SqlError::unsupported(

@@ -52,7 +52,7 @@ impl<B: Backend> Session<'_, B> {
             && !(self.block.is_begun() || self.skipping || self.has_changed_settings)
             && self.in_doubt.is_none()
             && self.copying.is_none()
-            && self.dump.is_none()
+            && self.outflow.is_none()
             && self.listening.is_none()
             && self.unchecked.is_none()
             && self.portals.is_empty()

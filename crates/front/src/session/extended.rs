@@ -16,6 +16,7 @@ use super::{
     Session, TEXT, control,
     fairness::TURN,
     modes,
+    outflow::Source,
     pending::{Describe, Fetch, Reply},
     portal::{Binding, State},
     prepared::{Prepared, zone},
@@ -191,7 +192,7 @@ impl<B: Backend> Session<'_, B> {
         if let Object::Portal(name) = object
             && let Some(cursor) = self.portals.cursor(name)
         {
-            self.replies.columns(cursor.all.columns.as_deref(), &TEXT);
+            self.replies.columns(cursor.at_hand.columns.as_deref(), &TEXT);
             return Ok(());
         }
         let described = match object {
@@ -270,7 +271,7 @@ impl<B: Backend> Session<'_, B> {
                 error.filter(is_ungrammatical).map_or(Ok(None), |error| Err(error.in_phase(Phase::Parse)))?
             }
             Some(Scanned::Control(Control::Fetch { name, returns_rows: true, .. })) => {
-                self.portals.cursor(name).and_then(|cursor| cursor.all.columns.clone())
+                self.portals.cursor(name).and_then(|cursor| cursor.at_hand.columns.clone())
             }
             Some(Scanned::Control(control)) => control::columns(control),
             _ => None,
@@ -455,12 +456,22 @@ impl<B: Backend> Session<'_, B> {
                 let mut statement = self.statement(query, binding.arguments, formats);
                 prepared.hold_to_types(&mut statement);
                 prepared.hold_to_zone(&mut statement);
+                if let Some(limit) = limit.filter(|_| query.cursor.is_none()) {
+                    self.ask_for_windows(&mut statement, limit);
+                }
                 self.submit(database, statement, query, reply).await?;
             }
             (State::Bound(binding), Scanned::Control(control)) => {
                 self.control(control, &binding.arguments, reply).await?
             }
             (State::Bound(_), Scanned::Copy(copy)) => Box::pin(self.copy(copy, true)).await?,
+            (State::Rest(rest), _)
+                if rest.has_more() && limit.is_none_or(|limit| limit as u64 > rest.count) =>
+            {
+                let source = Source::Portal(portal.id, limit.unwrap_or(usize::MAX));
+                portal.state = State::Rest(rest);
+                self.begin_outflow(source, 0);
+            }
             (State::Rest(rest), _) => self.answer(reply, rest),
             (State::Run | State::Failed, _) => fail!(WRONG_OBJECT_STATE, "portal \"{name}\" cannot be run"),
         }

@@ -2,7 +2,7 @@
 //! image, and cost no bucket round trip.
 
 use pages::Image;
-use sql::{ALWAYS_THERE, Answer, Description, Engine, RunOptions, Statement, Stop};
+use sql::{ALWAYS_THERE, Answer, Description, Engine, Piece, RunOptions, Statement, Stop, scan::Query};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
@@ -21,8 +21,22 @@ pub fn stopped(stop: Stop) -> SqlError {
 }
 
 impl<B: Backend> Session<'_, B> {
-    pub(super) async fn run_locally(&mut self, statement: Statement, reply: Reply) -> Result<()> {
+    /// Only an owner can keep a query waiting, so one with more than a window of rows goes to the session's own database.
+    pub(super) async fn run_without_tables(
+        &mut self,
+        mut statement: Statement,
+        query: &Query,
+        reply: Reply,
+    ) -> Result<()> {
+        if statement.window().is_some() && self.access.check(&self.own, query).is_err() {
+            statement.piece = Piece::Last;
+        }
+        let spare = statement.window().map(|_| statement.clone());
         let answer = self.evaluate_locally(statement).await?;
+        if let Some(statement) = spare.filter(|_| answer.has_more()) {
+            let routed = self.routed(self.own.clone(), statement).await?;
+            return self.defer(routed, reply);
+        }
         self.answer(reply, answer);
         self.count_replies();
         Ok(())

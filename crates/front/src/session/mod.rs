@@ -19,7 +19,6 @@ mod catalog;
 mod control;
 mod copying;
 mod cursor;
-mod dumping;
 mod express;
 mod extended;
 mod fairness;
@@ -30,6 +29,7 @@ mod modes;
 mod named;
 mod naming;
 mod oids;
+mod outflow;
 mod past;
 mod pending;
 mod plain;
@@ -40,6 +40,7 @@ pub mod procedure;
 mod rerun;
 mod rewind;
 mod savepoint;
+mod snapshot;
 mod staging;
 mod totals;
 mod transaction;
@@ -56,10 +57,10 @@ use values::{Result, SqlError, SqlState, fail};
 
 use self::{
     copying::CopyIn,
-    dumping::Dump,
     express::Launched,
     listening::Listening,
     memory::Memory,
+    outflow::Outflow,
     pending::{Describe, Pending, Reply},
     portal::{PortalId, Portals},
     prepared::Statements,
@@ -134,7 +135,7 @@ struct Session<'a, B: Backend> {
     locks: advisory::Locks,
     block: Block<B::Transaction>,
     copying: Option<Box<CopyIn>>,
-    dump: Option<Box<Dump>>,
+    outflow: Option<Box<Outflow>>,
     listening: Option<Box<Listening>>,
     origins: oids::Origins,
 
@@ -209,7 +210,7 @@ impl<'a, B: Backend> Session<'a, B> {
             locks: Default::default(),
             block: Block::default(),
             copying: None,
-            dump: None,
+            outflow: None,
             listening: None,
             origins: Default::default(),
             position: Position { origin: Origin::Sync, ..Position::default() },
@@ -262,7 +263,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 continue;
             }
             if self.launched.is_none() {
-                if self.dump.is_none() {
+                if self.outflow.is_none() {
                     self.receive(link).await?;
                 }
                 self.check_role().await?;
@@ -354,7 +355,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 Box::pin(self.end_turn()).await;
             }
             let handled = match Frame::first(&input[self.position.next..]) {
-                _ if self.dump.is_some() => Box::pin(self.continue_dump()).await,
+                _ if self.outflow.is_some() => Box::pin(self.continue_outflow()).await,
                 Some(frame) => {
                     if !matches!(frame.tag, b'B' | b'D' | b'E') {
                         self.position.presumed = Presumed::Nothing;
@@ -493,9 +494,12 @@ impl<'a, B: Backend> Session<'a, B> {
                 Scanned::Control(control) => self.control(&control, &Arguments::default(), reply).await?,
                 Scanned::Copy(copy) => Box::pin(self.copy(&copy, statements.len() == 0)).await?,
             }
+            if self.outflow.is_some() && statements.len() > 0 {
+                self.drain_outflow().boxed().await?;
+            }
         }
         drop(statements);
-        if self.copying.is_some() || self.dump.is_some() { Ok(()) } else { self.finish_request().await }
+        if self.copying.is_some() || self.outflow.is_some() { Ok(()) } else { self.finish_request().await }
     }
 
     fn ready(&mut self) {
@@ -515,6 +519,7 @@ impl<'a, B: Backend> Session<'a, B> {
         if let Some(prepared) = &self.pending.failed {
             error = sql::scan::locate(error, prepared.whole_text());
         }
+        let error = self.explain_refused_write(error);
         self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
         if self.run_again(&error) {
@@ -535,7 +540,7 @@ impl<'a, B: Backend> Session<'a, B> {
         }
         self.tell(error.details.as_ref().map_or(&[], |details| &details.notices));
         self.replies.error(Severity::Error, &error);
-        (self.copying, self.dump) = (None, None);
+        (self.copying, self.outflow) = (None, None);
         // The client may have sent the rest of the block already, and that must not commit by itself.
         if self.opens_block && concerns_them_all(&error) && matches!(self.block.status, Status::Idle) {
             self.block.status = Status::Open;
@@ -652,6 +657,10 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.block.has_written_unchecked |= query.switches_triggers();
                 self.pending.changes_schema |= query.may_change_schema;
                 self.block.fresh_starts.extend(query.begins_afresh().then(|| query.template.clone()));
+                // What the nodes say of themselves would be different each time.
+                if database.starts_with("pg_") {
+                    statement.piece = sql::Piece::Last;
+                }
                 self.make_room(statement.size_in_bytes()).await?;
                 let routed = self.routed(database, statement).await?;
                 if routed.statement.sets_sequence() && !routed.statement.read_only {
@@ -660,13 +669,14 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.defer(routed, reply)
             }
             None if query.names.concern_only_sessions() => {
+                statement.piece = sql::Piece::Last;
                 Box::pin(self.consult_sessions(statement, query, reply)).await
             }
             None => {
                 if query.tells_time() {
                     self.agree_on_time(&mut statement).boxed().await?;
                 }
-                Box::pin(self.run_locally(statement, reply)).await
+                self.run_without_tables(statement, query, reply).boxed().await
             }
         }?;
         if query.cursor.is_some() || self.block.analyzing_since.is_some() {

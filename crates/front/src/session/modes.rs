@@ -25,7 +25,7 @@ pub fn runs_on_snapshot(statement: &Scanned) -> bool {
                 false
             }
             Set { .. } | SetTransaction(_) | SetDefaultModes(_) | Reset(_) | Show(_) => false,
-            Listen(_) | Unlisten(_) => false,
+            Listen(_) | Unlisten(_) | SetSnapshot(_) => false,
             Nothing(tag) => tag.starts_with("DISCARD"),
             _ => true,
         },

@@ -21,7 +21,7 @@ const LONGEST_RETENTION: Duration = Duration::from_secs(100 * 360 * 86_400);
 impl<B: Backend> Session<'_, B> {
     /// In microseconds since 1970. `None` while the session reads the present.
     pub(super) fn as_of(&self) -> Option<i64> {
-        self.settings.current.as_of
+        self.settings.current.as_of.or(self.block.shared_moment)
     }
 
     pub(super) fn set_moment(&mut self, value: &str, local: bool) -> Result<()> {

@@ -5,20 +5,18 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use sql::{
-    Answer, Flow, Formats, Statement,
-    scan::{CopyOptions, Declaration},
-};
+use sql::{Answer, Flow, Formats, Statement, scan::Declaration};
 use values::{Level, Notice, Result, SqlError, SqlState, fail};
 
 use super::{
     Session,
+    outflow::CopyOut,
     portal::{PortalId, State},
     prepared::Prepared,
     rewind::{Mark, concerns_them_all},
     savepoint::Savepoint,
 };
-use crate::{Backend, Outcome, Routed, copy, limits::Limit, roles};
+use crate::{Backend, Outcome, Routed, limits::Limit, roles};
 
 /// Each takes some 300 bytes here besides its text and arguments.
 const MAX_STATEMENTS: usize = 250_000;
@@ -32,14 +30,12 @@ pub enum Reply {
         formats: Formats,
         fetch: Option<Fetch>,
     },
-    Copy(Box<CopyOptions>),
+    Copy(Box<CopyOut>),
     /// A piece of a COPY FROM. The last reports how many rows the owner has stored for them all.
     Copied {
         is_first: bool,
         is_last: bool,
     },
-    /// A part of the dump that is in progress.
-    Slice,
     /// The rows are kept for FETCH. `describes` says that the client has asked what DECLARE itself returns.
     Cursor {
         declaration: Box<Declaration>,
@@ -353,8 +349,7 @@ impl<B: Backend> Session<'_, B> {
         self.tell(&std::mem::take(&mut answer.notices));
         let (describe, formats, fetch) = match reply {
             Reply::Rows { describe, formats, fetch } => (describe, formats, fetch),
-            Reply::Slice => return self.answer_slice(answer),
-            Reply::Copy(options) => return copy::write(&mut self.replies, &answer, &options),
+            Reply::Copy(out) => return self.answer_copy(out, &answer),
             Reply::Copied { is_first, is_last } => {
                 let rows = answer.count + if is_first { 0 } else { self.pending.copied_rows };
                 self.pending.copied_rows = rows;

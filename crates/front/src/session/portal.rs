@@ -142,7 +142,7 @@ impl Portals {
         let cursors = self
             .cursors
             .iter()
-            .map(|cursor| cursor.all.size_in_bytes().min(most_of_a_result) + cursor.locked_bytes());
+            .map(|cursor| cursor.at_hand.size_in_bytes().min(most_of_a_result) + cursor.extra_bytes());
         self.open.iter().map(|portal| portal.name.len() + size(portal)).chain(cursors).sum()
     }
 

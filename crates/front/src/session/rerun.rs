@@ -132,6 +132,10 @@ impl<B: Backend> Session<'_, B> {
         })
     }
 
+    pub(super) fn is_running_again(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.conflicts > 0)
+    }
+
     pub(super) fn goes_first(&self) -> bool {
         self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.goes_first())
     }
@@ -206,7 +210,7 @@ impl<B: Backend> Session<'_, B> {
         self.block.interactive = runs.has_set_sequence.then(|| self.backend.begin_again());
         (self.settings, self.told) = (checkpoint.settings.clone(), checkpoint.told.clone());
         (self.drew, self.origins) = (checkpoint.drew.clone(), checkpoint.origins.clone());
-        (self.copying, self.dump, self.skipping) = (None, None, false);
+        (self.copying, self.outflow, self.skipping) = (None, None, false);
         true
     }
 }

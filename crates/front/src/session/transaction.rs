@@ -55,6 +55,8 @@ pub struct Block<T> {
     pub has_snapshot: bool,
     /// As it was set at the first statement. Later ones read the same versions, so they cannot be stricter.
     pub reads: Option<Reads>,
+    /// The moment that it reads, if it [shares](super::snapshot) that with other transactions.
+    pub shared_moment: Option<i64>,
     /// The current statement is one of several in its query.
     pub is_implicit: bool,
     /// How many it has begun.
@@ -103,6 +105,7 @@ impl<T> Default for Block<T> {
             inherited_modes: Modes::default(),
             has_snapshot: false,
             reads: None,
+            shared_moment: None,
             is_implicit: false,
             statements: 0,
             queries: 0,
@@ -403,6 +406,7 @@ impl<B: Backend> Session<'_, B> {
         let Batch { mut statements, time } = self.take_batch();
         let readied = self.get_ready(&statements, sets_sequence(&statements), time.limit()).await;
         statements.extend(check);
+        self.detach_cursors();
         let transaction = self.block.interactive.take().expect("something has run");
         let outcome = match readied {
             Ok(()) => {

@@ -25,7 +25,7 @@ pub enum Severity {
 #[derive(Default)]
 pub struct Replies {
     pub bytes: Vec<u8>,
-    /// In order. A message follows each but the last, so no two are at the same place.
+    /// In order.
     pub later: Vec<Later>,
 }
 

@@ -130,6 +130,8 @@ pub struct Overlay {
     databases: Databases,
     changed: Images,
     savepoints: Vec<Images>,
+    /// Those that have more rows to give, by their seeds.
+    queries: BTreeMap<u64, (Arc<str>, Image, sql::Statement)>,
 }
 
 impl Overlay {
@@ -167,6 +169,9 @@ impl Overlay {
             let run = self.databases.0.engine.run(&self.image(&database), &[&statement], &options(&database));
             match run.map_err(stopped).and_then(|run| Ok((run.result?, run.answers))) {
                 Ok((image, answers)) => {
+                    if answers.iter().any(Answer::has_more) {
+                        self.queries.insert(statement.seed, (database.clone(), image.clone(), statement));
+                    }
                     self.changed.insert(database, image);
                     outcome.answers.extend(answers);
                 }
@@ -241,7 +246,12 @@ impl Backend for Databases {
     }
 
     fn begin(&mut self) -> Overlay {
-        Overlay { databases: self.clone(), changed: Images::new(), savepoints: Vec::new() }
+        Overlay {
+            databases: self.clone(),
+            changed: Images::new(),
+            savepoints: Vec::new(),
+            queries: BTreeMap::new(),
+        }
     }
 
     async fn describe(
@@ -284,6 +294,12 @@ impl Transaction for Overlay {
         }
         let engine = &self.databases.0.engine;
         engine.describe(&self.image(&database), &statement, &options(&database)).map_err(stopped)?
+    }
+
+    async fn window(&mut self, query: u64, number: u32, _: &Cancel) -> Result<Answer, SqlError> {
+        let (database, image, statement) = &self.queries[&query];
+        let run = self.databases.0.engine.run(image, &[&statement.for_window(number)], &options(database));
+        run.map_err(stopped).and_then(|mut run| run.result.map(|_| run.answers.remove(0)))
     }
 
     async fn databases(

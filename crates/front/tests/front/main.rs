@@ -13,6 +13,7 @@ mod locks;
 mod model;
 mod names;
 mod plain;
+mod portals;
 mod privileges;
 mod procedures;
 mod reruns;

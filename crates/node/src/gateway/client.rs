@@ -52,6 +52,7 @@ pub struct Client {
     pub calls: Arc<AtomicU64>,
     /// Whether its transaction keeps other writers waiting. Their places under way must not be what it waits for.
     pub is_ahead: Arc<AtomicBool>,
+    pub claim: Arc<std::sync::OnceLock<crate::rpc::claims::OpenClaim>>,
     /// The incarnation in which its request arrived. It is zero for the node's own work.
     arrived_in: Arc<AtomicU64>,
     /// The first try of the next whole transaction, if that has been launched already.
@@ -94,8 +95,9 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, calls, is_ahead, arrived_in, resumed, writers) = Default::default();
-        Self { node, failed_on, reservations, calls, is_ahead, arrived_in, resumed, writers }
+        let (failed_on, reservations, calls, is_ahead, claim, arrived_in, resumed, writers) =
+            Default::default();
+        Self { node, failed_on, reservations, calls, is_ahead, claim, arrived_in, resumed, writers }
     }
 
     /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
@@ -469,6 +471,17 @@ impl Backend for Client {
         cancel: &Cancel,
     ) -> Result<Description, SqlError> {
         self.describe_on(statement, None, early, cancel).await.map_err(Refusal::into_error)
+    }
+
+    async fn window(&mut self, query: Routed, number: u32, cancel: &Cancel) -> Result<sql::Answer, SqlError> {
+        self.read_past_window(query, number, cancel).await.map_err(|refusal| match refusal.into_error() {
+            // Its client has named no moment.
+            error if error.state == SqlState::INVALID_PARAMETER => {
+                SqlError::new(SqlState::SNAPSHOT_TOO_OLD, "snapshot too old")
+                    .with_hint("Read a cursor WITH HOLD within bucketbound.retention.")
+            }
+            error => error,
+        })
     }
 
     async fn exists(&mut self, database: &str) -> Result<bool, SqlError> {

@@ -12,6 +12,7 @@ mod following;
 mod listing;
 mod moving;
 mod steps;
+mod windows;
 
 use std::{
     collections::BTreeMap,
@@ -76,6 +77,8 @@ pub struct Interactive {
     token: Token,
     claim: OpenClaim,
     touched: Vec<Touched>,
+    /// Its reads of the past that have more rows to give. They are no steps.
+    past_queries: Vec<Routed>,
     /// How many have been made.
     savepoints: u32,
     /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
@@ -103,6 +106,7 @@ impl Interactive {
             claim: client.node.shared.claims.open(token),
             client,
             touched: Vec::new(),
+            past_queries: Vec::new(),
             savepoints: 0,
             expected,
             listing: None,
@@ -574,7 +578,7 @@ impl Transaction for Interactive {
             }
             let (shard, began) = (ShardId(first.database), self.client.node.shared.host.now());
             let results = match moment_of(&first.terms) {
-                Some(moment) => Box::pin(self.client.read_past(moment, shard, group, first.terms, cancel))
+                Some(moment) => Box::pin(self.read_past(moment, shard, group, first.terms, cancel))
                     .await
                     .map(perhaps_outdated),
                 None => self
@@ -594,6 +598,18 @@ impl Transaction for Interactive {
             }
         }
         outcome(Ok(all))
+    }
+
+    async fn window(&mut self, query: u64, number: u32, cancel: &Cancel) -> Result<Answer, SqlError> {
+        self.read_window(query, number, cancel).await.map_err(Refusal::into_error)
+    }
+
+    fn may_detach(&self) -> bool {
+        !self.has_written()
+    }
+
+    fn detach(&self, query: u64) -> Option<Routed> {
+        self.as_past(query)
     }
 
     async fn describe(&mut self, routed: Routed, cancel: &Cancel) -> Result<Description, SqlError> {

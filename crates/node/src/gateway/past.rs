@@ -59,6 +59,13 @@ impl Client {
         }
     }
 
+    /// An owner may keep its query waiting for as long as our client's connection lasts.
+    pub fn past_part(&self, shard: ShardId, statements: Vec<Statement>, terms: Terms) -> Arc<Part> {
+        let part = Part { statements, terms, ..new_part(shard) };
+        let claim = || self.claim.get_or_init(|| self.node.shared.claims.open(self.token()));
+        Arc::new(Part { claim: part.window().map(|_| claim().of(self.node.current_id())), ..part })
+    }
+
     pub async fn read_past(
         &self,
         moment: Timestamp,
@@ -67,7 +74,7 @@ impl Client {
         terms: Terms,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
-        let part = Arc::new(Part { statements, terms, ..new_part(shard) });
+        let part = self.past_part(shard, statements, terms);
         let ask = |creates| {
             self.ask_as_of(moment, &part.shard, Task::ReadPast(part.clone(), moment), creates, cancel)
         };

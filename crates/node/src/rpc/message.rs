@@ -97,6 +97,8 @@ pub enum Task {
         footing: Footing,
         reveal: Reveal,
     },
+    /// Give another window of the rows of a step on this pin.
+    Window(Arc<Part>, Token),
     /// Make a pin again that an earlier owner had.
     Repin {
         part: Arc<Part>,
@@ -182,7 +184,7 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) | Self::Precede(..) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
-            Self::Run(part, ..) => !part.may_write(),
+            Self::Run(part, ..) | Self::Window(part, _) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
@@ -204,7 +206,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Step { .. } | Self::Repin { .. } | Self::Precede(..) => false,
+            Self::Step { .. } | Self::Window(..) | Self::Repin { .. } | Self::Precede(..) => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -291,6 +293,7 @@ impl Request {
             }
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
             Task::Copy(part) | Task::Lend(part) | Task::Repin { part, .. } => Some(part.tenant()),
+            Task::Window(part, _) => Some(part.tenant()),
             Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,

@@ -139,6 +139,11 @@ impl Part {
         self.all_statements().any(Statement::may_write)
     }
 
+    /// The window of a query's rows that it asks for, if that is all that it does.
+    pub fn window(&self) -> Option<u32> {
+        if let [only] = &self.statements[..] { only.window() } else { None }
+    }
+
     /// Its earlier steps do not count, since a replay leaves their sequences alone.
     pub fn sets_sequence(&self) -> bool {
         self.statements.iter().any(Statement::sets_sequence)

@@ -31,6 +31,7 @@ pub mod standby;
 pub mod state;
 pub mod storage;
 mod strain;
+pub mod streams;
 pub mod unowned;
 pub mod uploads;
 pub mod write;

@@ -22,6 +22,7 @@ use super::{
     readers::{Reader, Readers},
     row_locks::Holder,
     state::Shard,
+    streams::Streams,
 };
 use crate::{
     proof::Proof,
@@ -100,14 +101,21 @@ pub struct Pins {
     members: Arc<Members>,
     table: Mutex<Map<Token, Pin>>,
     pub readers: Readers,
+    pub streams: Streams,
     pub bequests: Arc<Bequests>,
 }
 
 impl Pins {
     pub fn new(cx: &Context) -> Arc<Self> {
-        let (table, readers, bequests) = Default::default();
-        let pins =
-            Arc::new(Self { host: cx.host.clone(), members: cx.members.clone(), table, readers, bequests });
+        let (table, readers, streams, bequests) = Default::default();
+        let pins = Arc::new(Self {
+            host: cx.host.clone(),
+            members: cx.members.clone(),
+            table,
+            readers,
+            streams,
+            bequests,
+        });
         cx.shared.engine.pool().reclaim_from(Arc::<Self>::downgrade(&pins));
         pins
     }
@@ -139,6 +147,10 @@ impl Pins {
     /// For a step that has run on a clone. If the pin has been removed meanwhile, nobody would remove it again.
     pub fn update(&self, token: Token, pin: Pin) {
         let _replaced = self.table.lock().get_mut(&token).map(|old| std::mem::replace(old, pin));
+    }
+
+    pub fn note_use(&self, token: Token) {
+        self.table.lock().entry(token).and_modify(|pin| pin.used_at = self.host.now());
     }
 
     pub fn unlock(&self, token: Token, steps: std::ops::Range<usize>) {
@@ -182,6 +194,7 @@ impl Pins {
     /// Ends the pins that are forgotten, evicted or recalled, or whose clients' nodes are gone.
     pub fn lapse_pins(&self) {
         let (now, roster) = (self.host.now(), self.members.roster());
+        self.streams.lapse(now);
         let has_lapsed = |pin: &Pin| {
             pin.is_idle_for(PIN_TERM, now)
                 || pin.reader.evicted.initialized()
@@ -199,7 +212,7 @@ impl Pins {
             for pin in self.table.lock().values().filter(|pin| pin.is_idle_for(ASK_AFTER, now)) {
                 pin.claim.inspect(|claim| idle.entry(claim.node).or_default().push(claim.token));
             }
-            for claim in self.bequests.claims() {
+            for claim in self.bequests.claims().into_iter().chain(self.streams.claims()) {
                 idle.entry(claim.node).or_default().push(claim.token);
             }
             join_all(idle.into_iter().map(|(node, tokens)| self.ask_about(&peers, node, tokens))).await;
@@ -213,14 +226,19 @@ impl Pins {
             _ => return,
         });
         ended.iter().for_each(|&transaction| self.bequests.forget(transaction, None));
+        self.streams.end_claims(|claim| ended.contains(&claim.token));
         let has_ended = |pin: &Pin| pin.claim.is_some_and(|claim| ended.contains(&claim.token));
         let _ended: Vec<_> = self.table.lock().extract_if(|_, pin| has_ended(pin)).collect();
     }
 }
 
 impl Reclaim for Pins {
-    /// Ends the largest idle pin. Its transaction gets 40001.
+    /// Ends a stream, or else the largest idle pin, whose transaction gets 40001.
     fn reclaim(&self, is_greedy: &dyn Fn(&str) -> bool) -> bool {
+        if let Some(stream) = self.streams.take_from(is_greedy) {
+            self.host.spawn(async move { drop(stream) });
+            return true;
+        }
         let (now, mut table) = (self.host.now(), self.table.lock());
         let idle = table.iter().filter(|(_, pin)| pin.is_idle_for(IDLE_TICKS * TICK, now));
         // Our caller may have locked one of the reservations.

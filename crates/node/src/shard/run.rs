@@ -10,7 +10,7 @@ use front::{Terms, count_answers};
 use host::{Debts, Host, POLL_EVERY, Thread};
 use pages::{Difference, Held, Image, Miss, OnMiss, PageError, Spill};
 use parking_lot::Mutex;
-use sql::{Description, Drawn, Engine, Progress, Run, RunOptions, Statement, Stop, locks::Wanted};
+use sql::{Description, Drawn, Engine, Progress, RunOptions, Statement, Stop, locks::Wanted};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -18,6 +18,7 @@ use super::{
     passing::{Passing, locking},
     pins::Pins,
     state::{Shard, Tenure, UnloggedUploads},
+    streams::Ground,
 };
 use crate::{
     health::Health,
@@ -110,6 +111,8 @@ pub struct Effort {
     pub compares_rows: bool,
     /// Set once it has met a locked row.
     pub passing: Option<Box<Passing>>,
+    /// Set if a query that gives a window of its rows may be asked for the next.
+    pub ground: Option<Box<Ground>>,
 }
 
 impl Effort {
@@ -135,7 +138,7 @@ pub struct Runner {
     host: Host,
     health: Arc<Health>,
     prover: Arc<Prover>,
-    pins: Arc<Pins>,
+    pub pins: Arc<Pins>,
     pub lock_waits: LockWaits,
 }
 
@@ -224,7 +227,7 @@ impl Runner {
         goal: Goal,
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
-        effort.long |= part.is_large();
+        effort.long |= part.is_large() || effort.ground.is_some() && part.window().is_some_and(|it| it > 0);
         if effort.long {
             return Err(Refusal::Unready);
         }
@@ -232,7 +235,13 @@ impl Runner {
         let began = self.host.now();
         let performed =
             self.briefly(part.tenant(), RunOptions { locking, ..inline(shard, goal) }, |options| {
-                perform(&self.shared.engine, image, overlay.as_ref(), part, options)
+                perform(
+                    &|image, all, options| self.shared.engine.run(image, all, options),
+                    image,
+                    overlay.as_ref(),
+                    part,
+                    options,
+                )
             });
         self.count(shard, part, goal, performed.as_ref().ok(), self.host.now() - began);
         self.conclude(shard, part, goal, performed, effort).await
@@ -401,7 +410,14 @@ impl Runner {
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
         let (moves_table, _at_work) = (effort.moves_table, shard.precedence.note_work(part));
+        let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
         let work = move |engine: &Engine, options: RunOptions| {
+            let engine: Run<'_> = &|image, statements, options| match (&streaming, statements) {
+                (Some((ground, pins, shared)), [only]) => {
+                    pins.streams.run(shared, ground, image, only, options)
+                }
+                _ => engine.run(image, statements, options),
+            };
             let options =
                 RunOptions { progress: Some(&progress), moves_table, locking: locking.clone(), ..options };
             let run = || perform(engine, &base, overlay.as_ref(), &whole, options);
@@ -529,10 +545,13 @@ async fn overrun(host: &Host, progress: &Progress) {
     }
 }
 
+/// [`Engine::run`], or what stands for it.
+type Run<'a> = &'a dyn Fn(&Image, &[&Statement], &RunOptions) -> Result<sql::Run, Stop>;
+
 /// Replays the part's earlier steps, those that were undone too, and then runs its statements. Given the
 /// `overlay` that those steps made of this image, it goes on from there instead.
 fn perform(
-    engine: &Engine,
+    run: Run,
     image: &Image,
     overlay: Option<&Image>,
     part: &Part,
@@ -541,8 +560,8 @@ fn perform(
     let (image, earlier) = overlay.map_or((image, &part.earlier[..]), |overlay| (overlay, &[]));
     let options = RunOptions { limits: part.terms.limits, is_past: part.terms.as_of.is_some(), ..options };
     let statements: Vec<_> = earlier.iter().map(|step| &step.statement).chain(&part.statements).collect();
-    let Run { mut answers, result, mut drawn } =
-        engine.run(image, &statements, &options).map_err(|stop| match stop {
+    let sql::Run { mut answers, result, mut drawn } =
+        run(image, &statements, &options).map_err(|stop| match stop {
             Stop::Short(index, _) if index < earlier.len() => Halt::Conflict,
             Stop::Short(index, shortage) => Halt::Stopped(Stop::Short(index - earlier.len(), shortage)),
             // It only read when its client was answered.

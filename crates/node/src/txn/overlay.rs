@@ -4,6 +4,7 @@
 //! keeps the overlay if the tip is still what was pinned. Otherwise it runs the statements again and compares.
 
 mod locks;
+mod windows;
 
 use std::sync::Arc;
 
@@ -203,7 +204,7 @@ impl Overlays {
                 Box::pin(self.runner.keep_drawn(shard, &image, &pin.overlay.drawn, usize::MAX)).await?;
             image = restored.map_or(image, |change| change.image);
         }
-        let mut effort = if pin.is_rebuilt { Effort::on_the_past() } else { Effort::default() };
+        let mut effort = windows::effort_on(pin, part);
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
         let run = self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort);

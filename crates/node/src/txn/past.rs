@@ -34,6 +34,7 @@ use crate::{
     shard::{
         run::{Effort, Runner},
         state::Shard,
+        streams::Ground,
     },
     shared::{Context, Shared},
 };
@@ -168,6 +169,11 @@ impl Past {
         let (proof, recalled) = self.recall(shard, moment, tenant, effort).await?;
         Ok(match question {
             Question::Run(part) => {
+                effort.ground = part.window().and(part.claim).map(|claim| {
+                    let reader = self.runner.pins.readers.join(&shard.id, &recalled.image);
+                    reader.tenant.get_or_init(|| tenant.clone());
+                    Ground::Moment(moment, reader, claim).into()
+                });
                 let ran =
                     self.runner.run_unlocked(shard, &recalled.image, part, Goal::Rollback, effort).await?;
                 Reply::Results(proof.covers(ran.results))

@@ -16,6 +16,7 @@ mod copies;
 mod counters;
 mod crowding;
 mod crowds;
+mod cursors;
 mod deadlines;
 mod draws;
 mod errands;
@@ -358,6 +359,9 @@ pub const STORIES: &[Story] = &stories![
     row_locks::storm_with_locks in |_| {},
     row_locks::a_lost_lock_makes_no_deadlock in trio_of_owners,
     indexes::storm_with_indexes in indexes::prepare,
+    cursors::storm_with_cursors in cursors::prepare,
+    cursors::a_commit_checks_the_rows_that_were_fetched in cursors::prepare_calm,
+    cursors::a_cursor_outlives_its_owner in cursors::prepare_calm,
     row_locks::a_lock_does_not_outlast_its_holder in trio_of_owners,
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,

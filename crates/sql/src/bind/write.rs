@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Command,
     catalog::{Fill, Relation, Table, trigger::Event},
-    plan::{Late, Member, NewRows, OnConflict, Scan, Slot, Sql, Step, Work, Write, WriteKind},
+    plan::{Late, Member, NewRows, OnConflict, Slot, Sql, Step, Work, Write, WriteKind},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
@@ -341,21 +341,12 @@ impl<'a> Binder<'a> {
         let field = |at: usize| Field::new(&table.columns[at].name, STORED.value(table, at));
         let mut fields: Vec<_> = copied_columns(table, columns)?.into_iter().map(field).collect();
         self.presented(&mut fields)?;
-        let keys: Vec<_> = layout::locator(table).into_iter().map(|at| STORED.value(table, at)).collect();
-        let inputs =
-            keys.iter().enumerate().map(|(at, key)| Typed::slot(Slot::Input(at, key.ty), key.ty).collated());
-        let list = join(fields.iter().map(|field| &field.value).chain(&keys).map(|value| &value.sql), ", ");
-        let (columns, order) =
-            (join(keys.iter().map(|key| &key.sql), ", "), join(keys.iter().map(Typed::collated), ", "));
-        let query = |filter: &str| {
-            finish(&format!("SELECT {list} FROM {} t {filter} ORDER BY {order}", layout::table(table)))
-        };
-        let scan = Scan {
-            from_start: query(""),
-            onward: query(&format!("WHERE ({columns}) > ({})", join(inputs, ", "))),
-            key_types: keys.iter().map(|key| key.ty).collect(),
-        };
-        Ok((Command::Select, Work::Scan(Box::new(scan)), Some(fields)))
+        let order =
+            join(layout::locator(table).into_iter().map(|at| STORED.value(table, at).collated()), ", ");
+        let list =
+            join(fields.iter().map(|field| &*field.value.sql).chain(fields.is_empty().then_some("1")), ", ");
+        let query = finish(&format!("SELECT {list} FROM {} t ORDER BY {order}", layout::table(table)));
+        Ok((Command::Select, Work::Steps(Vec::new(), Step::Query(query)), Some(fields)))
     }
 
     pub(super) fn assignments(

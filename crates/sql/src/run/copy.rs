@@ -73,7 +73,7 @@ impl Changer<'_> {
         };
         match statement.piece {
             Piece::Staged(staging) => staging.each(runner, catalog, copy),
-            Piece::Early | Piece::Last | Piece::Slice(_) => copy(&statement.arguments),
+            _ => copy(&statement.arguments),
         }
     }
 }

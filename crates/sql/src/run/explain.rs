@@ -32,8 +32,11 @@ pub fn explain(
     let (nodes, mut count) = (explainer.lines, None);
     if explained.runs {
         // The client's formats are for the lines.
-        let statement =
-            Statement { result_formats: crate::Formats::All(crate::Format::Text), ..statement.clone() };
+        let statement = Statement {
+            result_formats: crate::Formats::All(crate::Format::Text),
+            piece: crate::Piece::Last,
+            ..statement.clone()
+        };
         let carried = &mut Default::default();
         count =
             Some(super::steps(runner, schema, &explained.plan, members, last, &statement, carried)?.count);

@@ -10,7 +10,6 @@ mod explain;
 mod foreign;
 mod in_place;
 mod route;
-mod scan;
 mod table;
 mod transition;
 mod trigger;
@@ -25,7 +24,6 @@ use values::{Result, SqlError, Type, Value};
 pub use deferred::set_constraints;
 pub use explain::explain;
 pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
-pub use scan::scan;
 pub use trigger::fire_truncation;
 
 use self::{foreign::Unsettled, table::Changer};
@@ -377,7 +375,8 @@ pub fn steps(
         Some(collected) => Output::Collected(&plan.types, collected),
         None => Output::Client(&plan.types, &statement.result_formats, &mut rows),
     };
-    let count = changer.step(last, &mut output, later)?;
+    changer.cutter = crate::window::Cutter::new(plan, statement).map(Box::new);
+    let (count, cutter) = (changer.step(last, &mut output, later)?, changer.cutter.take());
     changes.append(&mut unread);
     changer.apply_together(changes)?;
     match statement.piece {
@@ -388,13 +387,17 @@ pub fn steps(
     if !plan.from_zero.is_empty() {
         rows = counted_from_zero(&rows, &plan.from_zero, &statement.result_formats);
     }
-    Ok(Answer {
+    let mut answer = Answer {
         columns: plan.columns.clone(),
         rows: rows.into(),
         reads_afresh: plan.reads_afresh,
         listed_rows: changer.listed.unwrap_or_default().into(),
         ..Answer::counted(plan.command, count)
-    })
+    };
+    if let Some(cutter) = cutter {
+        cutter.finish(&mut answer);
+    }
+    Ok(answer)
 }
 
 /// These rows as a client gets them, in the text format.

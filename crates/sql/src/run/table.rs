@@ -59,6 +59,7 @@ pub struct Changer<'a> {
     /// Set if the answer is to [list rows](crate::Answer::listed_rows), with the plan's tables that are locked.
     pub listed: Option<Vec<u64>>,
     pub locked: &'a [(Id, Vec<Type>)],
+    pub cutter: Option<Box<crate::window::Cutter<'a>>>,
 }
 
 /// Equal for two versions of a row only if they are the same row.
@@ -82,6 +83,7 @@ impl<'a> Changer<'a> {
             upserted: BTreeMap::new(),
             listed: None,
             locked: &[],
+            cutter: None,
         }
     }
 

@@ -68,6 +68,11 @@ impl Changer<'_> {
                     let keys = &mut keys.iter();
                     locked.iter().for_each(|(table, key)| self.list_row(*table, keys.take(key.len())));
                     output.push(connection, row)?;
+                    if let (Some(cutter), Output::Client(.., rows)) = (&mut self.cutter, &mut *output)
+                        && cutter.ends_run(connection, rows)?
+                    {
+                        return Ok(ControlFlow::Break(()));
+                    }
                     Ok(if output.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
                 })?
             }

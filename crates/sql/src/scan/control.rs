@@ -34,6 +34,7 @@ pub enum Control {
         local: bool,
     },
     SetTransaction(Modes),
+    SetSnapshot(String),
     SetDefaultModes(Modes),
     /// `None` stands for ALL, here and below.
     Reset(Option<String>),
@@ -106,6 +107,7 @@ pub enum SessionFunction {
     CurrentDatabase,
     BackendPid,
     AdvisoryUnlockAll,
+    ExportSnapshot,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -265,7 +267,7 @@ fn set(cursor: &mut Cursor) -> Result<Control> {
         cursor.eat("session");
     }
     if cursor.eat("transaction snapshot") {
-        return Err(SqlError::unsupported("SET TRANSACTION SNAPSHOT", "Read in one transaction."));
+        return cursor.string().map(|name| Control::SetSnapshot(name.to_string()));
     }
     if cursor.eat("transaction") {
         return Ok(Control::SetTransaction(modes(cursor)));
@@ -325,7 +327,8 @@ pub fn session_calls(mut cursor: Cursor) -> Option<Vec<Call>> {
 const MAX_CALLS: usize = 1664;
 
 fn call(cursor: &mut Cursor) -> Option<Call> {
-    const FUNCTIONS: [(&str, SessionFunction, &[usize]); 5] = [
+    const FUNCTIONS: [(&str, SessionFunction, &[usize]); 6] = [
+        ("pg_export_snapshot", SessionFunction::ExportSnapshot, &[0]),
         ("set_config", SessionFunction::SetConfig, &[3]),
         ("current_setting", SessionFunction::CurrentSetting, &[1, 2]),
         ("current_database", SessionFunction::CurrentDatabase, &[0]),

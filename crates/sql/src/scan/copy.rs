@@ -47,10 +47,6 @@ impl Copy {
             ..error
         })
     }
-
-    pub fn is_of_table(&self) -> bool {
-        self.query.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("copy"))
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -181,6 +181,8 @@ pub struct Counters {
     /// For the statement's answer.
     pub drew: Option<Box<CurrentValues>>,
     pub read: Option<Box<readings::Positions>>,
+    /// Whether the statement has read any sequence as a table.
+    pub has_been_read: bool,
     /// The sequences whose `currval` it has asked for, and `None` for `lastval`.
     asked: BTreeSet<Option<Id>>,
 }
@@ -189,7 +191,7 @@ impl Counters {
     pub fn begin(&mut self, statement: &Statement) {
         self.stamp = statement.seed as i64 ^ statement.now;
         self.grants = statement.grants.as_deref().cloned();
-        (self.drew, self.read) = (None, None);
+        (self.drew, self.read, self.has_been_read) = (None, None, false);
         self.asked.clear();
         self.outrun.clear();
     }

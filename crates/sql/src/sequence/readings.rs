@@ -71,6 +71,7 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
         return Ok((0, false));
     }
     let counters = &mut context.counters;
+    counters.has_been_read = true;
     let may_have_been_granted = !ceiling.is_null() && counters.may_have_lost(era.int() as u64);
     let stored =
         (if may_have_been_granted { last.int().max(ceiling.int()) } else { last.int() }, called.bool());

@@ -104,7 +104,7 @@ pub fn run(
             run::set_constraints(connection, &schema, keys, *deferred).map(|()| 0)
         }
         Work::Do(body) => super::run_block(connection, body).map(|()| 0),
-        Work::Explain(_) | Work::Scan(_) => refuse("EXPLAIN in stored code"),
+        Work::Explain(_) => refuse("EXPLAIN in stored code"),
         Work::Notify(channel, payload) => connection.context().notify(channel, payload).map(|()| 0),
         Work::Nothing | Work::Analyze(_) => Ok(0),
     };

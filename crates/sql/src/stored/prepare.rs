@@ -69,9 +69,11 @@ impl Prepared {
                 meaning = take_apart(&mut select.projection, &taking);
             }
         }
+        let is_copy =
+            matches!(&tree, Tree::Parsed(statement) if matches!(**statement, ast::Statement::Copy { .. }));
         let mut plan = bind::plan_inside(schema, path, &Arc::new(tree), &taking)?;
         match &plan.work {
-            _ if plan.copied.is_some() || matches!(plan.work, Work::Scan(_)) => {
+            _ if plan.copied.is_some() || is_copy => {
                 return refuse("COPY in stored code");
             }
             Work::Define(_) if plan.command != Command::Comment && takes_variable(text, &taking) => {
