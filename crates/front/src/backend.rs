@@ -80,6 +80,15 @@ impl Terms {
 /// How the message of a 40001 ends if the transaction's answers have gone out of date.
 pub const CONFLICT: &str = "another transaction changed what this one had read";
 
+pub(crate) fn run_it_again(cause: &str) -> SqlError {
+    SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {cause}"))
+        .with_hint("Run it again.")
+}
+
+pub(crate) fn unanswered(database: &str) -> SqlError {
+    run_it_again(&format!("at database \"{database}\", an owner did not answer"))
+}
+
 pub fn is_conflict(error: &SqlError) -> bool {
     error.state == SqlState::RETRY && error.message.ends_with(CONFLICT)
 }

@@ -119,15 +119,13 @@ async fn identity(
     identify: Routed,
     cancel: &Cancel,
 ) -> Result<Option<DatabaseId>> {
+    let database = identify.database.clone();
     let outcome = backend.whole(vec![identify], Ending::Commit, cancel).await;
     match (outcome.answers.first(), outcome.error) {
         (Some(answer), None) => Ok(Some(DatabaseId::from_answer(answer))),
         (_, Some(error)) if error.state == SqlState::UNKNOWN_DATABASE => Ok(None),
         (_, Some(error)) if error.state != SqlState::OUTCOME_UNKNOWN => Err(error),
         // The client's own statement has not been sent, so its outcome is not in doubt.
-        _ => Err(SqlError::new(
-            SqlState::RETRY,
-            "the transaction was not committed: a database's owner did not answer",
-        )),
+        _ => Err(crate::backend::unanswered(&database)),
     }
 }

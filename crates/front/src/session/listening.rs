@@ -10,7 +10,9 @@ use sql::{ALWAYS_THERE, Statement};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Origin, Session};
-use crate::{Backend, Heard, Interest, Listener, Routed, UNCOUNTED_BYTES, roles::Access};
+use crate::{
+    Backend, Heard, Interest, Listener, Routed, UNCOUNTED_BYTES, backend::unanswered, roles::Access,
+};
 
 /// Each request for notifications names them all.
 const MAX_CHANNELS: usize = 1000;
@@ -84,12 +86,12 @@ impl<B: Backend> Session<'_, B> {
         let begin = async {
             let listener = self.backend.listen(database).await?;
             let mut listening = Listening { listener, interest, heard: Vec::new(), may_have_notified: false };
-            listening.catch_up().await.map_err(|_| unanswered()).map(|()| Box::new(listening))
+            listening.catch_up().await.map_err(|_| unanswered(&self.own)).map(|()| Box::new(listening))
         };
         let begin = pin!(async {
             tokio::select! {
                 biased;
-                begun = host.timeout(PATIENCE, begin) => begun.unwrap_or_else(|| Err(unanswered())),
+                begun = host.timeout(PATIENCE, begin) => begun.unwrap_or_else(|| Err(unanswered(&self.own))),
                 why = self.cancel.wait() => Err(why.clone()),
             }
         });
@@ -174,11 +176,6 @@ impl<B: Backend> Session<'_, B> {
             confined => confined.map(|()| routed.statement.confined_to.is_none_or(|own| own == *identity)),
         }
     }
-}
-
-fn unanswered() -> SqlError {
-    SqlError::new(SqlState::RETRY, "the transaction was not committed: a database's owner did not answer")
-        .with_hint("Run it again.")
 }
 
 pub fn may_have_missed(cause: SqlError) -> SqlError {

@@ -87,6 +87,6 @@ impl<B: Backend> Session<'_, B> {
             }
             self.front.host.timeout(PAUSE, cancel.wait()).await.cloned().map_or(Ok(()), Err)?;
         }
-        values::fail!(RETRY, "the COPY was not committed: its database's owner did not answer")
+        Err(crate::backend::unanswered(&self.own))
     }
 }

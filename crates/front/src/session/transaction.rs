@@ -611,8 +611,7 @@ pub fn not_committed(error: SqlError) -> SqlError {
     if error.state != SqlState::OUTCOME_UNKNOWN {
         return error;
     }
-    let message = "the transaction was not committed: a database's owner did not answer";
-    SqlError::new(SqlState::RETRY, message).with_hint("Run it again.")
+    crate::backend::run_it_again(error.message.split_once(": ").map_or(&*error.message, |(_, cause)| cause))
 }
 
 /// One call for each stretch of statements in which no new savepoint begins, and none but the first looks back.

@@ -1,17 +1,19 @@
 //! A statement as a log may show it.
 
-use crate::syntax::lexer::{Kind, Lexer};
+use crate::syntax::lexer::{Kind, Lexer, Token};
 
-/// The text with `?` for each string and number, and no comments. It may have been cut short anywhere.
+/// The text with `?` for each string, number and setting's value, and no comments. It may have been cut short anywhere.
 pub fn without_values(text: &str) -> String {
     let (mut lexer, mut tokens, mut statements) = (Lexer::new(text), Vec::new(), Vec::new());
     loop {
         let goes_on = lexer.next_statement(&mut tokens).unwrap_or(false);
         let (mut masked, mut end) = (String::new(), usize::MAX);
-        for token in &tokens {
+        let values_from = start_of_setting(&tokens, text).unwrap_or(usize::MAX);
+        for (index, token) in tokens.iter().enumerate() {
             masked += if token.start > std::mem::replace(&mut end, token.end) { " " } else { "" };
             masked += match token.kind {
                 Kind::Number | Kind::String | Kind::EscapedString | Kind::DollarString => "?",
+                Kind::Word(_) | Kind::QuotedName if index >= values_from => "?",
                 _ => token.text(text),
             };
         }
@@ -22,9 +24,30 @@ pub fn without_values(text: &str) -> String {
     }
 }
 
+/// Where the value begins, if the statement gives one to a setting. It needs no quotes there.
+fn start_of_setting(tokens: &[Token], text: &str) -> Option<usize> {
+    let find = |from: usize, words: &[&str]| {
+        (from..tokens.len())
+            .find(|&at| words.iter().any(|word| tokens[at].text(text).eq_ignore_ascii_case(word)))
+    };
+    let is_stored =
+        find(0, &["alter"]) == Some(0) && find(1, &["role", "user", "database", "system"]) == Some(1);
+    let set = find(0, &["set"]).filter(|&at| at == 0 || is_stored)?;
+    Some(find(set, &["=", "to"])? + 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_settings_value_needs_no_quotes_to_be_hidden() {
+        let text = r#"SET app.key = word; alter role r set local.k TO "Word", b; ALTER TABLE t SET SCHEMA s"#;
+        assert_eq!(
+            without_values(text),
+            "SET app.key = ?; alter role r set local.k TO ?, ?; ALTER TABLE t SET SCHEMA s"
+        );
+    }
 
     #[test]
     fn no_value_is_left_wherever_the_text_is_cut() {
