@@ -52,3 +52,21 @@ PL/pgSQL added four entries to the known differences from PostgreSQL's scripts, 
 Two cases of NOWAIT now expect a refusal, as intended. The stories of reruns force a rerun with another statement, since savepoints and `currval` no longer do.
 
 `./test` runs all that it did, and the long storm has the seeds that it had on 32 cores. Seven ways for a step to fail, in a loop, a pipe or the background, each failed the run.
+
+## Do the tests fail without their fixes?
+
+Many had never been seen to. So we took each fix out of f2ea2d45, or gave its test an earlier build's binary. Each of these failed.
+
+| Taken out | Test |
+|---|---|
+| An upload's digest | `an_upload_that_is_damaged_on_its_way_is_sent_again_whatever_the_settings` |
+| The check of listings, the wrong region, and renewal in the background | The other three in `unsound_buckets.rs` |
+| The encoding of COPY's header | `a_file_gives_the_rows_that_it_gives_in_postgres` |
+| The refusal of what cannot be audited | `a_login_or_change_is_refused_if_neither_the_log_nor_the_bucket_takes_its_line` |
+| The locks of SKIP LOCKED and NOWAIT | `the_same_statements_wait_fail_and_skip_as_in_postgres` |
+| Privileges by name | `every_set_of_privileges_allows_just_what_it_names` |
+| Taking back BindComplete | `an_error_answers_the_same_message_as_in_postgres` |
+| The shared row of `pg_stat_statements` | `room_is_bounded_and_no_number_of_databases_loses_a_call`. The test through a session has too few databases to notice |
+| An earlier binary | `what_undoes_a_migration_is_not_run`, and all four cases of `results.sql` |
+
+The woken node, the final copy and the listings among delete markers have deliberate mistakes, which CI catches.
