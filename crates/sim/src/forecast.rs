@@ -17,6 +17,7 @@ use lab::{
     client::{Answer, Connection, Failure},
 };
 use stores::Latency;
+use tokio::sync::Semaphore;
 
 use crate::{
     Census, Cluster, Executor, Setup, Verb,
@@ -137,7 +138,7 @@ impl Forecast {
 
     async fn measure(&self, cluster: &Cluster) -> Result<Figures, String> {
         join_all(cluster.machines().map(|node| cluster.join(node))).await;
-        let clients = &Clients::new(cluster, self.merchants);
+        let clients = &Clients::new(cluster, self.merchants, self.connections);
         let merchants = || stream::iter(0..self.merchants as usize).map(Ok);
         merchants().try_for_each_concurrent(20 * self.nodes, |merchant| clients.create(merchant)).await?;
         cluster.bucket.link.resize(self.capacity);
@@ -151,7 +152,7 @@ impl Forecast {
             (due < from + time).then_some((Ok(due), due))
         });
         let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
-        let load = arrivals.try_for_each_concurrent(self.connections, async |due| {
+        let load = arrivals.try_for_each_concurrent(None, async |due| {
             let kind = clients.transact(due).await?;
             waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
             if let Some(count) = commits.borrow_mut().get_mut((world.now() - from).as_secs() as usize) {
@@ -195,6 +196,8 @@ impl Forecast {
 struct Clients<'a> {
     cluster: &'a Cluster,
     idle: RefCell<Vec<Vec<Client>>>,
+    /// Each try waits its turn for a connection, and gives it back before it pauses.
+    pool: Semaphore,
     /// The sum of the merchants' weights, up to each.
     weights: Vec<f64>,
     /// What each merchant should have, and how far transactions with unknown outcomes may have moved that.
@@ -206,7 +209,7 @@ struct Clients<'a> {
 type Client = Connection<Box<dyn Stream>>;
 
 impl<'a> Clients<'a> {
-    fn new(cluster: &'a Cluster, merchants: u32) -> Self {
+    fn new(cluster: &'a Cluster, merchants: u32, connections: Option<usize>) -> Self {
         let weights = Vec::from_iter((1..=merchants).scan(0.0, |sum, rank| {
             *sum += f64::from(rank).powf(-ZIPF);
             Some(*sum)
@@ -216,6 +219,7 @@ impl<'a> Clients<'a> {
         Self {
             cluster,
             idle: idle.into(),
+            pool: Semaphore::new(connections.unwrap_or(usize::MAX).clamp(1, Semaphore::MAX_PERMITS)),
             weights,
             cents: cents.into(),
             refused: Cell::new(0),
@@ -237,6 +241,7 @@ impl<'a> Clients<'a> {
     }
 
     async fn attempt(&self, sql: &str) -> Result<Vec<Answer>, Failure> {
+        let _turn = self.pool.acquire().await;
         let mut nodes = std::iter::repeat_with(|| self.cluster.dice.within(self.cluster.machines()));
         let node = nodes.find(|&node| Some(node) != self.victim()).expect("there is no end to them");
         let idle = self.idle.borrow_mut()[node].pop();
