@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Allowance, Bookmark, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
+    ahead::Ahead,
     deletion::Owed,
     envelope,
     flow::{self, Request, Scheduler, Verb},
@@ -36,6 +37,7 @@ pub struct Bucket {
     /// Held while the link is being sounded.
     pub(crate) sounding: Arc<tokio::sync::Mutex<()>>,
     pub(crate) owed: Arc<Mutex<Owed>>,
+    pub(crate) ahead: Ahead,
     shared: Arc<Shared>,
     class: Class,
     rank: u64,
@@ -51,7 +53,7 @@ struct Shared {
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let scheduler = Scheduler::new(host.clone());
-        let (outstanding, sounding, owed, shared) = Default::default();
+        let (outstanding, sounding, owed, ahead, shared) = Default::default();
         Self {
             host,
             store,
@@ -59,6 +61,7 @@ impl Bucket {
             outstanding,
             sounding,
             owed,
+            ahead,
             shared,
             class: Class::Read,
             rank: u64::MAX,
@@ -109,17 +112,16 @@ impl Bucket {
     pub async fn get_sized(&self, key: &str, expected_bytes: u64) -> Option<Bytes> {
         let request = self.request(Verb::Get, key, expected_bytes.min(MOST_RANGE_BYTES) as usize, 0);
         let fetch = || self.with_retries(key, request, || self.store.get(key, None));
-        let found = fetch().await?;
+        let found = self.ahead.read(key, None, Box::pin(fetch())).await?;
         // The damage may have been done on the way, and callers take it for the object's own.
         if envelope::is_damaged(&found) { fetch().await } else { Some(found) }
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         let bytes = range.end.saturating_sub(range.start).min(MOST_RANGE_BYTES) as usize;
-        self.with_retries(key, self.request(Verb::Get, key, bytes, 0), || {
-            self.store.get(key, Some(range.clone()))
-        })
-        .await
+        let send = || self.store.get(key, Some(range.clone()));
+        let fetch = Box::pin(self.with_retries(key, self.request(Verb::Get, key, bytes, 0), send));
+        self.ahead.read(key, Some(range.clone()), fetch).await
     }
 
     pub async fn put(&self, key: &str, body: Bytes) {

@@ -5,6 +5,7 @@
 //! time passing. Every request passes one scheduler (`flow`), which learns how much the bucket can
 //! carry. Nothing here knows what an object means.
 
+mod ahead;
 mod client;
 mod deletion;
 pub mod envelope;

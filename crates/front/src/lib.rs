@@ -192,6 +192,10 @@ impl Front {
         self.serve_arrival(self.arrive(None).await, stream, backend).await;
     }
 
+    pub fn sessions(&self) -> usize {
+        self.registry.len()
+    }
+
     /// The most that sessions hold outside the pools.
     pub fn seated_bytes(&self) -> usize {
         self.registry.len() * SEAT_BYTES

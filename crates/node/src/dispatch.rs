@@ -73,9 +73,7 @@ impl Handler for Incarnation {
                     plain(Ok(Reply::Dismissed(self.sequencing.sequencer.dismiss(term, voter))))
                 })
             }
-            Request::Heard(term) => {
-                Box::pin(async move { plain(Ok(Reply::Heard(self.decisions.stored_below(term)))) })
-            }
+            Request::Heard(term) => Box::pin(async move { plain(Ok(Reply::Heard(self.log.heard_of(term)))) }),
             Request::Time => {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
@@ -149,6 +147,7 @@ impl Handler for Incarnation {
             Notice::HandedOver(group, holder) => self.router.set_holder(group, Some(holder)),
             Notice::Testimony(testimony) => self.court.hear(&testimony),
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
+            Notice::Wanted(owner, shard) => self.heir.expect(owner, shard),
             Notice::StandBy(shard, name, head_bytes) => self.standbys.hear(shard, name, head_bytes),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();

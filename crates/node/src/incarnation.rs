@@ -36,7 +36,7 @@ use crate::{
     },
     shard::{
         backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
-        handover::Handovers, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
+        handover::Handovers, heir::Heir, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
         placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, standby::Standbys,
         unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
@@ -82,6 +82,7 @@ pub struct Incarnation {
     purger: Arc<Purger>,
     pub backpressure: Arc<Backpressure>,
     pub shards: Arc<Shards>,
+    pub heir: Arc<Heir>,
     pub standbys: Arc<Standbys>,
     pub placement: Arc<Placement>,
     pub sequencing: Arc<Sequencing>,
@@ -203,6 +204,7 @@ impl Incarnation {
             members: cx.members.clone(),
             decisions: cx.decisions.clone(),
             resolver,
+            heir: Heir::new(cx, &router, &recovery, &shards),
             standbys: Standbys::new(cx, &peers, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
@@ -244,7 +246,8 @@ impl Incarnation {
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
         host.duty(self.court.clone().testify(Observer::new(&cx, &self.peers, &self.court.watchdog)));
-        host.duty(self.court.clone().sit());
+        let heir = self.heir.clone();
+        host.duty(self.court.clone().sit(move |suspects| heir.suspect(suspects)));
         host.duty(self.clone().watch_ourselves(probation));
         host.duty(self.timekeeper.clone().keep_marking());
         host.duty(self.snapshotter.clone().keep_snapshots());
@@ -300,9 +303,11 @@ impl Incarnation {
             roster.live.keys().for_each(|&node| self.peers.dial(node));
             if roster.changed_at != before.changed_at {
                 self.placement.tell_new_homes(&before, &roster);
+                self.shards.crowd.follow(&before, &roster, self.host.now());
                 before = roster.clone();
             }
             self.cleanup.follow(&roster);
+            self.heir.follow(&roster);
             self.shared.note_departures(&roster.gone);
             self.members.changed().await;
         }

@@ -47,10 +47,10 @@ pub use names::{
     Version,
 };
 pub use ownership::{
-    Arrival, Chores, Directory, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots, Succession,
-    all_groups, convert, found_groups, groups_in,
+    Arrival, Chores, Directory, HeadStart, Lease, Opened, Rebuild, Rebuilt, Record, Recovered, Snapshots,
+    Succession, all_groups, convert, found_groups, groups_in,
 };
-pub use recovery::{LogRecovery, RecoveryPeers, SealedLog};
+pub use recovery::{LogRecovery, Preview, RecoveryPeers, SealedLog};
 pub use retention::{Policy, Retention};
 pub use stored::{Damage, Stored};
 pub use tuning::Tuning;

@@ -119,7 +119,7 @@ impl Inspector {
     pub async fn recover(&self, shard: &ShardId) -> Result<(Image, Version), Damage> {
         let (bucket, recovery, snapshots) = (&self.bucket, &self.recovery, &Snapshotted(&self.pages));
         let rebuild = Rebuild { bucket, recovery, snapshots, peers: &Alone, shard, epoch: Epoch(u64::MAX) };
-        let rebuilt = async { rebuild.run(&self.record_of(shard).await?).await };
+        let rebuilt = async { rebuild.run(&self.record_of(shard).await?, None).await };
         let rebuilt = rebuilt.instrument(tracing::info_span!("in_memory_only")).await?;
         let (archive, mut image) = rebuilt.snapshot.state;
         rebuilt.changes.iter().try_for_each(|change| archive.staging().apply(&mut image, &change.delta))?;

@@ -207,7 +207,7 @@ impl Court {
             let may_convict = |it: &Report| {
                 it.symptom == Symptom::Silent && (SILENT_FOR..SILENT_FOR + TICK).contains(&it.stuck_for)
             };
-            if node == self.me || kept.len() > before || kept.iter().any(may_convict) {
+            if node == self.me || kept.len() != before || kept.iter().any(may_convict) {
                 self.news.notify_one();
             }
         }
@@ -275,12 +275,14 @@ impl Court {
     }
 
     /// Has the judge look at each piece of news, and acts.
-    pub async fn sit(self: Arc<Self>) {
+    pub async fn sit(self: Arc<Self>, suspect: impl Fn(Vec<IncarnationId>)) {
         loop {
             self.news.notified().await;
+            let mut suspects = Vec::new();
             for action in self.deliberate() {
                 match action {
                     Action::Avoid(_) => self.verdicts.notify_waiters(),
+                    Action::Suspect(node) => suspects.push(node),
                     // It is waiting for its trouble to end, and would only come back the same.
                     Action::Replace(node, _)
                         if self
@@ -298,6 +300,7 @@ impl Court {
                     Action::GiveWay => self.log.end(CUT_OFF),
                 }
             }
+            suspect(suspects);
             self.host.sleep(TICK / 10).await;
         }
     }

@@ -62,6 +62,8 @@ pub struct Circumstances<'a> {
 pub enum Action {
     /// Seal its term rather than wait for it, and do not make it sequencer. That moves no data.
     Avoid(IncarnationId),
+    /// It will be replaced in a second unless it recovers, so send it no work, and [get ready](crate::shard::heir).
+    Suspect(IncarnationId),
     /// Seal its log, and take its shards.
     Replace(IncarnationId, Symptom),
     /// So many find the bucket slow that none will be replaced, and their votes must be waited for.
@@ -78,6 +80,7 @@ pub fn judge(reports: &[Report], circumstances: &Circumstances) -> Vec<Action> {
     let mut actions = Vec::new();
     for &node in case.about.keys() {
         actions.extend(case.should_avoid(node).then_some(Action::Avoid(node)));
+        actions.extend(case.is_suspect(node).then_some(Action::Suspect(node)));
         let symptoms = [Silent, CutFromBucket, Late, SlowRequests, Limping];
         let symptom = symptoms.into_iter().find(|&symptom| case.should_replace(node, symptom));
         actions.extend(symptom.map(|symptom| Action::Replace(node, symptom)));
@@ -159,9 +162,47 @@ impl<'a> Case<'a> {
             || self.is_convicted(node, &[Late], SILENT_FOR + 4 * wait, standing)
     }
 
+    fn is_suspect(&self, node: IncarnationId) -> bool {
+        // A complaint is remembered for long after it has ended, and is repeated several times within this.
+        let goes_on = |symptom| {
+            symptom == Silent
+                || self.find(node, node, &[symptom]).is_some_and(|it| self.cx.now - it.heard_at < FRESH / 2)
+        };
+        !self.cx.roster.is_cordoned(node)
+            && [Silent, CutFromBucket]
+                .into_iter()
+                .any(|it| goes_on(it) && self.fails_alone(node, it, SILENT_FOR / 3))
+    }
+
+    /// Whether it has done nothing at all for so long. Quick replacements are rationed, and larger failures wait until
+    /// they count as slow.
+    fn fails_alone(&self, node: IncarnationId, symptom: Symptom, time: Duration) -> bool {
+        let Circumstances { roster, is_restarting, replaced, .. } = *self.cx;
+        if is_restarting || !self.is_convicted(node, &[symptom], time, Well) {
+            return false;
+        }
+        let alike = match symptom {
+            Silent => self.serving().filter(|&it| it != node && self.silence(it).is_some()).count(),
+            _ => self.others(node, CutFromBucket).max(self.others(node, SlowRequests)),
+        };
+        (symptom == Silent
+            || self.has_complained_for(node, symptom, time) && !is_widespread(symptom, alike, roster))
+            && replaced + alike <= 1 + roster.live.len() / ONE_IN
+            && self.has_room()
+    }
+
+    fn has_complained_for(&self, node: IncarnationId, symptom: Symptom, time: Duration) -> bool {
+        self.find(node, node, &[symptom]).is_some_and(|it| it.stuck_for >= time)
+    }
+
+    /// The few that are well could not carry the load of the rest.
+    fn has_room(&self) -> bool {
+        2 * self.serving().count() >= self.cx.roster.live.len()
+    }
+
     /// Only an observer that has seen the symptom for itself acts on it.
     fn should_replace(&self, node: IncarnationId, symptom: Symptom) -> bool {
-        let Circumstances { me, roster, is_restarting, replaced, sees_heartbeats, .. } = *self.cx;
+        let Circumstances { me, roster, is_restarting, sees_heartbeats, .. } = *self.cx;
         let Some(ours) =
             self.find(me, node, &[symptom]).filter(|_| observers_of(roster, node).any(|it| it == me))
         else {
@@ -169,26 +210,9 @@ impl<'a> Case<'a> {
         };
         let is_convicted =
             |time, standing| ours.standing >= standing && self.is_convicted(node, &[symptom], time, standing);
-        let has_complained_for =
-            |time| self.find(node, node, &[symptom]).is_some_and(|it| it.stuck_for >= time);
-        let nodes = roster.live.len();
-        // The few that are well could not carry the load of the rest.
-        let has_room = || 2 * self.serving().count() >= nodes;
-        // Quick replacements are rationed, and larger failures wait until they count as slow.
-        let may_hurry = |alike: usize| !is_restarting && replaced + alike <= 1 + nodes / ONE_IN && has_room();
         let slow_for = if is_restarting { DOUBTFUL_FOR } else { SLOW_FOR };
         match symptom {
-            Silent => {
-                let others = self.serving().filter(|&it| it != node && self.silence(it).is_some());
-                is_convicted(SILENT_FOR, Well) && may_hurry(others.count())
-            }
-            CutFromBucket => {
-                let others = self.others(node, CutFromBucket).max(self.others(node, SlowRequests));
-                is_convicted(SILENT_FOR, Well)
-                    && has_complained_for(SILENT_FOR)
-                    && !is_widespread(symptom, others, roster)
-                    && may_hurry(others)
-            }
+            Silent | CutFromBucket => ours.standing == Well && self.fails_alone(node, symptom, SILENT_FOR),
             Late => {
                 let would_have_given_way =
                     sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
@@ -196,10 +220,10 @@ impl<'a> Case<'a> {
             }
             SlowRequests | Limping => {
                 let others = self.others(node, symptom);
-                let has_lasted = has_complained_for(DOUBTFUL_FOR + SLOW_FOR / 2);
+                let has_lasted = self.has_complained_for(node, symptom, DOUBTFUL_FOR + SLOW_FOR / 2);
                 is_convicted(if symptom == Limping { slow_for } else { SLOW_FOR }, Alone)
                     && (others < SEVERAL || has_lasted && !is_widespread(symptom, others, roster))
-                    && has_room()
+                    && self.has_room()
             }
             Unreached | OneWay | Lagging => false,
         }

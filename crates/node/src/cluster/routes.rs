@@ -3,18 +3,24 @@
 //! Most groups are at the node that they hash to, so routing needs no table and no bucket request.
 //! We remember only the exceptions, and which shards are busy. A wrong guess costs a redirect.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bucket::Bucket;
 use front::{Cancel, no_room};
-use host::{Host, Instant, Map};
+use host::{Host, Instant, Map, Set};
 use parking_lot::RwLock;
 use protocol::{GroupId, IncarnationId, Members, ShardId, keys};
 
 use crate::{
     rpc::{
         link::HANG_UP_AFTER,
-        message::{Reply, Request, Response, Survey, Task},
+        message::{Notice, Reply, Request, Response, Survey, Task},
         peers::{CallError, Peers},
         plan::Heat,
         refusal::{Cause, Refusal},
@@ -57,6 +63,9 @@ pub struct Router {
     peers: Arc<Peers>,
     hints: RwLock<Map<GroupId, Hint>>,
     heats: RwLock<Map<ShardId, Heat>>,
+    /// Those whom the judge is about to replace, with the shards of which we have told their heirs.
+    suspects: RwLock<Map<IncarnationId, Set<ShardId>>>,
+    has_suspects: AtomicBool,
     /// The folders in which every group has a directory. They always will have.
     full_folders: RwLock<Map<String, Vec<GroupId>>>,
 }
@@ -71,8 +80,32 @@ impl Router {
             peers: peers.clone(),
             hints: RwLock::default(),
             heats: RwLock::default(),
+            suspects: RwLock::default(),
+            has_suspects: AtomicBool::default(),
             full_folders: RwLock::default(),
         })
+    }
+
+    pub fn set_suspects(&self, nodes: Vec<IncarnationId>) {
+        self.has_suspects.store(!nodes.is_empty(), Relaxed);
+        let mut suspects = self.suspects.write();
+        *suspects =
+            nodes.into_iter().map(|node| (node, suspects.remove(&node).unwrap_or_default())).collect();
+    }
+
+    pub fn is_suspect(&self, node: IncarnationId) -> bool {
+        self.has_suspects.load(Relaxed) && self.suspects.read().contains_key(&node)
+    }
+
+    /// Refuses new work for a suspect's shard, and tells its [heir](crate::shard::heir) that the shard is wanted.
+    pub fn spare_suspect(&self, shard: &ShardId) -> Result<(), Refusal> {
+        let owner = self.has_suspects.load(Relaxed).then(|| self.route(shard).node);
+        let Some(owner) = owner.filter(|&it| self.is_suspect(it)) else { return Ok(()) };
+        let is_news = self.suspects.write().get_mut(&owner).is_some_and(|told| told.insert(shard.clone()));
+        if is_news && let Some(heir) = self.members.roster().home(shard, |node| !self.is_suspect(node)) {
+            self.peers.tell(heir, Notice::Wanted(owner, shard.clone()));
+        }
+        Err(Refusal::from(Cause::Silent).at(shard))
     }
 
     pub fn set_holder(&self, group: GroupId, holder: Option<IncarnationId>) {
@@ -140,6 +173,7 @@ impl Router {
         cancel: &Cancel,
     ) -> Result<(IncarnationId, Reply), Refusal> {
         let task = &task;
+        task.begins().map_or(Ok(()), |_| self.spare_suspect(shard))?;
         self.follow(shard.group(), |node, resolve| async move {
             let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, resolve };
             let response = self.peers.call_cancellably(node, request, Some(cancel)).await;

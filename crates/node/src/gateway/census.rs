@@ -115,7 +115,8 @@ impl Client {
                 Err(Refusal::Retry(cause, _)) => cause,
                 Err(refusal) => return Err(refusal),
             };
-            let limit = if cause == Cause::Moving { MOVES_WITHIN } else { PASSES_WITHIN };
+            let limit =
+                if matches!(cause, Cause::Moving | Cause::Silent) { MOVES_WITHIN } else { PASSES_WITHIN };
             if host.now() - *first_refused.get_or_insert(host.now()) > limit {
                 return Err(cause.into());
             }

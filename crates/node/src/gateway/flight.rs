@@ -50,6 +50,7 @@ impl Flight {
         let part =
             if let [only] = &plan.parts[..] { only } else { incarnation.coordinator.locking.busiest(&plan) };
         let node = incarnation.router.route(&part.shard).usual(incarnation.me)?;
+        (!incarnation.router.is_suspect(node)).then_some(())?;
         let mut admitted = Ok(());
         if !incarnation.admission.is_open(host, Stage::Clients) {
             admitted =

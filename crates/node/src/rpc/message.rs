@@ -323,6 +323,8 @@ pub enum Notice {
     HandedOver(GroupId, IncarnationId),
     /// The judge has given this node up.
     Replaced(IncarnationId, Symptom),
+    /// A client wants this shard of a suspect's, which you would inherit.
+    Wanted(IncarnationId, ShardId),
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
     /// You would succeed us, and this is the newest snapshot, with the size of its head.

@@ -3,19 +3,23 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
-use futures::future::{Either, select};
+use futures::{
+    FutureExt,
+    future::{Either, select},
+};
 use host::{Host, Map};
 use pages::{Archive, Image};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use protocol::{
-    Arrival, Durability, GroupId, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId, Timestamp,
-    Version,
+    Arrival, Durability, GroupId, HeadStart, History, IncarnationId, Log, Rebuild, Rebuilt, Record, ShardId,
+    Timestamp, Version,
 };
 use tokio::sync::{Notify, SetOnce};
 
 use super::{
     bequests::Bequests,
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
+    crowd::Crowd,
     group::Group,
     snapshots::Snapshotter,
     state::{Expires, Shard, database_in},
@@ -72,6 +76,9 @@ pub struct Shards {
     bequests: Arc<Bequests>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
+    pub crowd: Crowd,
+    /// Our [heir](super::heir) adds and removes these.
+    pub head_starts: Mutex<Map<ShardId, HeadStart<(Archive, Image)>>>,
 }
 
 impl Shards {
@@ -98,6 +105,8 @@ impl Shards {
             bequests: bequests.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
+            crowd: Crowd::new(cx.host.now()),
+            head_starts: Mutex::default(),
         })
     }
 
@@ -187,10 +196,19 @@ impl Shards {
         if !may_wait {
             return Err(Refusal::Unready);
         }
-        Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
+        let opening = Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates)));
+        match self.crowd.join(self.host.now(), || self.shared.front.sessions()) {
+            // The takeover begins all the same.
+            None if !creates => opening.now_or_never().flatten().ok_or(Cause::Silent)?,
+            _waiting => opening.await.ok_or(Cause::Moving)?,
+        }
     }
 
-    async fn await_open(self: &Arc<Self>, id: &ShardId, creates: bool) -> Result<Arc<Shard>, Refusal> {
+    pub(super) async fn await_open(
+        self: &Arc<Self>,
+        id: &ShardId,
+        creates: bool,
+    ) -> Result<Arc<Shard>, Refusal> {
         let mut began_after_us = false;
         loop {
             let mut ours = false;
@@ -288,7 +306,8 @@ impl Shards {
         let (recovery, snapshots) = (&self.recovery.logs, &Snapshotted(&self.shared.pages));
         let rebuild =
             Rebuild { bucket, recovery, snapshots, peers: &*self.recovery, shard: id, epoch: group.epoch };
-        let rebuilt = match rebuild.run(&record).await {
+        let head_start = self.head_starts.lock().remove(id);
+        let rebuilt = match rebuild.run(&record, head_start).await {
             Ok(rebuilt) => rebuilt,
             Err(trouble) => {
                 // A later owner may have deleted that object.

@@ -151,6 +151,7 @@ impl Locking {
     ) -> Result<Locks<'_>, Refusal> {
         let mut has_rehearsed = false;
         for attempt in 1..=ATTEMPTS {
+            plan.parts.iter().try_for_each(|part| self.router.spare_suspect(&part.shard))?;
             if let Some(part) = plan.parts.iter().find(|part| self.is_unreachable(&part.shard)) {
                 return Err(Refusal::from(Cause::Silent).at(&part.shard));
             }

@@ -36,6 +36,6 @@ mod succession;
 
 pub use conversion::{convert, found_groups};
 pub use directory::{Arrival, Directory, Lease, all_groups, groups_in};
-pub use rebuild::{Opened, Rebuild, Rebuilt, Recovered, Snapshots};
+pub use rebuild::{HeadStart, Opened, Rebuild, Rebuilt, Recovered, Snapshots};
 pub use record::{Chores, Record};
 pub use succession::Succession;

@@ -7,6 +7,8 @@
 //! a stand-in, at version 0 of its own epoch, and logs nothing but the drop. The earlier epochs cease to count when that
 //! commits, and not before.
 
+use std::sync::Arc;
+
 use bucket::{Bucket, Listed};
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
@@ -15,7 +17,7 @@ use super::{former, record::Record};
 use crate::{
     keys,
     names::{Epoch, ShardId, SnapshotId, Timestamp, Version},
-    recovery::{LogRecovery, RecoveryPeers, SealedLog},
+    recovery::{LogRecovery, Preview, RecoveryPeers, SealedLog},
     stored::Damage,
     wal::Entry,
 };
@@ -70,6 +72,15 @@ pub struct Recovered {
     pub delta: Bytes,
 }
 
+/// A snapshot that was opened while its shard's owner was being judged.
+pub struct HeadStart<S> {
+    snapshot: Option<SnapshotId>,
+    epoch: Epoch,
+    opened: Opened<S>,
+}
+
+type Logs = Vec<(Epoch, Arc<SealedLog>)>;
+
 pub struct Rebuild<'a, S, P> {
     pub bucket: &'a Bucket,
     pub recovery: &'a LogRecovery,
@@ -82,15 +93,33 @@ pub struct Rebuild<'a, S, P> {
 
 impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
     /// The state in which the epoch begins. An object may also be missing because a later owner has deleted it.
-    pub async fn run(&self, record: &Record) -> Result<Rebuilt<S::State>, Damage> {
+    pub async fn run(
+        &self,
+        record: &Record,
+        head_start: Option<HeadStart<S::State>>,
+    ) -> Result<Rebuilt<S::State>, Damage> {
         let (record, damage) = match self.resolve(record).await {
-            Ok(resolved) => match self.replay_logs(resolved.clone()).await {
+            Ok(resolved) => match self.replay_logs(resolved.clone(), head_start).await {
                 Ok(rebuilt) => return Ok(rebuilt),
                 Err(damage) => (resolved, damage),
             },
             Err(damage) => (record.clone(), damage),
         };
         Box::pin(self.replay_since_drop(&record)).await.ok_or(damage)
+    }
+
+    /// Makes the reads that [`Self::run`] would, as far as the log of the epoch that is still `held` can tell.
+    pub async fn read_ahead(
+        &self,
+        mut record: Record,
+        held: Epoch,
+        log: &Preview,
+    ) -> Option<HeadStart<S::State>> {
+        (!record.is_former).then_some(())?;
+        let mut logs = self.logs_of(&record).await.ok()?;
+        logs.push((held, log.0.clone()));
+        let (opened, _) = self.read(&mut record, &logs, None).await.ok()?;
+        Some(HeadStart { snapshot: record.snapshot, epoch: self.epoch, opened })
     }
 
     /// For a shard that cannot be rebuilt. It begins again as a stand-in, of which the holder must publish no
@@ -140,10 +169,19 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         })
     }
 
-    async fn replay_logs(&self, mut record: Record) -> Result<Rebuilt<S::State>, Damage> {
+    async fn logs_of(&self, record: &Record) -> Result<Logs, Damage> {
         let recover =
             async |(epoch, holder)| self.recovery.recover(holder, self.peers).await.map(|log| (epoch, log));
-        let logs = try_join_all(record.logs.clone().into_iter().map(recover)).await?;
+        Ok(try_join_all(record.logs.clone().into_iter().map(recover)).await?)
+    }
+
+    /// The snapshot, and each log's entries.
+    async fn read(
+        &self,
+        record: &mut Record,
+        logs: &Logs,
+        head_start: Option<HeadStart<S::State>>,
+    ) -> Result<(Opened<S::State>, Vec<Vec<Entry>>), Damage> {
         logs.iter().for_each(|(_, log)| record.heed(self.shard, log));
         if record.snapshot.is_some_and(SnapshotId::is_bound) {
             return Err(Damage::Missing(keys::snapshots(self.shard)));
@@ -155,7 +193,19 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         });
         let reads = Vec::from_iter(logs.iter().map(|(epoch, log)| self.entries(log, *epoch, record.covered)));
         let open = self.snapshots.open(self.shard, listed.as_ref(), self.epoch);
-        let (snapshot, entries) = try_join(open, try_join_all(reads)).await?;
+        match head_start.filter(|it| (it.snapshot, it.epoch) == (record.snapshot, self.epoch)) {
+            Some(HeadStart { opened, .. }) => Ok((opened, try_join_all(reads).await?)),
+            None => try_join(open, try_join_all(reads)).await,
+        }
+    }
+
+    async fn replay_logs(
+        &self,
+        mut record: Record,
+        head_start: Option<HeadStart<S::State>>,
+    ) -> Result<Rebuilt<S::State>, Damage> {
+        let logs = self.logs_of(&record).await?;
+        let (snapshot, entries) = self.read(&mut record, &logs, head_start).await?;
         // An entry is missing from a log only if recovery has put a seal in the place of its batch.
         let (chain, version) = replay(snapshot.version, entries.into_iter().flatten()).map_err(|lost| {
             let log = logs.iter().find(|(epoch, _)| *epoch == lost.epoch);

@@ -13,7 +13,7 @@ use bucket::{
 };
 use futures::{
     FutureExt,
-    future::{OptionFuture, join_all},
+    future::{OptionFuture, join, join_all},
 };
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
@@ -136,11 +136,14 @@ impl LogRecovery {
                 return Err(Corrupt::new(&key, "it is missing"));
             }
             missing = match self.close(writer, &point, peers).await {
-                Ok(None) => None,
-                Ok(Some(next)) => {
+                Ok(Some(next))
+                    if next.sealed_index.is_none()
+                        || truncation::is_newest(&self.bucket, writer, next.number).await =>
+                {
                     (point, missing) = (next, None);
                     continue;
                 }
+                Ok(_) => None,
                 Err(Damage::Missing(key)) => Some((key, point.number)),
                 Err(Damage::Corrupt(corrupt)) => return Err(corrupt),
             };
@@ -160,10 +163,10 @@ impl LogRecovery {
     }
 
     /// Seals the log, compacts its tail, and tries to publish a final truncation point as the successor of
-    /// `point`. The caller must then read the newest point: if `point` was stale, our seal may be void, and
+    /// `point`. The caller must then look for a newer point: if `point` was stale, our seal may be void, and
     /// our point is not the newest. For the same reason, a missing object need not be lost.
     ///
-    /// If a living writer has published that successor first, returns it. It may be stale too, and is as safe to close from.
+    /// Returns that successor, whoever published it. A living writer's may be stale too, and is as safe to close from.
     async fn close(
         &self,
         writer: IncarnationId,
@@ -246,11 +249,9 @@ impl LogRecovery {
         let key = keys::truncation_point(writer, last.number);
         let Created::Taken(body) = self.bucket.create(&key, envelope::wrap(&last)).await else {
             tracing::info!(%writer, seal = seal.0, tail = seal.0 - point.position.0, "recovered a log");
-            return Ok(None);
+            return Ok(Some(last));
         };
-        Ok(TruncationPoint::decode(&key, &body)
-            .ok()
-            .filter(|next| next.sealed_index.is_none() && next.number == last.number))
+        Ok(TruncationPoint::decode(&key, &body).ok())
     }
 
     /// Returns all that the votes in these terms will ever say of `writer`'s log. To read the last decision so far
@@ -300,23 +301,29 @@ impl LogRecovery {
             self.resolver.resolve_each(unnoted).await
         };
         // An abort that only a sealed term shows may be a commit whose decision is lost. The other voters would have
-        // heard of that, so we ask their logs, and begin before we know whether we must.
-        let hearing = join_all(partners.iter().map(|&partner| losses::heard_by(&self.bucket, partner)));
-        let hearing = hearing.shared();
+        // heard of that, so we ask the logs of those that are dead, and begin before we know whether we must.
+        let read_logs =
+            |writers: Vec<_>| join_all(writers.into_iter().map(|it| losses::heard_by(&self.bucket, it)));
+        let (living, dead): (Vec<_>, _) = partners.into_iter().partition(|&it| peers.is_live(it));
+        let hearing = read_logs(dead).shared();
         let resolved = tokio::select! {
             biased;
             resolved = resolving => resolved,
             never = hearing.clone().then(|_| pending()) => never,
         };
-        // Those that are alive may have written nothing since they heard.
-        let doubted = resolved.iter().filter(|(_, decision)| **decision != Ok(Decision::Commit));
-        let doubted = doubted.map(|(txn, _)| txn.term).filter(|&term| decisions.is_sealed(term));
+        // Those that are alive know all that their logs say, and may have written nothing since they heard more.
+        let doubted = resolved.iter().filter(|(txn, decision)| {
+            decision.is_err() || **decision == Ok(Decision::Abort) && decisions.is_sealed(txn.term)
+        });
         let questions =
-            BTreeSet::from_iter(doubted.flat_map(|term| partners.iter().map(move |&it| (it, term))));
+            BTreeSet::from_iter(doubted.flat_map(|(txn, _)| living.iter().map(|&it| (it, txn.term))));
         let ask = async |(partner, term)| {
-            peers.heard_by(partner, term).await.inspect(|&end| decisions.hear(term, end))
+            let heard = peers.heard_by(partner, term).await.inspect(|&end| decisions.hear(term, end));
+            heard.is_none().then_some(partner)
         };
-        join_all(questions.into_iter().map(ask)).await;
+        let mut silent = Vec::from_iter(join_all(questions.into_iter().map(ask)).await.into_iter().flatten());
+        silent.dedup();
+        let hearing = join(hearing, read_logs(silent)).map(|(dead, silent)| [dead, silent].concat()).shared();
         for (txn, decision) in resolved {
             let (mut decision, sealed) = (decision.ok(), decisions.sealed(txn.term));
             let mut end = decisions.stored_below(txn.term);

@@ -9,7 +9,7 @@
 //! 3. Get a decision for every prepare in those batches. One whose term is damaged stays undecided.
 //! 4. Compact the batches into one more segment, leaving out the prepares that aborted.
 //! 5. Publish a *final* truncation point, which records the first seal and indexes all the segments by shard.
-//! 6. Read the newest truncation point again, and start over unless it is a final one.
+//! 6. List the truncation points again, and start over unless the newest is a final one.
 //!
 //! The last step is needed because the writer may be alive and truncating. We may then have sealed a
 //! position that it had already deleted. Such a seal is *void*, and the writer's newer truncation
@@ -33,8 +33,10 @@
 
 mod log_recovery;
 mod losses;
+mod preview;
 mod seal;
 mod sealed_log;
 
 pub use log_recovery::{LogRecovery, RecoveryPeers};
+pub use preview::Preview;
 pub use sealed_log::SealedLog;

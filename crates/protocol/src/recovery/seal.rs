@@ -89,6 +89,14 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
     }
 }
 
+/// Reads the batches that [`seal`] would. A position only ever has one batch, and keeps it until a later truncation point.
+pub(super) async fn read_tail(bucket: &Bucket, writer: IncarnationId, start: Position) {
+    let sizes = BTreeMap::from_iter(sizes_in(bucket, &keys::log(writer), start.0).await);
+    let batches = Vec::from_iter(sizes.into_iter().filter(|(_, size)| *size != seal_body().len() as u64));
+    let read = async |(at, size)| drop(bucket.get_sized(&keys::position(writer, Position(at)), size).await);
+    stream::iter(batches).for_each_concurrent(READS_AT_ONCE, read).await;
+}
+
 /// Fails unless later batches say that a damaged position held a batch, and whose entries were in it. So a damaged seal,
 /// which has only made us seal further, never passes for one. Nor does an object that may have carried the first seal's batch.
 fn account_for(

@@ -399,6 +399,11 @@ impl Log {
         self.state.lock().terms(&self.decisions)
     }
 
+    /// How far we have heard that a term is stored. It is no less than our newest batch says.
+    pub fn heard_of(&self, term: Term) -> Position {
+        self.terms().get(&term).copied().unwrap_or_else(|| self.decisions.stored_below(term))
+    }
+
     /// The shortest gap between batches at present.
     pub fn batch_window(&self) -> Duration {
         self.state.lock().pacer.window()

@@ -149,7 +149,6 @@ pub(crate) async fn newest(
     let folder = keys::truncation_points(writer);
     let last_of =
         |listed: Vec<Listed>| listed.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some());
-    let last_after = async |after: Option<&str>| last_of(bucket.list(&folder, after).await);
     // Points are deleted slowly, so we need not wait for the signpost before we try from the first.
     let from = known.max(1);
     loop {
@@ -161,10 +160,17 @@ pub(crate) async fn newest(
         // Between our LIST and our GET, the writer may have deleted this point, and a slow recovery may
         // have reused the key for a final point with a void seal. So we trust a final point only if a
         // second listing shows nothing newer.
-        if point.sealed_index.is_none() || last_after(Some(&last.key)).await.is_none() {
+        if point.sealed_index.is_none() || is_newest(bucket, writer, point.number).await {
             return Ok(point);
         }
     }
+}
+
+/// Whether no point comes after this one, which we have read or stored before the call.
+pub(crate) async fn is_newest(bucket: &Bucket, writer: IncarnationId, number: u64) -> bool {
+    let folder = keys::truncation_points(writer);
+    let later = bucket.list(&folder, Some(&keys::truncation_point(writer, number))).await;
+    later.iter().all(|it| keys::number_in(&folder, &it.key).is_none())
 }
 
 /// The key after which to list what is left of `writer`'s log.

@@ -112,7 +112,30 @@ impl Scene {
 
 fn check<const N: usize>(cases: [(&str, Scene, &[Action]); N]) {
     for (name, scene, expected) in cases {
-        assert_eq!(scene.verdict(), expected, "{name}");
+        let mut verdict = scene.verdict();
+        verdict.retain(|action| !matches!(action, Suspect(_)));
+        assert_eq!(verdict, expected, "{name}");
+    }
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_node_is_suspected_only_if_it_is_about_to_be_replaced() {
+    let silent = |seconds| nodes(9).see(1..=5, Silent, seconds);
+    let cut = || nodes(9).see(0..=3, CutFromBucket, 0.5);
+    for (name, scene, expected) in [
+        ("silent", silent(0.5), true),
+        ("not yet", silent(0.4), false),
+        ("by one who does not observe it", silent(0.5).with(|it| it.me = 7), true),
+        ("not in a restart", silent(1.0).with(|it| it.is_restarting = true), false),
+        ("not a third of nine", silent(1.0).with(|it| it.replaced = 2), false),
+        ("not across a cut between two", nodes(9).see(1..=1, Silent, 5.0), false),
+        ("cut from the bucket", cut(), true),
+        ("by itself too", cut().with(|it| it.me = 0), true),
+        ("not once it has stopped complaining", cut().with(|it| it.reports[0].heard_at.0 -= FRESH), false),
+        ("not if another is too", cut().complain(8..=8, CutFromBucket, 0.4), false),
+    ] {
+        assert_eq!(scene.verdict().contains(&Suspect(SUSPECT)), expected, "{name}");
     }
 }
 
