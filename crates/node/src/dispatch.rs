@@ -144,6 +144,7 @@ impl Handler for Incarnation {
                 self.decisions.learn(txn, decision);
             }
             Notice::Propose(proposal) => self.sequencing.sequencer.propose(proposal),
+            Notice::Sealed(sealed) => self.resolver.hear_sealed(sealed),
             Notice::HandedOver(group, holder) => self.router.set_holder(group, Some(holder)),
             Notice::Testimony(testimony) => self.court.hear(&testimony),
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),

@@ -65,7 +65,7 @@ pub struct Incarnation {
     pub log: Arc<Log>,
     pub members: Arc<Members>,
     pub decisions: Arc<Decisions>,
-    resolver: Arc<Resolver>,
+    pub resolver: Arc<Resolver>,
     pub admission: Arc<Admission>,
     pub pacing: Pacing,
     pub health: Arc<Health>,
@@ -243,6 +243,8 @@ impl Incarnation {
     fn start_tasks(self: &Arc<Self>, cx: Context, probation: Option<Probation>) {
         let host = &self.host;
         host.duty(self.resolver.clone().resolve_late(PeerSequencers(self.sequencing.clone())));
+        let peers = self.peers.clone();
+        host.duty(self.resolver.clone().keep_telling(move |it| peers.tell_all(&Notice::Sealed(it))));
         host.duty(Server::new(&cx, &self.peers, self.clone()).accept_peers());
         host.duty(self.clone().follow_roster());
         host.duty(self.court.clone().testify(Observer::new(&cx, &self.peers, &self.court.watchdog)));

@@ -38,7 +38,7 @@ mod wal;
 pub use audit::Audit;
 pub use clock::Clock;
 pub use commit::{
-    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sequencer,
+    Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sealed, Sequencer,
     Sequencers, dependency,
 };
 pub use membership::{Beat, Location, Member, Members, Roster, upgrade};

@@ -10,9 +10,9 @@ use super::timing::SLOWEST;
 /// Requests a second that are always allowed. It is also what evens the nodes' shares out.
 const LEAST_RATE: f64 = 4.0;
 /// A bucket may refuse this share of requests however few we send, and retries are the only cure for that.
-const STRAY: f64 = 0.06;
-/// On a bucket with a fixed capacity, this makes the share of refusals settle near 13%.
-const MARGIN: f64 = 0.011;
+const STRAY: f64 = 0.14;
+/// On a bucket with a fixed capacity, this makes the share of refusals settle near 17%.
+const MARGIN: f64 = 0.005;
 
 /// A bound on requests a second, for a bucket that says 503 rather than queue.
 ///

@@ -220,9 +220,11 @@ impl<'a> Case<'a> {
             }
             SlowRequests | Limping => {
                 let others = self.others(node, symptom);
+                // The nodes of one starved machine limp together, and moving their work adds nothing to its load.
+                let several = SEVERAL.max(if symptom == Limping { roster.live.len() / ONE_IN } else { 0 });
                 let has_lasted = self.has_complained_for(node, symptom, DOUBTFUL_FOR + SLOW_FOR / 2);
                 is_convicted(if symptom == Limping { slow_for } else { SLOW_FOR }, Alone)
-                    && (others < SEVERAL || has_lasted && !is_widespread(symptom, others, roster))
+                    && (others < several || has_lasted && !is_widespread(symptom, others, roster))
                     && self.has_room()
             }
             Unreached | OneWay | Lagging => false,

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use super::{
     call::{Asked, CallError, Returned},
     channel::{Frame, Haste, Inbox, Outbox},
+    crowd,
     large::Assembly,
     message::{Load, Request, Response},
     peers::Peers,
@@ -194,11 +195,22 @@ impl Link {
     }
 
     /// Fails with how long a connection is worth waiting for.
-    fn open_call(&self, peers: &Peers) -> Result<(Arc<Outbox>, u64, oneshot::Receiver<Returned>), Duration> {
+    fn open_call(
+        &self,
+        peers: &Peers,
+        request: &Request,
+    ) -> Result<(Arc<Outbox>, u64, oneshot::Receiver<Returned>), Duration> {
         let ((respond, returned), now) = (oneshot::channel(), peers.host.now());
         let state = &mut *self.state.lock();
         let patience = if peers.host.is_stopped() { Duration::ZERO } else { state.until_silent(now) };
+        let is_unresponsive = state.silent_for(now) >= state.patience;
         let connection = state.connection.as_mut().filter(|_| !patience.is_zero()).ok_or(patience)?;
+        if is_unresponsive
+            && matches!(request, Request::Owner { task, .. } if task.begins().is_some())
+            && !crowd::has_room(connection.calls.len(), || peers.shared.front.sessions())
+        {
+            return Err(Duration::ZERO);
+        }
         state.last_call += 1;
         connection.calls.insert(state.last_call, respond);
         Ok((connection.outbox.clone(), state.last_call, returned))
@@ -206,7 +218,7 @@ impl Link {
 
     /// See [`Peers::launch`].
     pub fn launch(&self, peers: &Peers, request: Request, time_left: Option<Duration>) -> Option<Asked> {
-        let (outbox, id, returned) = self.open_call(peers).ok()?;
+        let (outbox, id, returned) = self.open_call(peers, &request).ok()?;
         outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
         Some(Asked::of_peer(returned, Some((outbox, id))))
     }
@@ -219,7 +231,7 @@ impl Link {
     ) -> Result<Response, CallError> {
         let (outbox, id, returned) = loop {
             let connected = self.connected.notified();
-            match self.open_call(peers) {
+            match self.open_call(peers, &request) {
                 Ok(opened) => break opened,
                 Err(Duration::ZERO) if peers.host.is_stopped() || self.patience().is_zero() => {
                     return Err(CallError::NotSent);

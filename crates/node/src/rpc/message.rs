@@ -318,6 +318,8 @@ pub enum Notice {
     /// With the position after the last that its term is known to have stored.
     Decided(TxnId, Decision, Position),
     Propose(Proposal),
+    /// The final copy of a term, as it is stored.
+    Sealed(Arc<protocol::Sealed>),
     Testimony(Arc<Testimony>),
     /// The group's next lease names this node.
     HandedOver(GroupId, IncarnationId),

@@ -6,6 +6,7 @@
 pub mod call;
 pub mod channel;
 pub mod claims;
+pub mod crowd;
 pub mod incoming;
 pub mod large;
 pub mod link;

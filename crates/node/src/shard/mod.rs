@@ -7,7 +7,6 @@ pub mod backpressure;
 pub mod bequests;
 pub mod claims;
 pub mod closing;
-mod crowd;
 pub mod expiry;
 pub mod filing;
 pub mod group;

@@ -19,7 +19,6 @@ use tokio::sync::{Notify, SetOnce};
 use super::{
     bequests::Bequests,
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
-    crowd::Crowd,
     group::Group,
     snapshots::Snapshotter,
     state::{Expires, Shard, database_in},
@@ -29,7 +28,10 @@ use crate::{
     budget::{NAME_BYTES, OPEN_SHARD_BYTES},
     cluster::{recovery::Recovery, routes::Router},
     health::Health,
-    rpc::refusal::{Cause, Refusal, unreadable},
+    rpc::{
+        crowd::Crowd,
+        refusal::{Cause, Refusal, unreadable},
+    },
     shared::{Context, Shared},
 };
 

@@ -58,9 +58,9 @@ impl List {
 
 /// A term that has been sealed.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Sealed {
-    term: Term,
-    pub committed: List,
+pub struct Sealed {
+    pub(super) term: Term,
+    pub(crate) committed: List,
     /// The position after its last object.
     pub end: Position,
 }

@@ -41,6 +41,7 @@ pub(crate) mod set;
 mod vote;
 
 pub use decisions::{Ballot, Decisions, Outcome};
+pub use log::Sealed;
 pub use message::{DecisionQuery, DecisionReport, Proposal};
 pub use resolver::{Resolver, Sequencers};
 pub use sequencer::Sequencer;

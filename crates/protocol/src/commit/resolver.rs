@@ -2,14 +2,15 @@
 //!
 //! Nobody waits for a lease to expire. Sealing a healthy term is safe, and aborts only what was in flight,
 //! so a sequencer gets just a fraction of a second to answer. The term's last object then decides every
-//! transaction in doubt, however many there are and however they depend on each other.
+//! transaction in doubt, however many there are and however they depend on each other. All who are waiting seal it, and
+//! the first to finish tells the rest.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use bucket::{Bucket, Class, LONGEST_WAIT, envelope::Corrupt};
+use bucket::{Bucket, Class, envelope::Corrupt};
 use host::{Host, Map, REST_AFTER_FAILURE, Set, TICK};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use super::{
     decisions::Decisions,
@@ -17,7 +18,6 @@ use super::{
     message::{DecisionQuery, DecisionReport},
 };
 use crate::{
-    keys,
     names::{Decision, IncarnationId, Term, TxnId},
     stored::Stored,
 };
@@ -44,7 +44,10 @@ type Sealing = Arc<SetOnce<Result<Arc<Sealed>, Corrupt>>>;
 #[derive(Default)]
 struct State {
     asking: Set<Term>,
-    sealing: Map<Term, Sealing>,
+    /// Each with its cause.
+    sealing: Map<Term, (Sealing, &'static str)>,
+    /// What we have sealed, and have yet to tell our peers.
+    untold: Vec<Arc<Sealed>>,
     resolved_by_sealing: ResolvedBySealing,
 }
 
@@ -53,12 +56,13 @@ pub struct Resolver {
     bucket: Bucket,
     pub decisions: Arc<Decisions>,
     state: Mutex<State>,
+    has_sealed: Notify,
 }
 
 impl Resolver {
     pub fn new(host: &Host, bucket: &Bucket, decisions: &Arc<Decisions>) -> Arc<Self> {
         let (host, bucket, decisions) = (host.clone(), bucket.for_class(Class::Recovery), decisions.clone());
-        Arc::new(Self { host, bucket, decisions, state: Mutex::default() })
+        Arc::new(Self { host, bucket, decisions, state: Mutex::default(), has_sealed: Notify::new() })
     }
 
     /// Finds the decisions of `txns` from the bucket alone, sealing the terms of any that we do not know.
@@ -105,7 +109,7 @@ impl Resolver {
                 .lock()
                 .sealing
                 .get(&txn.term)
-                .is_some_and(|sealing| matches!(sealing.get(), Some(Err(_))))
+                .is_some_and(|(sealing, _)| matches!(sealing.get(), Some(Err(_))))
         };
         while !txns.iter().any(is_damaged) {
             self.host.sleep(TICK).await;
@@ -126,6 +130,15 @@ impl Resolver {
                     self.host.duty(self.clone().query(query, sequencers.clone()));
                 }
             }
+        }
+    }
+
+    /// Runs for ever, passing on each term that we seal for our peers to [hear](Self::hear_sealed).
+    pub async fn keep_telling(self: Arc<Self>, tell: impl Fn(Arc<Sealed>)) {
+        loop {
+            self.has_sealed.notified().await;
+            let untold = mem::take(&mut self.state.lock().untold);
+            untold.into_iter().for_each(&tell);
         }
     }
 
@@ -162,19 +175,16 @@ impl Resolver {
             let result = sealing.clone();
             tracing::debug!(?term, cause, "sealing a term");
             self.host.duty(async move {
-                let sealed = resolver.seal_unless_overtaken(term, cause == STUCK).await.map(Arc::new);
-                match sealed.and_then(|it| it.expect(resolver.decisions.stored_below(term)).map(|()| it)) {
-                    Ok(sealed) => {
-                        let count = resolver.decisions.learn_term(term, sealed.clone()) as u64;
-                        let _ = result.set(Ok(sealed));
-                        if count > 0 {
-                            *resolver
-                                .state
-                                .lock()
-                                .resolved_by_sealing
-                                .entry((cause, term.sequencer))
-                                .or_default() += count;
-                        }
+                let stored_below = resolver.decisions.stored_below(term);
+                let sealed = tokio::select! {
+                    biased;
+                    _ = result.wait() => None,
+                    sealed = log::seal(&resolver.bucket, term, stored_below, cause == STUCK) => Some(sealed),
+                };
+                match sealed.map(|sealed| resolver.adopt(Arc::new(sealed?), cause)).transpose() {
+                    Ok(news) => {
+                        resolver.state.lock().untold.extend(news);
+                        resolver.has_sealed.notify_one();
                     }
                     Err(error) => {
                         tracing::error!(%error, "transactions stay in doubt");
@@ -185,28 +195,29 @@ impl Resolver {
                 }
                 resolver.state.lock().sealing.remove(&term);
             });
-            sealing
+            (sealing, cause)
         };
-        self.state.lock().sealing.entry(term).or_insert_with(start).clone()
+        self.state.lock().sealing.entry(term).or_insert_with(start).0.clone()
     }
 
-    /// A node whose requests are slow sends few at a time, and its seals can take half a minute. Once another node has
-    /// finished, a fresh start has only the final copy to read.
-    async fn seal_unless_overtaken(&self, term: Term, is_writing: bool) -> Result<Sealed, Corrupt> {
-        let seal = || log::seal(&self.bucket, term, self.decisions.stored_below(term), is_writing);
-        let afresh = async {
-            loop {
-                self.host.sleep(LONGEST_WAIT / 2).await;
-                if self.bucket.get(&keys::final_decision(term)).await.is_some() {
-                    return seal().await;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            sealed = seal() => sealed,
-            sealed = afresh => sealed,
+    /// A peer has sealed a term, and has read or stored its final copy. That ends our own sealing, which may be far slower.
+    pub fn hear_sealed(&self, sealed: Arc<Sealed>) {
+        if !self.decisions.is_sealed(sealed.term) {
+            let _ = self.adopt(sealed, "a peer has sealed its term");
         }
+    }
+
+    fn adopt(&self, sealed: Arc<Sealed>, cause: &'static str) -> Result<Arc<Sealed>, Corrupt> {
+        let term = sealed.term;
+        sealed.expect(self.decisions.stored_below(term))?;
+        let count = self.decisions.learn_term(term, sealed.clone()) as u64;
+        let state = &mut *self.state.lock();
+        let ours = state.sealing.get(&term).inspect(|(result, _)| _ = result.set(Ok(sealed.clone())));
+        if count > 0 {
+            *state.resolved_by_sealing.entry((ours.map_or(cause, |it| it.1), term.sequencer)).or_default() +=
+                count;
+        }
+        Ok(sealed)
     }
 
     /// Takes the counts of the transactions resolved by sealing since the last call.

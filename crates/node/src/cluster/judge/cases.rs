@@ -203,6 +203,8 @@ fn a_slow_node_is_replaced_unless_many_are() {
         ("most are cordoned", slow(60.0).members(4..=8, |it| it.cordoned = true), NOTHING),
         ("limping", nodes(4).see(0..=2, Limping, 8.0), &[Replace(SUSPECT, Limping)]),
         ("all limp", nodes(4).see(0..=3, Limping, 8.0).complain(1..=3, Limping, 1.0), NOTHING),
+        ("one machine's nodes of 200", nodes(200).see(0..=3, Limping, 8.0).complain(7..=9, Limping, 8.0), &[Replace(SUSPECT, Limping)]),
+        ("a tenth of them", nodes(200).see(0..=3, Limping, 8.0).complain(7..=26, Limping, 8.0), NOTHING),
         ("late answers", late(8.0), is_late),
         ("to observers without a majority", late(8.0).standing(Alone), NOTHING),
         ("for long", late(14.0).standing(Alone), &is_late[1..]),

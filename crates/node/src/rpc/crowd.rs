@@ -1,4 +1,4 @@
-//! How many requests may wait for shards to open, just after a node has failed.
+//! How many requests may wait for a node that has stopped answering, or for its shards to open elsewhere.
 //!
 //! Clients serve all their databases from one pool. A failed node's share of the traffic would fill it in a fraction
 //! of a second, and healthy databases would then wait for the takeover too. So the rest are refused at once.
@@ -14,6 +14,11 @@ use protocol::Roster;
 const ONE_SESSION_IN: usize = 4;
 const FEWEST: usize = 16;
 
+pub fn has_room(waiting: usize, sessions: impl FnOnce() -> usize) -> bool {
+    waiting < FEWEST || waiting < sessions() / ONE_SESSION_IN
+}
+
+/// Those who wait for shards to open. They are limited only just after a node has failed.
 pub struct Crowd {
     joined_at: Instant,
     limited_until: Mutex<Instant>,
@@ -45,7 +50,6 @@ impl Crowd {
 
     pub fn join(&self, now: Instant, sessions: impl FnOnce() -> usize) -> Option<Waiting<'_>> {
         let (others, waiting) = (self.waiting.fetch_add(1, Relaxed), Waiting(&self.waiting));
-        (others < FEWEST || now >= *self.limited_until.lock() || others < sessions() / ONE_SESSION_IN)
-            .then_some(waiting)
+        (now >= *self.limited_until.lock() || has_room(others, sessions)).then_some(waiting)
     }
 }
