@@ -222,10 +222,10 @@ impl Incarnation {
         let (arrived, mut is_open) = (self.host.now(), false);
         let entered = {
             let admitted = pin!(async {
-                let opened = self.shards.open(shard, creates, resolve, task.awaits_opening()).await;
+                let opened = self.shards.open(shard, creates, resolve, task.patience_for_opening()).await;
                 let shard = match (opened, &*task) {
                     // The shard is ours to open, and the plan will open it along with the others.
-                    (Err(Refusal::Unready), Task::Coordinate(..)) => None,
+                    (Err(Refusal::Unready(_)), Task::Coordinate(..)) => None,
                     (Err(Refusal::Failed(_)), Task::OpenToDrop) => {
                         Some(Box::pin(self.shards.open_to_drop(shard)).await?)
                     }

@@ -89,7 +89,7 @@ impl Metrics {
         let outcome = match result {
             Ok(Results { error: None, .. }) => success,
             Ok(_) | Err(Refusal::Failed(_) | Refusal::NoSuchShard(_) | Refusal::Canceled) => error,
-            Err(Refusal::Unknown(_)) => unknown,
+            Err(Refusal::Unknown(..)) => unknown,
             Err(_) => retry,
         };
         outcome.inc();

@@ -152,6 +152,6 @@ impl Prover {
             Ok(Settlement::Unknown) => Cause::Fenced,
             Err(cause) => cause,
         };
-        Err(if appended { Refusal::Unknown(doubt) } else { doubt.into() })
+        Err(if appended { Refusal::unknown(doubt) } else { doubt.into() })
     }
 }

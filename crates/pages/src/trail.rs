@@ -17,6 +17,7 @@ const GROWTH: usize = 3;
 const MAX_AHEAD: usize = 8192;
 
 /// Pages that a run needed and that were not in memory.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Miss {
     pub(crate) page: PageNumber,
     /// What it seems about to read, soonest first.

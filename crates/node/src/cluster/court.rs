@@ -26,8 +26,8 @@ use crate::{
 
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
 
-/// How long a report, a replacement or a change of sequencer is remembered.
-const LATELY: Duration = Duration::from_secs(10);
+/// How long a report, a slow vote, a replacement or a change of sequencer is remembered.
+pub const LATELY: Duration = Duration::from_secs(10);
 /// How long a node takes to get over a restart of the whole cluster.
 const RESTART_LASTS: Duration = Duration::from_secs(30);
 

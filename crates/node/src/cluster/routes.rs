@@ -3,12 +3,9 @@
 //! Most groups are at the node that they hash to, so routing needs no table and no bucket request.
 //! We remember only the exceptions, and which shards are busy. A wrong guess costs a redirect.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use bucket::Bucket;
@@ -17,6 +14,7 @@ use host::{Host, Instant, Map, Set};
 use parking_lot::RwLock;
 use protocol::{GroupId, IncarnationId, Members, ShardId, keys};
 
+use super::judge::FRESH;
 use crate::{
     rpc::{
         link::HANG_UP_AFTER,
@@ -30,8 +28,6 @@ use crate::{
 
 /// The home, the holder, and the holder's successor.
 const REDIRECTS: usize = 4;
-/// While a group's holder is silent, one request in this time goes to see whether the group has moved on.
-const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Hint {
@@ -206,7 +202,8 @@ impl Router {
         let Route { mut node, mut resolve, silent } = self.route_to(group);
         // A slow refusal would fill the client's pool with retries, which healthy databases would have to wait for.
         if let Some(Hint { holder, checked_at }) = silent {
-            if self.host.now() - checked_at < LOOK_AGAIN {
+            // Now and then, one request goes to see whether the group has moved on.
+            if self.host.now() - checked_at < FRESH {
                 return Err(Cause::Unreachable.into());
             }
             self.set_holder(group, Some(holder));
@@ -246,9 +243,9 @@ impl Router {
 
     fn refusal(&self, error: CallError, task: &Task) -> Refusal {
         match error {
-            CallError::Lost if task.may_commit() => Refusal::Unknown(Cause::Lost),
+            CallError::Lost if task.may_commit() => Refusal::unknown(Cause::Lost),
             CallError::Lost => Cause::Lost.into(),
-            CallError::NoRoom if task.may_commit() => Refusal::Unknown(Cause::Overloaded),
+            CallError::NoRoom if task.may_commit() => Refusal::unknown(Cause::Overloaded),
             CallError::NoRoom
                 if matches!(task, Task::Run(..) | Task::Coordinate(..) | Task::ReadPast(..)) =>
             {

@@ -31,14 +31,12 @@ use crate::{
     rpc::{
         link::HANG_UP_AFTER,
         message::{Notice, Reply, Request, Task},
+        place::LOCK_PATIENCE,
         plan::{Goal, Part, Plan, Results, Token},
         refusal::{Cause, Refusal},
     },
     shared::Shared,
 };
-
-/// How long a merchant's transaction waits behind its others. That counts towards its deadline.
-const WAIT_BEHIND_OWN: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Client {
@@ -137,19 +135,20 @@ impl Client {
         tracing::warn!(database = %shard, "gave up a request that is overdue");
         self.node.shared.metrics.overdue_requests.inc();
         Err(if may_commit {
-            Refusal::Unknown(Cause::Overdue)
+            Refusal::unknown(Cause::Overdue)
         } else {
             Refusal::from(Cause::Overdue).at(shard)
         })
     }
 
+    /// A merchant's transaction may spend half of its time behind its others.
     async fn count_under_way(&self, merchant: &Arc<str>, cancel: &Cancel) -> Result<host::Counted, Refusal> {
         let shared = &self.node.shared;
         tokio::select! {
             biased;
             counted = shared.under_way.begin(merchant) => Ok(counted),
             _ = cancel.wait() => Err(why_canceled(cancel)),
-            () = async { shared.host.sleep(WAIT_BEHIND_OWN).await } => Err(Cause::Overloaded.into()),
+            () = async { shared.host.sleep(LOCK_PATIENCE / 2).await } => Err(Cause::Overloaded.into()),
         }
     }
 
@@ -427,7 +426,7 @@ impl Backend for Client {
         *self.resumed.lock() = Some(Box::new(flight));
         let resumed = self.whole(statements, Ending::Commit, cancel).await;
         // Whatever came of it without hearing the first try, that may have committed.
-        self.resumed.lock().take().map_or(resumed, |_| outcome(Err(Refusal::Unknown(Cause::Lost))))
+        self.resumed.lock().take().map_or(resumed, |_| outcome(Err(Refusal::unknown(Cause::Lost))))
     }
 
     async fn whole(&mut self, statements: Vec<Routed>, ending: Ending, cancel: &Cancel) -> Outcome {
@@ -541,7 +540,7 @@ impl Backend for Client {
         incarnation.timekeeper.consult(retention.set_period(period)).await.map_err(
             |refusal| match refusal {
                 // The new record may yet land.
-                Refusal::Retry(cause, _) => Refusal::Unknown(cause).into_error(),
+                Refusal::Retry(cause, _) => Refusal::unknown(cause).into_error(),
                 refusal => refusal.into_error(),
             },
         )?;

@@ -14,7 +14,7 @@ use values::SqlError;
 
 use super::{
     news::{News, Poll},
-    place::{Place, Wait},
+    place::{LOCK_PATIENCE, Place, Wait},
     plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
     refusal::Refusal,
     status::NodeStatus,
@@ -168,12 +168,14 @@ impl Task {
         }
     }
 
-    /// Whether it may wait while its shard is opened. A lock must not, and a plan opens all its shards together.
-    pub fn awaits_opening(&self) -> bool {
+    /// What its deadline leaves for its shard to be opened. A lock must not wait for that, and a plan opens all its shards together.
+    pub fn patience_for_opening(&self) -> Option<Duration> {
         match self {
-            Self::Lock(bid, place) => bid.wait.is_first() && place.leads,
-            Self::Coordinate(..) => false,
-            _ => true,
+            Self::Lock(bid, place) if !(bid.wait.is_first() && place.leads) => None,
+            Self::Coordinate(..) => None,
+            Self::Lock(bid, _) | Self::Rehearse(bid) => Some(bid.wait.patience.min(LOCK_PATIENCE)),
+            Self::Run(.., waited) => Some(LOCK_PATIENCE.saturating_sub(*waited)),
+            _ => Some(LOCK_PATIENCE),
         }
     }
 

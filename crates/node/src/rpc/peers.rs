@@ -21,7 +21,6 @@ use super::{
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
     message::{Load, Notice, Reply, Request, Response},
-    witness::CALLS_WITHIN,
 };
 use crate::shared::{Context, Shared};
 
@@ -290,7 +289,7 @@ impl Peers {
             self.host.sleep(POLL_EVERY).await;
         }
         // Our clients could only be refused until we know who is dead.
-        while self.host.now() < deadline + CALLS_WITHIN
+        while self.host.now() < deadline + HANG_UP_AFTER
             && !self.are_given_up()
             && self.links.read().values().any(|it| it.is_doubted())
         {

@@ -1,5 +1,6 @@
 //! Why a request has no reply, and what its client is told.
 
+use pages::Miss;
 use protocol::{IncarnationId, ShardId};
 use serde::{Deserialize, Serialize};
 use sql::Shortage;
@@ -14,7 +15,7 @@ pub enum Refusal {
     /// No directory has its name.
     NoSuchShard(ShardId),
     /// The part would hold a lock while it waited for something slow, so it must rehearse first.
-    Unready,
+    Unready(Need),
     /// This shard has turned out to be the plan's busiest, so its owner should coordinate.
     Busier(ShardId, Heat),
     /// The part's statement at this index needs values from a sequence.
@@ -28,7 +29,28 @@ pub enum Refusal {
     Failed(Box<SqlError>),
     /// With the shard at which it arose, unless it concerns none.
     Retry(Cause, Option<ShardId>),
-    Unknown(Cause),
+    Unknown(Cause, Option<ShardId>),
+}
+
+/// What a part lacks before it can run to its end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Need {
+    OpenShard,
+    Pages(Box<Miss>),
+    Thread,
+    Row,
+    Upload,
+    WriteRate,
+    /// The shard's lock, whose holder is doing slow work.
+    Lock,
+    /// Another version to run on.
+    NewerTip,
+}
+
+impl From<Need> for Refusal {
+    fn from(need: Need) -> Self {
+        Self::Unready(need)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -83,16 +105,21 @@ impl Refusal {
         Self::Failed(Box::new(SqlError::new(state, message.to_string())))
     }
 
+    pub fn unknown(cause: Cause) -> Self {
+        Self::Unknown(cause, None)
+    }
+
     /// For a reply that does not fit its request.
     pub fn unexpected(reply: impl std::fmt::Debug) -> Self {
         tracing::error!(?reply, "a peer's reply does not fit our request");
-        Self::Unknown(Cause::Unreachable)
+        Self::unknown(Cause::Unreachable)
     }
 
     /// Names the shard at which it arose, unless one that is nearer to the cause has been named.
     pub fn at(self, shard: &ShardId) -> Self {
         match self {
             Self::Retry(cause, None) => Self::Retry(cause, Some(shard.clone())),
+            Self::Unknown(cause, None) => Self::Unknown(cause, Some(shard.clone())),
             other => other,
         }
     }
@@ -104,15 +131,20 @@ impl Refusal {
 
     /// What the client hears.
     pub fn into_error(self) -> SqlError {
+        let place = match &self {
+            Self::Retry(_, Some(shard)) | Self::Unknown(_, Some(shard)) => {
+                format!("at database \"{shard}\", ")
+            }
+            _ => String::new(),
+        };
         match self {
-            Self::Retry(cause, shard) => {
-                let place = shard.map(|shard| format!("at database \"{shard}\", ")).unwrap_or_default();
+            Self::Retry(cause, _) => {
                 SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {place}{cause}"))
                     .with_hint("Run it again.")
             }
-            Self::Unknown(cause) => SqlError::new(
+            Self::Unknown(cause, _) => SqlError::new(
                 SqlState::OUTCOME_UNKNOWN,
-                format!("the transaction's outcome is unknown: {cause}"),
+                format!("the transaction's outcome is unknown: {place}{cause}"),
             )
             .with_hint("It is wholly committed or wholly absent. Retry with the same idempotency key."),
             Self::NoSuchShard(shard) => {
@@ -120,7 +152,9 @@ impl Refusal {
             }
             Self::Canceled => SqlError::new(SqlState::CANCELED, "canceling statement due to user request"),
             Self::Failed(error) => *error,
-            Self::Elsewhere(_) | Self::Busier(..) | Self::Unready => Self::from(Cause::Moving).into_error(),
+            Self::Elsewhere(_) | Self::Busier(..) | Self::Unready(_) => {
+                Self::from(Cause::Moving).into_error()
+            }
             // A replay that wants more values than it drew has gone another way.
             Self::Short(..) | Self::Needs(_) | Self::Outdated => Self::from(Cause::Conflict).into_error(),
         }

@@ -4,8 +4,6 @@
 //! would give up every peer, again and again. So we first try to reach it through a *witness*, which takes a few
 //! round trips. With no witness, we give it the time that it would need to call us.
 
-use std::time::Duration;
-
 use host::Instant;
 use protocol::IncarnationId;
 
@@ -14,9 +12,6 @@ use super::{
     link::{HANG_UP_AFTER, SILENT_AFTER_PATIENCES},
     peers::Peers,
 };
-
-/// A living peer finds us in its next listing, and dials us.
-pub const CALLS_WITHIN: Duration = HANG_UP_AFTER;
 
 pub enum Finding {
     Dead,
@@ -50,7 +45,8 @@ impl Peers {
         let since = doubted_since.unwrap_or(self.host.now());
         if self.is_called_by(peer) {
             return Finding::Alive;
-        } else if self.host.now() - since < CALLS_WITHIN {
+        } else if self.host.now() - since < HANG_UP_AFTER {
+            // A living peer finds us in its next listing, and dials us.
             return Finding::Doubtful(since);
         }
         // If its calls to us are refused too, it has given us up by now, and our word must not count.

@@ -138,7 +138,9 @@ impl Expirer {
     async fn visit_closed(&self, ClosedShard { group, id, chores }: ClosedShard, horizon: Timestamp) {
         let Chores { horizon: awaited, looks, .. } = chores.unwrap_or_default();
         if awaited.is_some() || self.has_history(&id).await {
-            if let Ok(shard) = self.shards.open(&id, false, false, true).await {
+            if let Ok(shard) =
+                self.shards.open(&id, false, false, Some(crate::rpc::place::LOCK_PATIENCE)).await
+            {
                 self.purger.start_if_due(&shard);
                 shard.state.lock().expires.take_if_due(horizon, self.host.now());
                 self.visit(shard, horizon).await;

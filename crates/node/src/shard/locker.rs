@@ -26,7 +26,7 @@ use crate::{
     rpc::{
         place::{Rank, Wait},
         plan::{Goal, Part},
-        refusal::{Cause, Refusal},
+        refusal::{Cause, Need, Refusal},
     },
     shared::Context,
 };
@@ -141,11 +141,11 @@ impl Locker {
         job.has_rehearsed |= job.part.is_large() && shard.is_held_slowly();
         loop {
             let mut result = self.run_briefly(shard, job, wait).await;
-            if matches!(result, Err(Refusal::Unready)) && job.has_rehearsed && job.is_slow() {
+            if matches!(result, Err(Refusal::Unready(_))) && job.has_rehearsed && job.is_slow() {
                 result = Box::pin(self.run_at_length(shard, job, wait)).await;
             }
             match result {
-                Err(Refusal::Unready) => Box::pin(self.rehearse(shard, job, wait)).await?,
+                Err(Refusal::Unready(_)) => Box::pin(self.rehearse(shard, job, wait)).await?,
                 result => return result,
             };
         }
@@ -159,7 +159,7 @@ impl Locker {
         wait: Wait,
     ) -> Result<(Guard, Executed), Refusal> {
         if job.needs_thread() && job.rehearsal.is_none() {
-            return Err(Refusal::Unready);
+            return Err(Need::Thread.into());
         }
         let (lock, tip) = self.lock(shard, job, wait).await?;
         let executed = match job.adopt(shard, &tip) {
@@ -172,7 +172,7 @@ impl Locker {
         };
         job.must_upload =
             job.is_prepare && self.uploads.would_vote_late(&executed.tip, executed.change.as_ref());
-        if job.must_upload { Err(Refusal::Unready) } else { Ok((lock, executed)) }
+        if job.must_upload { Err(Need::Upload.into()) } else { Ok((lock, executed)) }
     }
 
     /// Step 2. Returns how long the part took if it is slow, and otherwise zero.
@@ -191,10 +191,8 @@ impl Locker {
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
         let (part, goal) = (&job.part.clone(), job.goal);
         let mut ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
-        while matches!(ran, Err(Refusal::Unready))
-            && let Some(miss) = job.effort.missed.take()
-        {
-            self.runner.fetch(shard, &tip.state, miss, &mut job.effort).await?;
+        while let Err(Refusal::Unready(Need::Pages(miss))) = ran {
+            self.runner.fetch(shard, &tip.state, *miss, &mut job.effort).await?;
             ran = self.runner.run_in_place(shard, &tip.state, part, goal, &mut job.effort).await;
         }
         if job.needs_thread() {
@@ -202,7 +200,7 @@ impl Locker {
             (began, tip, era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
             ran = self.runner.run_on(Some(thread), shard, &tip.state, part, goal, &mut job.effort).await;
         }
-        if matches!(ran, Err(Refusal::Unready)) {
+        if matches!(ran, Err(Refusal::Unready(_))) {
             ran = self.runner.run_unlocked(shard, &tip.state, part, goal, &mut job.effort).await;
         }
         match ran {
@@ -234,7 +232,7 @@ impl Locker {
         let (lock, tip) = tokio::select! {
             biased;
             locked = self.lock(shard, job, wait) => locked?,
-            () = taken_away(thread.as_ref()) => return Err(Refusal::Unready),
+            () = taken_away(thread.as_ref()) => return Err(Need::Thread.into()),
         };
         lock.set_rank(Rank::SLOW);
         let (part, goal, effort) = (&job.part, job.goal, &mut job.effort);
@@ -244,7 +242,7 @@ impl Locker {
         };
         match ran {
             // A snapshot needed the memory. The tip now stands on that snapshot, so this does not happen twice.
-            Err(Refusal::Retry(Cause::PinLost, _)) => Err(Refusal::Unready),
+            Err(Refusal::Retry(Cause::PinLost, _)) => Err(Need::NewerTip.into()),
             ran => Ok((lock, self.upload(shard, job, tip, ran?).await?)),
         }
     }
@@ -278,7 +276,7 @@ impl Locker {
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;
         if shard.holds_up(&job.part) {
-            return Err(Refusal::Unready);
+            return Err(Need::Lock.into());
         }
         Ok((lock, shard.tip(now)?))
     }

@@ -30,17 +30,12 @@ use crate::{
     health::Health,
     rpc::{
         crowd::Crowd,
-        refusal::{Cause, Refusal, unreadable},
+        place::LOCK_PATIENCE,
+        refusal::{Cause, Need, Refusal, unreadable},
     },
     shared::{Context, Shared},
 };
 
-/// After this the client is refused, and the takeover goes on. It outlasts the recovery of a log, because in a
-/// mass restart a refused transaction joins the end of its client's queue, and so waits twice as long.
-const OPEN_PATIENCE: Duration = Duration::from_secs(4);
-/// Finding that a shard cannot be read takes about as long, and a client that came back just too late
-/// each time would never be told.
-const REMEMBER_DAMAGE: Duration = Duration::from_secs(3);
 /// A shard with entries in this many sealed logs gets a snapshot at once, since its owners are dying before one is due.
 const LONG_CHAIN: usize = 6;
 /// More log than this is replayed on another thread.
@@ -183,22 +178,21 @@ impl Shards {
         if is_ours { Ok(()) } else { Err(Refusal::Elsewhere(node)) }
     }
 
+    /// When `patience` ends the caller is refused, and the takeover goes on. With none, it is not begun.
     pub async fn open(
         self: &Arc<Self>,
         id: &ShardId,
         creates: bool,
         resolve: bool,
-        may_wait: bool,
+        patience: Option<Duration>,
     ) -> Result<Arc<Shard>, Refusal> {
         self.health.check()?;
         if let Some(Slot::Open(shard)) = self.slots.read().get(id) {
             return Ok(shard.clone());
         }
         self.expect_route(id.group(), resolve)?;
-        if !may_wait {
-            return Err(Refusal::Unready);
-        }
-        let opening = Box::pin(self.host.timeout(OPEN_PATIENCE, self.await_open(id, creates)));
+        let patience = patience.ok_or(Need::OpenShard)?;
+        let opening = Box::pin(self.host.timeout(patience, self.await_open(id, creates)));
         match self.crowd.join(self.host.now(), || self.shared.front.sessions()) {
             // The takeover begins all the same.
             None if !creates => opening.now_or_never().flatten().ok_or(Cause::Silent)?,
@@ -241,7 +235,7 @@ impl Shards {
             _ => return Err(Cause::Moving.into()),
         }
         self.host.duty(self.clone().take_over(id.clone(), Aim::Drop, opening.clone()));
-        self.host.timeout(OPEN_PATIENCE, opening.wait()).await.ok_or(Cause::Moving)?.clone()
+        self.host.timeout(LOCK_PATIENCE, opening.wait()).await.ok_or(Cause::Moving)?.clone()
     }
 
     async fn take_over(self: Arc<Self>, id: ShardId, aim: Aim, opening: Opening) {
@@ -249,7 +243,8 @@ impl Shards {
         match &result {
             Err(Refusal::Failed(_)) => {
                 let _ = opening.set(result);
-                self.host.sleep(REMEMBER_DAMAGE).await;
+                // Finding that out can take a request's whole time, and its client must be told when it comes back.
+                self.host.sleep(LOCK_PATIENCE * 3 / 4).await;
                 let mut slots = self.slots.write();
                 if matches!(slots.get(&id), Some(Slot::Opening(last)) if Arc::ptr_eq(last, &opening)) {
                     slots.remove(&id);

@@ -26,7 +26,7 @@ use crate::{
     rpc::{
         peers::Peers,
         plan::{Goal, Part, Results},
-        refusal::{Cause, Refusal, unreadable},
+        refusal::{Cause, Need, Refusal, unreadable},
     },
     shared::{Context, Shared},
 };
@@ -98,8 +98,6 @@ pub struct Effort {
     pub long: bool,
     /// Once it has, it is no longer refused for want of another.
     has_had_thread: bool,
-    /// The page that stopped its last attempt.
-    pub missed: Option<Miss>,
     /// For its next attempt on a thread.
     pub spill: Option<Box<Spill>>,
     /// See [`RunOptions::moves_table`].
@@ -190,13 +188,14 @@ impl Runner {
     ) -> Result<Ran, Refusal> {
         loop {
             match self.attempt(shard, image, part, goal, effort).await {
-                Err(Refusal::Unready) => {}
+                Err(Refusal::Unready(Need::Pages(miss))) => {
+                    Box::pin(self.fetch(shard, image, *miss, effort)).await?
+                }
+                Err(Refusal::Unready(Need::Row)) => {
+                    let passing = effort.passing.as_mut().expect("it has met the row's lock");
+                    Box::pin(passing.wait(&self.lock_waits, shard, part)).await?;
+                }
                 result => return result,
-            }
-            if let Some(miss) = effort.missed.take() {
-                Box::pin(self.fetch(shard, image, miss, effort)).await?;
-            } else if let Some(passing) = &mut effort.passing {
-                Box::pin(passing.wait(&self.lock_waits, shard, part)).await?;
             }
         }
     }
@@ -211,7 +210,7 @@ impl Runner {
         effort: &mut Effort,
     ) -> Result<Ran, Refusal> {
         match self.run_in_place(shard, image, part, goal, effort).await {
-            Err(Refusal::Unready) if effort.long => {
+            Err(Refusal::Unready(Need::Thread)) => {
                 Box::pin(self.run_on(None, shard, image, part, goal, effort)).await
             }
             result => result,
@@ -229,7 +228,7 @@ impl Runner {
     ) -> Result<Ran, Refusal> {
         effort.long |= part.is_large() || effort.ground.is_some() && part.window().is_some_and(|it| it > 0);
         if effort.long {
-            return Err(Refusal::Unready);
+            return Err(Need::Thread.into());
         }
         let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
         let began = self.host.now();
@@ -341,7 +340,7 @@ impl Runner {
         }
     }
 
-    /// Turns the end of an attempt into its result, and notes in `effort` what the next attempt needs.
+    /// Turns the end of an attempt into its result, or into what the next attempt needs.
     async fn conclude(
         &self,
         shard: &Shard,
@@ -361,7 +360,7 @@ impl Runner {
                     let passing =
                         effort.passing.get_or_insert_with(|| Box::new(Passing::new(&self.host, shard, part)));
                     match (passing.meet(first.1), first.0) {
-                        (None, _) => return Err(Refusal::Unready),
+                        (None, _) => return Err(Need::Row.into()),
                         (Some(error), Some(index)) => ran.fail_at(index, error),
                         (Some(error), None) => return Err(error.into()),
                     }
@@ -376,7 +375,7 @@ impl Runner {
         };
         match stop {
             Stop::OverBudget => effort.long = true,
-            Stop::Miss(miss) => effort.missed = Some(miss),
+            Stop::Miss(miss) => return Err(Need::Pages(Box::new(miss)).into()),
             Stop::Unreadable(error) if effort.is_on_the_past => return Err(effort.lose(error)),
             Stop::Unreadable(error) => return Err(Box::pin(self.blame(shard, error)).await),
             Stop::Needs(_, template) => return Err(Refusal::Needs(template)),
@@ -384,7 +383,7 @@ impl Runner {
             Stop::OverLimit(error) => return Err(Refusal::Failed(error)),
             Stop::Short(index, shortage) => return Err(Refusal::Short(index, Box::new(shortage))),
         }
-        Err(Refusal::Unready)
+        Err(Need::Thread.into())
     }
 
     /// One attempt on a thread of its own. Without a `thread`, it waits for one.
@@ -495,7 +494,7 @@ impl Runner {
         };
         let done = async {
             match thread {
-                Some(thread) => thread.run(run).await.ok_or(Cause::Overloaded)?.ok_or(Refusal::Unready),
+                Some(thread) => thread.run(run).await.ok_or(Cause::Overloaded)?.ok_or(Need::Thread.into()),
                 None => Ok(self.shared.front.threads.run(tenant, run).await.ok_or(Cause::Overloaded)?),
             }
         };

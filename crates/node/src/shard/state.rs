@@ -25,7 +25,7 @@ use crate::rpc::{
     place::{LOCK_PATIENCE, Rank, Wait, Waiter},
     plan::Heat,
     plan::Part,
-    refusal::{Cause, Refusal},
+    refusal::{Cause, Need, Refusal},
 };
 
 /// A merchant that floods its database waits in its own queue, and no further than this.
@@ -367,7 +367,7 @@ impl Shard {
             while self.lock.held_below(least).await == Rank::SLOW {
                 host.sleep(grace).await;
                 if self.is_held_slowly() {
-                    return Refusal::Unready;
+                    return Need::Lock.into();
                 }
             }
             Cause::LockBusy.into()

@@ -13,7 +13,7 @@ use values::SqlState;
 use super::state::Shard;
 use crate::rpc::{
     plan::{Goal, Part},
-    refusal::Refusal,
+    refusal::{Need, Refusal},
 };
 
 /// A database may run this far ahead of its rate.
@@ -66,7 +66,7 @@ impl Shard {
         // One that has waited already should not lose its place again.
         let burst = if has_waited { 2 * BURST } else { BURST };
         match goal == Goal::Commit && self.ahead_of_write_rate(host, part) > burst {
-            true => Err(Refusal::Unready),
+            true => Err(Need::WriteRate.into()),
             false => Ok(()),
         }
     }

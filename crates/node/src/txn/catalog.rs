@@ -127,7 +127,7 @@ impl Catalog {
                 Some(shard) => shard,
                 None => {
                     let _turn = self.openings.acquire().await;
-                    self.shards.open(&name, false, true, true).await?
+                    self.shards.open(&name, false, true, Some(crate::rpc::place::LOCK_PATIENCE)).await?
                 }
             };
             match moment {

@@ -21,7 +21,7 @@ use super::{
     sequencing::Sequencing,
 };
 use crate::{
-    cluster::routes::Router,
+    cluster::{court::LATELY, routes::Router},
     health::Health,
     proof::Proof,
     rpc::{
@@ -39,8 +39,6 @@ use crate::{
 const RERUNS: usize = 3;
 /// Three quarters of the shortest deadline. Ours may be longer, but any participant lets a transaction expire by its own.
 const SLOW_VOTE: Duration = Duration::from_millis(450);
-/// How long a voter is given a longer deadline after one slow vote.
-const SLOW_FOR: Duration = Duration::from_secs(10);
 
 /// The undecided transaction that a prepare depends on, and where that prepare is stored.
 type Voted = (Option<TxnId>, (IncarnationId, Stored));
@@ -168,7 +166,7 @@ impl Coordinator {
         self.sequencing.proclaim(outcome, locks.held.iter().map(|locked| locked.node).collect());
         decision.map_err(|cause| {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
-            if may_commit || plan.sets_sequence() { Refusal::Unknown(cause) } else { cause.into() }
+            if may_commit || plan.sets_sequence() { Refusal::unknown(cause) } else { cause.into() }
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
@@ -271,7 +269,7 @@ impl Coordinator {
 
     fn is_any_slow(&self, voters: &[IncarnationId]) -> bool {
         let mut slow_at = self.slow_at.lock();
-        slow_at.retain(|_, at| self.host.now() - *at < SLOW_FOR);
+        slow_at.retain(|_, at| self.host.now() - *at < LATELY);
         voters.iter().any(|voter| slow_at.contains_key(voter))
     }
 }

@@ -175,10 +175,12 @@ impl Locking {
 
             match self.lock_in_order(plan, progress, began, &mut locks, cancel).await {
                 Ok(()) => return Ok(locks),
-                Err((loser, Refusal::Unready)) if has_rehearsed => {
+                Err((loser, Refusal::Unready(_))) if has_rehearsed => {
                     note_loser(plan, loser, attempt, progress)?
                 }
-                Err((_, Refusal::Unready)) => progress.iter_mut().for_each(|part| part.must_rehearse = true),
+                Err((_, Refusal::Unready(_))) => {
+                    progress.iter_mut().for_each(|part| part.must_rehearse = true)
+                }
                 // Each reply has told us its shard's heat, so the next order is a better one.
                 Err((_, Refusal::Retry(Cause::LockBusy, _))) if !self.is_out_of_time(began, progress) => {
                     self.hand_on_to_busiest(plan, progress)?;

@@ -177,7 +177,7 @@ impl Parking {
     /// Nobody may hear of a write before the lease that it was made under has a witness.
     pub async fn await_witness(&self, shard: &Shard) -> Result<(), Refusal> {
         if !shard.witnessed.initialized() {
-            Box::pin(self.health.within_deadline(shard.witnessed.wait())).await.map_err(Refusal::Unknown)?;
+            Box::pin(self.health.within_deadline(shard.witnessed.wait())).await.map_err(Refusal::unknown)?;
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ use crate::{
         peers::Peers,
         place::{Place, Rank, Wait, Waiter},
         plan::{Claim, Goal, Results, Token},
-        refusal::{Cause, Refusal},
+        refusal::{Cause, Need, Refusal},
     },
     shard::{
         backpressure::{Admitted, Backpressure},
@@ -117,7 +117,7 @@ impl Participant {
             // The locks of the earlier leaders are waiting. Our grace is how long the briefest of those rehearsed.
             true => {
                 let run = Box::pin(self.locker.run(shard, &mut job, bid.wait));
-                self.host.timeout(bid.wait.grace.saturating_mul(4), run).await.ok_or(Refusal::Unready)??
+                self.host.timeout(bid.wait.grace.saturating_mul(4), run).await.ok_or(Need::Lock)??
             }
         };
         if let Some(change) = &executed.change {

@@ -137,7 +137,7 @@ impl LocalTransactions {
             };
             return match ran {
                 // Its thread was needed for another tenant.
-                Err(Refusal::Unready) => Err(Cause::Overloaded.into()),
+                Err(Refusal::Unready(_)) => Err(Cause::Overloaded.into()),
                 ran => Ok((lock, Job::alone(part, Goal::Commit).executed(tip, ran?))),
             };
         }
