@@ -89,6 +89,11 @@ impl Toll {
         }
     }
 
+    /// Of the victim's databases, and of the others.
+    pub fn longest_waits(&self) -> [Duration; 2] {
+        [self.longest_of_owned, self.others.values().flatten().max().copied().unwrap_or_default()]
+    }
+
     pub fn note_refusal(&mut self, took: Duration) {
         self.refusals.push(took);
     }
@@ -102,7 +107,7 @@ fn percentile(waits: &[Duration], percent: usize) -> Duration {
 
 impl fmt::Display for Toll {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let longest = self.others.values().flatten().max().copied().unwrap_or_default();
+        let [_, longest] = self.longest_waits();
         let late_seconds = self.others.values().filter(|waits| percentile(waits, 99) > LIMIT).count();
         write!(f, "Its {} databases waited up to {:.2?}. ", self.owned.len(), self.longest_of_owned)?;
         write!(f, "The others waited up to {longest:.2?}, with a p99 over {LIMIT:?} for {late_seconds} s. ")?;

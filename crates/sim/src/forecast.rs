@@ -82,6 +82,11 @@ impl Figures {
             .map(|it| it.get((it.len() as f64 * share) as usize).copied().unwrap_or_default())
     }
 
+    /// After a fault: of the victim's databases, and of the others.
+    pub fn longest_waits(&self) -> Option<[Duration; 2]> {
+        self.toll.as_ref().map(Toll::longest_waits)
+    }
+
     pub fn dollars_an_hour(&self) -> f64 {
         let price = |verb| match verb {
             Verb::Get => DOLLARS_PER_GET,

@@ -10,9 +10,11 @@ use super::timing::SLOWEST;
 /// Requests a second that are always allowed. It is also what evens the nodes' shares out.
 const LEAST_RATE: f64 = 4.0;
 /// A bucket may refuse this share of requests however few we send, and retries are the only cure for that.
-const STRAY: f64 = 0.14;
+const STRAY: f64 = 0.06;
+/// The same of all attempts. Bad luck refuses a retry no more often than a first attempt, but a full bucket does.
+const STRAY_WITH_RETRIES: f64 = 0.14;
 /// On a bucket with a fixed capacity, this makes the share of refusals settle near 17%.
-const MARGIN: f64 = 0.005;
+const MARGIN: f64 = 0.011;
 
 /// A bound on requests a second, for a bucket that says 503 rather than queue.
 ///
@@ -23,15 +25,29 @@ const MARGIN: f64 = 0.005;
 pub struct Rate {
     accepted: f64,
     refused: f64,
+    /// The refusals that `refused` leaves out. They never set a limit by themselves.
+    refused_again: f64,
     counted_at: Instant,
     sent_at: Instant,
 }
 
 impl Rate {
     pub fn note(&mut self, was_refused: bool, now: Instant) {
+        self.age(now);
+        *if was_refused { &mut self.refused } else { &mut self.accepted } += 1.0;
+    }
+
+    /// Its request had failed before, or its server is slow.
+    pub fn note_further_refusal(&mut self, now: Instant) {
+        self.age(now);
+        self.refused_again += 1.0;
+    }
+
+    fn age(&mut self, now: Instant) {
         let kept = self.kept(now);
-        self.accepted = self.accepted * kept + f64::from(!was_refused);
-        self.refused = self.refused * kept + f64::from(was_refused);
+        for count in [&mut self.accepted, &mut self.refused, &mut self.refused_again] {
+            *count *= kept;
+        }
         self.counted_at = now;
     }
 
@@ -43,7 +59,9 @@ impl Rate {
     pub fn limit(&self, now: Instant) -> Option<f64> {
         let kept = if self.refused > 1.0 { self.kept(now) } else { return None };
         let (accepted, refused) = (self.accepted * kept, self.refused * kept);
-        let excess = refused - 1.0 - STRAY * (accepted + refused);
+        let beyond = |stray: f64, refused: f64| refused - 1.0 - stray * (accepted + refused);
+        let excess =
+            beyond(STRAY, refused).min(4.0 * beyond(STRAY_WITH_RETRIES, refused + self.refused_again * kept));
         (excess > 0.0).then(|| {
             let margin = MARGIN * (accepted + refused) / excess;
             accepted / SLOWEST.as_secs_f64() * (1.0 + margin) + LEAST_RATE

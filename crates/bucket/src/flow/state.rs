@@ -201,6 +201,8 @@ impl State {
         self.admission.classes[flight.request.class as usize].refused += u64::from(is_refused);
         if !is_refused {
             self.rate.note(false, now);
+        } else if flight.failures > 0 || flight.is_suspect {
+            self.rate.note_further_refusal(now);
         }
         if flight.failures == 0 && is_refused && !flight.is_suspect {
             self.rate.note(true, now);

@@ -67,6 +67,8 @@ pub const CASES: &[Case] = &[
         "--nodes 8 --rate 60000 --duration 40s --tick 500ms --fault limp@5s+20s"),
     case("throttled", "3% of bucket requests get 503", "p99 under 250 ms",
         "--nodes 8 --rate 60000 --duration 40s --tick 500ms --throttled 3"),
+    case("throttled-more", "10% of bucket requests get 503", "p99 under 250 ms",
+        "--nodes 8 --rate 60000 --duration 40s --tick 500ms --throttled 10"),
     case("pause-among-200", "The sequencer of 200 nodes paused for 20 s", ONE_FAILURE,
         "--nodes 200 --node-flags=--threads=1 --merchants 10000 --rate 5000 --duration 40s --tick 500ms \
          --fault pause@5s+20s:sequencer"),

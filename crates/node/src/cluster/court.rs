@@ -47,7 +47,8 @@ struct State {
     reports: BTreeMap<IncarnationId, Vec<Report>>,
     trials: BTreeMap<(IncarnationId, Symptom), Trial>,
     replaced: Map<IncarnationId, Instant>,
-    deposed: Map<IncarnationId, Instant>,
+    /// With whether it lagged.
+    deposed: Map<IncarnationId, (Instant, bool)>,
     avoided: Set<IncarnationId>,
     /// When the judge last found fault with us.
     faulted_at: Option<Instant>,
@@ -120,7 +121,13 @@ impl Court {
     }
 
     pub fn note_deposed(&self, sequencer: IncarnationId) {
-        self.state.lock().deposed.insert(sequencer, self.host.now());
+        let mut state = self.state.lock();
+        let lagged = state
+            .reports
+            .values()
+            .flatten()
+            .any(|it| (it.subject, it.symptom) == (sequencer, Symptom::Lagging));
+        state.deposed.insert(sequencer, (self.host.now(), lagged));
     }
 
     pub fn note_replaced(&self, node: IncarnationId, symptom: Symptom) {
@@ -315,7 +322,7 @@ impl Court {
             !reports.is_empty()
         });
         state.replaced.retain(|_, at| now - *at < LATELY);
-        state.deposed.retain(|_, at| now - *at < LATELY);
+        state.deposed.retain(|_, (at, _)| now - *at < LATELY);
         let circumstances = Circumstances {
             me: self.me,
             now,
@@ -325,6 +332,7 @@ impl Court {
             is_restarting: roster.is_restarting() && now - self.joined_at < RESTART_LASTS,
             replaced: state.replaced.len(),
             deposed: state.deposed.len(),
+            lagged: state.deposed.values().filter(|(_, lagged)| *lagged).count(),
         };
         let reports = Vec::from_iter(state.reports.values().flatten().copied());
         let actions = judge(&reports, &circumstances);

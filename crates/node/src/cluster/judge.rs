@@ -56,6 +56,8 @@ pub struct Circumstances<'a> {
     pub replaced: usize,
     /// How many sequencers have lately been followed by another.
     pub deposed: usize,
+    /// How many of those were slow to store their decisions.
+    pub lagged: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,10 +142,12 @@ impl<'a> Case<'a> {
     }
 
     fn should_avoid(&self, node: IncarnationId) -> bool {
-        let Circumstances { me, is_restarting, deposed, .. } = *self.cx;
-        // If sequencers keep failing, the next will hardly do better.
-        let wait =
-            if is_restarting { SILENT_FOR } else { SILENT_FOR * deposed.saturating_sub(1).min(3) as u32 / 3 };
+        let Circumstances { me, is_restarting, deposed, lagged, .. } = *self.cx;
+        // If sequencers keep failing, the next will hardly do better. But a slow bucket is no excuse for silence.
+        let wait_after = |failed: usize| {
+            if is_restarting { SILENT_FOR } else { SILENT_FOR * failed.saturating_sub(1).min(3) as u32 / 3 }
+        };
+        let wait = wait_after(deposed - lagged);
         // Of a pair, each is alone without the other. And a report of us that reaches us is from no outcast.
         let standing =
             if node == me || self.serving().all(|it| it == me || it == node) { Alone } else { Well };
@@ -157,7 +161,7 @@ impl<'a> Case<'a> {
         is_cut_from_us
             || has_company && self.is_convicted(node, &[Silent], SILENT_FOR + 4 * wait, Alone)
             || self.is_convicted(node, &[Silent, Unreached], wait, standing)
-            || self.is_convicted(node, &[Lagging], wait, Alone)
+            || self.is_convicted(node, &[Lagging], wait_after(deposed), Alone)
             || self.is_convicted(node, &[Lagging], SLOW_FOR, Alone)
             || self.is_convicted(node, &[Late], SILENT_FOR + 4 * wait, standing)
     }

@@ -139,7 +139,8 @@ impl Watchdog {
         let (mut trials, mut cut_for) = (FuturesUnordered::new(), Duration::ZERO);
         self.state.lock().reached_at = self.host.now();
         loop {
-            let mut pause = self.host.sleep(if cut_for < TICK { SLOW * 3 / 4 } else { TICK });
+            let slept = if cut_for < TICK { SLOW * 3 / 4 } else { TICK };
+            let mut pause = self.host.sleep(slept);
             loop {
                 tokio::select! {
                     biased;
@@ -152,7 +153,8 @@ impl Watchdog {
             let is_suspected = suspected_at > reached_at;
             let silence =
                 self.bucket.silence().max(if is_suspected { now - suspected_at } else { Duration::ZERO });
-            cut_for = silence.min(now - reached_at);
+            // A pause of ours, or a jump of our clock, is no time in which the bucket could have answered.
+            cut_for = silence.min(now - reached_at).min(cut_for + slept + TICK / 2);
             if (is_suspected || cut_for > SLOW / 2) && trials.len() < MARGIN as usize {
                 trials.push(self.write_anywhere(SILENT_FOR));
             }

@@ -64,6 +64,21 @@ pub async fn a_refusal_is_prompt_and_names_its_database(cluster: &Cluster) -> St
     Ok(())
 }
 
+/// Its heir reads a snapshot and a log that are out of date by the time that it is replaced.
+pub async fn a_suspect_goes_on_committing(cluster: &Cluster) -> Step {
+    let [owner, gateway, _] = cluster.cast()?;
+    let write_through = async |node, time| {
+        let ends = cluster.world.now() + time;
+        while cluster.world.now() < ends {
+            futures::join!(cluster.serves(node, 0), cluster.sleep(millis(50)));
+        }
+    };
+    write_through(owner, secs(1)).await;
+    cluster.set_isolated(owner, true);
+    futures::join!(write_through(owner, secs(2)), write_through(gateway, secs(3)));
+    Ok(())
+}
+
 /// Both still reach the third node, so neither is replaced. Once the cut has healed, the third is not needed.
 pub async fn two_nodes_are_cut_from_each_other(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -110,6 +110,7 @@ pub const STORIES: &[Story] = &stories![
     failover::an_owner_is_cut_from_the_bucket in watched_trio,
     failover::a_write_to_an_owner_that_is_cut_from_the_bucket_is_soon_answered in watched_trio,
     failover::two_nodes_are_cut_from_each_other in watched_trio,
+    failover::a_suspect_goes_on_committing in eager_trio_of_owners,
     failover::a_refusal_is_prompt_and_names_its_database in trio_of_owners,
     following::open_transactions_outlast_their_owner in following::prepare,
     following::row_locks_are_handed_over in following::prepare,

@@ -19,6 +19,7 @@ struct Scene {
     is_restarting: bool,
     replaced: usize,
     deposed: usize,
+    lagged: usize,
 }
 
 fn nodes(count: u64) -> Scene {
@@ -40,6 +41,7 @@ fn nodes(count: u64) -> Scene {
         is_restarting: false,
         replaced: 0,
         deposed: 0,
+        lagged: 0,
     }
 }
 
@@ -105,6 +107,7 @@ impl Scene {
                 is_restarting,
                 replaced,
                 deposed,
+                lagged: self.lagged,
             },
         )
     }
@@ -160,6 +163,7 @@ fn a_sequencer_is_avoided_on_the_word_of_most_observers() {
         ("a hiccup in a restart", silent(1.4).with(|it| it.is_restarting = true), NOTHING),
         ("more than that", silent(1.5).with(|it| it.is_restarting = true), AVOID),
         ("the third in a row", silent(0.4).with(|it| it.deposed = 2), NOTHING),
+        ("after two that only lagged", silent(0.2).with(|it| (it.deposed, it.lagged) = (2, 2)), AVOID),
         ("slow decisions", nodes(9).see(1..=3, Lagging, 0.0), AVOID),
         ("slow among the slow", nodes(3).see(1..=2, Lagging, 3.0).complain(0..=2, SlowRequests, 4.0), NOTHING),
         ("slow to the only prompt observer", nodes(3).see(1..=1, Lagging, 0.0).complain(0..=0, SlowRequests, 4.0).complain(2..=2, SlowRequests, 4.0), AVOID),
