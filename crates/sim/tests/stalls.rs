@@ -1,7 +1,10 @@
 //! Open bugs in which clients wait for longer than promise 5 allows, most of them on a host that is short of processors.
 //! Each `known_bug_` test is expected to fail.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::{ControlFlow, Range},
+    time::Duration,
+};
 
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use lab::bucket::Capacity;
@@ -19,10 +22,12 @@ fn prepare(setup: &mut Setup) {
 }
 
 fn holds(prepare: fn(&mut Setup), seeds: u64, play: Play) {
-    for seed in 0..seeds {
-        let report = Story { name: "a_stall", prepare, play }.run(seed);
-        report.result.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
-    }
+    let (cores, mut failure) = (std::thread::available_parallelism().map_or(1, usize::from), None);
+    Story { name: "a_stall", prepare, play }.sweep(0..seeds, cores.min(8), |report| {
+        failure = failure.take().or(report.result.err().map(|it| format!("seed {}: {it}", report.seed)));
+        if failure.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    assert!(failure.is_none(), "{failure:?}");
 }
 
 /// Fails if `work` takes longer than `limit`.
@@ -336,7 +341,7 @@ fn a_stall_after_an_overload_is_no_longer_if_a_node_then_fails() {
 fn a_voter_that_is_cut_from_the_bucket_after_an_overload_soon_gives_up() {
     holds(seven_nodes, 10, |cluster| {
         let cut = |node| {
-            // The loss of a sequencer meets the known bug above.
+            // A sequencer that lags is given longer, after others that did.
             let life = cluster.status(node).ok_or(Halt::Astray)?.incarnation;
             if cluster.machines().filter_map(|it| cluster.status(it)?.term).any(|term| term.1 == life) {
                 return Err(Halt::Astray);

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use host::Instant;
 
-use super::timing::SLOWEST;
+use super::timing::{LONGEST_WAIT, SLOWEST};
 
 /// Requests a second that are always allowed. It is also what evens the nodes' shares out.
 const LEAST_RATE: f64 = 4.0;
 /// A bucket may refuse this share of requests however few we send, and retries are the only cure for that.
 const STRAY: f64 = 0.06;
-/// The same of all attempts. Bad luck refuses a retry no more often than a first attempt, but a full bucket does.
-const STRAY_WITH_RETRIES: f64 = 0.14;
-/// On a bucket with a fixed capacity, this makes the share of refusals settle near 17%.
+/// No limit begins until it has refused this share of all attempts, and a few more. Bad luck of half as much never does that.
+const FULL: f64 = 0.25;
+/// On a bucket with a fixed capacity, this makes the share of refusals settle near 13%.
 const MARGIN: f64 = 0.011;
 
 /// A bound on requests a second, for a bucket that says 503 rather than queue.
@@ -27,6 +27,8 @@ pub struct Rate {
     refused: f64,
     /// The refusals that `refused` leaves out. They never set a limit by themselves.
     refused_again: f64,
+    /// Until when we take the bucket to be full, and not just unlucky.
+    full_until: Instant,
     counted_at: Instant,
     sent_at: Instant,
 }
@@ -35,12 +37,21 @@ impl Rate {
     pub fn note(&mut self, was_refused: bool, now: Instant) {
         self.age(now);
         *if was_refused { &mut self.refused } else { &mut self.accepted } += 1.0;
+        self.review(now);
     }
 
     /// Its request had failed before, or its server is slow.
     pub fn note_further_refusal(&mut self, now: Instant) {
         self.age(now);
         self.refused_again += 1.0;
+        self.review(now);
+    }
+
+    fn review(&mut self, now: Instant) {
+        let refused = self.refused + self.refused_again;
+        if refused > 3.0 + FULL * (self.accepted + refused) || self.limit(now).is_some() {
+            self.full_until = now + LONGEST_WAIT;
+        }
     }
 
     fn age(&mut self, now: Instant) {
@@ -57,11 +68,9 @@ impl Rate {
 
     /// Requests a second, if there is a limit.
     pub fn limit(&self, now: Instant) -> Option<f64> {
-        let kept = if self.refused > 1.0 { self.kept(now) } else { return None };
+        let kept = if self.refused > 1.0 && now < self.full_until { self.kept(now) } else { return None };
         let (accepted, refused) = (self.accepted * kept, self.refused * kept);
-        let beyond = |stray: f64, refused: f64| refused - 1.0 - stray * (accepted + refused);
-        let excess =
-            beyond(STRAY, refused).min(4.0 * beyond(STRAY_WITH_RETRIES, refused + self.refused_again * kept));
+        let excess = refused - 1.0 - STRAY * (accepted + refused);
         (excess > 0.0).then(|| {
             let margin = MARGIN * (accepted + refused) / excess;
             accepted / SLOWEST.as_secs_f64() * (1.0 + margin) + LEAST_RATE
