@@ -1,8 +1,8 @@
 # Reruns on a busy database wait over 10 s for an answer
 
-Kind: bug. Area: sessions. Status: open.
+Kind: bug. Area: sessions. Status: fixed.
 
-**This is open.**
+**Fixed** by [revising answers](revising-answers.md). Its test is now `transactions_that_run_step_by_step_do_not_queue`. The rest is as it was written before that.
 
 **How it showed.** Once [`chaos` was held to its bars](tests-as-strict-as-the-promises.md), every run missed the 5 s in which a whole transaction must be answered, and it needs no fault.
 With 40 clients on 12 databases, a quarter of the transactions that have a ROLLBACK TO took 5 to 14 s in one run. The other whole ones took 1.7 s at most.

@@ -2,6 +2,8 @@
 
 Kind: bug. Area: sessions. Status: open.
 
+Precedence, which this describes, has been [replaced](revising-answers.md). That entry lists what is still open.
+
 **How it showed.** On a busy row, at every try, if the transaction had an advisory lock after a write, a cursor, `currval`, a read of the past, of `pg_database`
 or of `pg_roles`, `EXPLAIN ANALYZE`, `PREPARE` after a definition, a `setval` or an error under a savepoint, or ROLLBACK TO.
 

@@ -50,7 +50,7 @@ Retries fell from 49 to none, and the payments' p99 from 547 to 483 ms. That sho
 
 ## What is left
 
-- Precedence remains for whole transactions that run step by step. Those take no implicit locks, or they could deadlock.
+- Precedence remained for whole transactions that run step by step, until their [answers were revised](revising-answers.md) instead.
   We weighed three ways to replace it, and built none. Row locks do not cover plain reads, so a whole transaction with a cursor would get 40001 again.
   Table locks cover them, but would keep a healthy database waiting for a paused owner elsewhere, and deadlock with holders of rows.
   A lock on the whole database needs the same rules for giving way, and is precedence under another name. The cure is to run cursors and failures under savepoints at the owner, so that nothing goes step by step.

@@ -19,13 +19,13 @@ fn chaos_with_a_past(seed: u64, flags: &[&str]) {
     }
 }
 
-/// Each fault alone, within its bars. That for reruns is an open bug, which has its test in `sessions.rs`.
+/// Each fault alone, within its bars.
 fn timed(seed: u64, faults: &str) {
     let report = run(seed, &["--present-only", "--together", "0", "--faults", faults]);
     let (episodes, missed) =
         (report["episodes"].as_array().unwrap(), report["bars_missed"].as_array().unwrap());
     assert!(episodes.iter().all(|episode| episode[1].is_object()), "some fault was not timed");
-    assert!(missed.iter().all(|figure| figure == "rerun"), "{missed:?} took too long");
+    assert!(missed.is_empty(), "{missed:?} took too long");
 }
 
 /// Returns its report. A run that breaks a promise leaves its directory behind as evidence.

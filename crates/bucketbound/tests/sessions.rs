@@ -170,19 +170,17 @@ async fn a_whole_transaction_does_not_conflict_on_a_busy_row_that_its_role_may_o
     }
 }
 
-/// Each has the database to itself for some round trips of the bucket, so a busy machine only makes this fail sooner.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no answer in 5 s")]
-async fn known_bug_reruns_queue_for_longer_than_an_answer_may_take() {
+async fn transactions_that_run_step_by_step_do_not_queue() {
     let dir = tempfile::tempdir().unwrap();
     let (cluster, _) = shop(options(dir.path(), 1, &[])).await.unwrap();
     let whole =
         "BEGIN; UPDATE t SET n = n + 1 RETURNING n; DECLARE c CURSOR FOR TABLE t; FETCH c; TABLE t; COMMIT";
     let send = async |_| {
         let mut client = log_in(&cluster).await.unwrap();
-        tokio::time::timeout(5 * common::SECOND, client.query(whole)).await.is_ok()
+        tokio::time::timeout(5 * common::SECOND, client.query(whole)).await.is_ok_and(|sent| sent.is_ok())
     };
-    assert!(!futures::future::join_all((0..100).map(send)).await.contains(&false), "no answer in 5 s");
+    assert!(!futures::future::join_all((0..100).map(send)).await.contains(&false), "no commit in 5 s");
 }
 
 /// Only new pages can go to the bucket before the commit, so it moves the table to such.

@@ -1,7 +1,6 @@
 //! What a session needs from the cluster behind it.
 
 use std::{
-    collections::BTreeMap,
     num::{NonZeroU32, NonZeroU64},
     str::FromStr,
     sync::Arc,
@@ -10,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Limits, Statement, scan::Right};
+use sql::{Answer, Description, Limits, Statement};
 use values::{SqlError, SqlState};
 
 use crate::{Cancel, Inquiry, Listener, Report};
@@ -285,27 +284,13 @@ pub trait Transaction: Send + 'static {
         cancel: &Cancel,
     ) -> impl Future<Output = Result<Vec<String>, SqlError>> + Send;
 
-    /// Keeps other writers of these databases waiting, so that it meets no conflict there from now on. It fails with
-    /// any that it has met already. Only for a transaction that will not wait for its client. Where its role may only
-    /// read, they wait only briefly.
-    fn go_first(
-        &mut self,
-        _databases: &BTreeMap<Arc<str>, Right>,
-        _: &Cancel,
-    ) -> impl Future<Output = Result<(), SqlError>> + Send {
-        async { Ok(()) }
-    }
+    /// From now on, a replay may revise the answers that are on this list.
+    fn allow_revisions(&mut self, _: &crate::Unheard) {}
 
     /// Moves it to the present, if its answers so far are still true there.
     fn catch_up(&mut self, _: &Cancel) -> impl Future<Output = ()> + Send {
         async {}
     }
-
-    /// Lets the writers that `go_first` has kept waiting go on.
-    fn give_way(&mut self) {}
-
-    /// Says whether the session itself is working at length, which is no sign of trouble elsewhere.
-    fn set_at_work(&mut self, _: bool) {}
 
     /// A mark for `rollback_to`, which may be used any number of times. Those made since `outer`, or with `None` all
     /// others, have been released.

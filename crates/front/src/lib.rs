@@ -26,6 +26,7 @@ mod statistics;
 mod tally;
 mod tls;
 mod totals;
+mod unheard;
 pub mod waits;
 mod watch;
 mod wire;
@@ -43,6 +44,7 @@ pub use roles::{CLUSTER_DATABASE, ROLES_DATABASE, RoleId};
 pub use room::{UNCOUNTED_BYTES, count_answers, no_room, tie_answers};
 pub use tls::Tls;
 use tokio::io::{AsyncRead, AsyncWrite};
+pub use unheard::Unheard;
 
 use crate::{
     audit::Audit,

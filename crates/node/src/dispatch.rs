@@ -123,13 +123,7 @@ impl Handler for Incarnation {
 
     fn notice(&self, notice: Notice) {
         match notice {
-            Notice::Renew(hold) => {
-                self.participant.holds.renew(hold, self.host.now());
-                if let Some(gateway) = self.participant.holds.gateway_if_at_work(hold) {
-                    self.peers.tell(gateway, Notice::AtWork(hold));
-                }
-            }
-            Notice::AtWork(transaction) => self.shared.claims.note_work(transaction),
+            Notice::Renew(hold) => self.participant.holds.renew(hold, self.host.now()),
             Notice::Release(hold) => self.participant.holds.release(hold),
             Notice::Unlock { pin, transaction, shard, steps } => {
                 self.pins.unlock(pin, steps.clone());
@@ -282,10 +276,6 @@ impl Incarnation {
             }
             Task::Rehearse(bid) => {
                 Box::pin(self.health.unless_canceled(cancel, self.participant.rehearse(&shard, bid))).await
-            }
-            Task::Precede(claim, wait, right) => {
-                let precede = self.participant.precede(&shard, claim, wait, right);
-                Box::pin(self.health.unless_canceled(cancel, precede)).await
             }
             Task::Frontier => self.overlays.frontier(&shard),
             Task::Pin { pin, cut, claim, reads } => self.overlays.pin(&shard, pin, cut, claim, reads),

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
-use lab::client::{Connection, Login, Statement, Style};
+use lab::{
+    client::{Connection, Login, Statement, Style},
+    conversation::notation,
+};
 use sim::{Cluster, Halt, Story};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 type Client = Connection<Box<dyn host::Stream>>;
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
@@ -85,24 +89,31 @@ fn a_whole_transaction_does_not_conflict_on_a_row_that_its_role_may_only_read() 
     });
 }
 
+/// Any commit that has read its database makes it wait for a decision.
 #[test]
-fn readers_that_run_again_leave_a_writer_most_of_its_commits() {
+fn readers_that_run_step_by_step_cost_a_writer_no_more_than_others() {
     holds(6, |cluster| {
         Box::pin(async move {
             set_up(cluster, SECOND).await;
-            let alone = beside_writer(cluster, cluster.sleep(20 * SECOND)).await.len();
-            let keep_reading = async |index: usize| {
-                let mut reader = log_in(cluster, "clerk").await;
-                loop {
-                    reader.query(&whole(&[READ, STEP, SLOW][..1 + index % 2 * 2])).await.ok();
-                    reader.query("ROLLBACK").await.ok();
-                }
+            let beside = async |kinds: [&[&str]; 2]| {
+                let keep_reading = async |index: usize| {
+                    let mut reader = log_in(cluster, "clerk").await;
+                    loop {
+                        let request = format!(
+                            "BEGIN; INSERT INTO t VALUES (1); {}; COMMIT",
+                            kinds[index % 2].join("; ")
+                        );
+                        reader.query(&request).await.unwrap_or_else(|failure| panic!("{failure}"));
+                    }
+                };
+                let readers = cluster.world.timeout(20 * SECOND, join_all((0..10).map(keep_reading)));
+                beside_writer(cluster, async { drop(readers.await) }).await
             };
-            let readers = cluster.world.timeout(20 * SECOND, join_all((0..10).map(keep_reading)));
-            let times = beside_writer(cluster, async { drop(readers.await) }).await;
+            let usual = beside([&[READ], &[READ, SLOW]]).await.len();
+            let times = beside([&[READ, STEP], &[READ, STEP, SLOW, STEP]]).await;
             let longest = times.iter().max().unwrap();
-            assert!(times.len() > alone * 2 / 3, "{} commits of {alone}", times.len());
-            assert!(*longest < SECOND * 5 / 4, "a write took {longest:?}");
+            assert!(times.len() >= usual, "{} commits of {usual}", times.len());
+            assert!(*longest < SECOND / 4, "a write took {longest:?}");
             Ok(())
         })
     });
@@ -120,10 +131,8 @@ fn a_whole_transaction_across_databases_does_not_conflict_for_a_slow_step() {
     });
 }
 
-/// It would have to keep the writers waiting for as long as it likes.
 #[test]
-#[should_panic(expected = "another transaction changed")]
-fn known_bug_a_whole_transaction_that_is_slow_conflicts_on_a_row_that_its_role_may_only_read() {
+fn a_whole_transaction_that_is_slow_does_not_conflict_on_a_row_that_its_role_may_only_read() {
     holds(1, |cluster| {
         Box::pin(async move {
             set_up(cluster, SECOND).await;
@@ -132,10 +141,8 @@ fn known_bug_a_whole_transaction_that_is_slow_conflicts_on_a_row_that_its_role_m
     });
 }
 
-/// The writers of its other database would be refused. So every run conflicts, until its time is up.
 #[test]
-#[should_panic(expected = "another transaction changed")]
-fn known_bug_a_whole_transaction_across_databases_conflicts_for_a_step_of_seconds() {
+fn a_whole_transaction_across_databases_does_not_conflict_for_a_step_of_seconds() {
     holds(1, |cluster| {
         Box::pin(async move {
             set_up(cluster, 3 * SECOND).await;
@@ -144,17 +151,47 @@ fn known_bug_a_whole_transaction_across_databases_conflicts_for_a_step_of_second
     });
 }
 
-/// They take turns, and there is not time for all of those before the last must be answered.
 #[test]
-#[should_panic(expected = "another transaction changed")]
-fn known_bug_a_whole_transaction_conflicts_behind_many_of_its_kind() {
+fn many_such_transactions_commit_at_once() {
     holds(1, |cluster| {
         Box::pin(async move {
             set_up(cluster, Duration::ZERO).await;
             let send = async |_| log_in(cluster, "postgres").await.query(&whole(&[WRITE])).await;
+            let began = cluster.world.now();
             for sent in join_all((0..200).map(send)).await {
                 sent.unwrap_or_else(|failure| panic!("{failure}"));
             }
+            println!("200 commits took {:?}", cluster.world.now() - began);
+            assert!(cluster.world.now() - began < SECOND);
+            Ok(())
+        })
+    });
+}
+
+/// An error's words, a portal's rows and a COPY's must all be those of the commit's own run.
+#[test]
+fn every_reply_is_revised() {
+    holds(10, |cluster| {
+        Box::pin(async move {
+            set_up(cluster, Duration::ZERO).await;
+            let request = format!(
+                "Q BEGIN; {WRITE}; SAVEPOINT a | Q SELECT ('<' || n || '>')::int FROM d0.public.t | Q ROLLBACK TO a | \
+                 P - SELECT '<' || n || '>' FROM d0.public.t, generate_series(1, 3) | B p - | E p 1 | E p 1 | E p | S | \
+                 Q COPY (SELECT '<' || n || '>' FROM d0.public.t) TO STDOUT | \
+                 Q SELECT '<' || n || '>' FROM d0.public.t; RELEASE a; {STEP}; SELECT '<' || n || '>' FROM d0.public.t; COMMIT | X"
+            );
+            let talk = async {
+                let (mut stream, mut replies) = (cluster.connect(0).unwrap(), Vec::new());
+                let start = notation::startup(&["user", "postgres", "database", "d1"]);
+                stream.write_all(&[start, notation::encode(&request)].concat()).await.unwrap();
+                stream.read_to_end(&mut replies).await.unwrap();
+                let replies = String::from_utf8_lossy(&replies);
+                let shown = Vec::from_iter(
+                    replies.split('<').filter_map(|it| it.split_once('>')?.0.parse::<u32>().ok()),
+                );
+                assert!(replies.contains("COMMIT") && shown == [shown[0]; 7], "{shown:?} in {replies:?}");
+            };
+            beside_writer(cluster, talk).await;
             Ok(())
         })
     });
@@ -180,7 +217,7 @@ fn known_bug_a_whole_transaction_conflicts_after_64_mib_of_replies() {
     });
 }
 
-/// Whoever has the lock may need to write the row first, and a `setval` must not be done twice.
+/// A `setval` must not be done twice, and its argument has changed by the commit.
 #[test]
 #[should_panic(expected = "another transaction changed")]
 fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval() {

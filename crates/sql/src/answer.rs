@@ -169,6 +169,28 @@ impl Answer {
         }
     }
 
+    /// The error that it [stands for](Answer::of_failure).
+    pub fn failure(&self) -> Option<SqlError> {
+        (self.command == Command::Show && self.columns.is_none())
+            .then(|| postcard::from_bytes(&self.rows).ok())?
+    }
+
+    /// A digest of all but its rows and its count, or the words of its error. A session goes by nothing else. `None` if
+    /// it is not that simple.
+    pub fn outline(&self) -> Option<[u8; 16]> {
+        let rows = self.failure().map(|error| {
+            let kind = (error.state, error.phase(), error.details.as_ref().map(|details| &details.notices));
+            postcard::to_stdvec(&kind).expect("plain data serializes").into()
+        });
+        let bare = Self { count: self.is_large().into(), rows: rows.unwrap_or_default(), ..self.clone() };
+        (self.sequel.is_none() && self.window.is_none()).then(|| bare.digest())
+    }
+
+    /// Whether going through its rows takes more than a moment.
+    pub fn is_large(&self) -> bool {
+        self.rows.len() > 1 << 20
+    }
+
     /// Whether it has changed what `currval` gives.
     pub fn has_drawn(&self) -> bool {
         self.drew.is_some()

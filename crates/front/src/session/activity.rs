@@ -151,7 +151,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let signals = Vec::from_iter(std::mem::take(&mut *sessions.signals.lock()));
         if !signals.is_empty() {
-            self.commit_to_this_run().await?;
+            self.commit_to_this_run();
         }
         for &(process, signal) in &signals {
             let action = if signal == Signal::Cancel { "cancel" } else { "terminate" };

@@ -361,7 +361,6 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn pause(&mut self, began: Instant, is_for_lock: bool) -> Result<()> {
-        self.give_way();
         let (host, waited) = (&self.front.host, self.front.host.now() - began);
         if self.time_limit().is_some_and(|limit| waited >= limit) {
             return Err(sql::timed_out());

@@ -60,6 +60,12 @@ impl Fetching {
     }
 }
 
+/// Rows are kept as text, and from first to last.
+fn must_recast(answer: &Answer, formats: &Formats, is_backwards: bool) -> bool {
+    let width = answer.columns.as_deref().map_or(0, <[_]>::len);
+    (is_backwards && answer.count > 1) || (0..width).any(|at| formats.of(at) == Format::Binary)
+}
+
 fn overtaken(cursor: &str, hint: &str) -> SqlError {
     SqlError::unsupported(format_args!("a write before FETCH from a cursor {cursor}"), hint)
 }
@@ -160,6 +166,41 @@ impl Cursor {
         Ok((rows.start.clamp(1, end)..rows.end.clamp(1, end), to < from))
     }
 
+    /// Whether [`Cursor::move_again`] would not do for this move.
+    fn may_fail_on_other_rows(&self, motion: Motion, reply: &Reply) -> bool {
+        let Reply::Rows { formats, fetch: None | Some(Fetch { limit: None, .. }), .. } = reply else {
+            return true;
+        };
+        let is_odd = |(at, column): (usize, &sql::Column)| {
+            formats.of(at) == Format::Binary
+                && !values::Type::try_from(column.oid).is_ok_and(|it| !it.holds_composites())
+        };
+        let goes_forwards = matches!(motion, Motion::Rows(1..) | Motion::Relative(1..));
+        !(goes_forwards || self.declaration.scrolls == Some(true))
+            || self.overtaken.is_some()
+            || self.at_hand.is_large() && must_recast(&self.at_hand, formats, !goes_forwards)
+            || self.at_hand.columns.iter().flat_map(|columns| columns.iter()).enumerate().any(is_odd)
+    }
+
+    /// For one that has all its rows at hand, which have been [revised](super::revision).
+    pub fn move_again(&mut self, motion: Motion, returns_rows: bool, formats: &Formats) -> Result<Answer> {
+        let (mut rows, is_backwards) = self.advance(motion, returns_rows)?;
+        if !returns_rows {
+            return Ok(Answer::counted(Command::Move, (rows.end - rows.start) as u64));
+        }
+        let answer = self.take_rows(&mut rows);
+        if must_recast(&answer, formats, is_backwards) {
+            answer.recast(formats, is_backwards)
+        } else {
+            Ok(answer)
+        }
+    }
+
+    pub fn take_rows_of(&mut self, revised: &Self) {
+        (self.at_hand, self.rest, self.position) =
+            (revised.at_hand.clone(), revised.rest.clone(), revised.position);
+    }
+
     /// Takes those of these rows that are at hand out of the range, which they begin or end.
     fn take_rows(&mut self, wanted: &mut Range<i64>) -> Answer {
         let end = self.passed + self.at_hand.count as i64 + 1;
@@ -216,6 +257,24 @@ impl<B: Backend> Session<'_, B> {
             self.portals.get(name)?;
             return Err(SqlError::unsupported("FETCH or MOVE on a portal that Bind made", "Send Execute."));
         };
+        let (id, start) = (cursor.id, self.replies.bytes.len());
+        if cursor.may_fail_on_other_rows(motion, &reply) {
+            self.rely_on_cursor(id);
+        }
+        let again = reply.clone();
+        self.move_cursor(name, motion, returns_rows, reply).await?;
+        self.note_motion(id, start, again, motion, returns_rows);
+        Ok(())
+    }
+
+    async fn move_cursor(
+        &mut self,
+        name: &str,
+        motion: Motion,
+        returns_rows: bool,
+        reply: Reply,
+    ) -> Result<()> {
+        let cursor = self.portals.cursor(name).expect("it has just been found");
         let from = cursor.position;
         if matches!(motion, Motion::Absolute(..0)) && cursor.declaration.scrolls == Some(true) {
             self.seek(name, UNKNOWN_END - 1).await?;
@@ -266,8 +325,7 @@ impl<B: Backend> Session<'_, B> {
         };
         *rows = rows.start.min(cursor.end())..rows.end.min(cursor.end());
         let mut answer = cursor.take_rows(rows);
-        let width = answer.columns.as_deref().map_or(0, <[_]>::len);
-        if (is_backwards && answer.count > 1) || (0..width).any(|at| formats.of(at) == Format::Binary) {
+        if must_recast(&answer, formats, is_backwards) {
             let formats = formats.clone();
             let recast = move |engine: &sql::Engine, options: &sql::RunOptions| {
                 engine.on_account(options, || answer.recast(&formats, is_backwards))

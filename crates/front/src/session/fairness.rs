@@ -11,7 +11,7 @@ use sql::{
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{Session, local::stopped, transaction::Status};
-use crate::{Backend, Front, Terms, Transaction, UNCOUNTED_BYTES, link::Link};
+use crate::{Backend, Front, Terms, UNCOUNTED_BYTES, link::Link};
 
 /// Statements, of about a microsecond each, that a session handles before others get their turn.
 pub const TURN: u32 = 256;
@@ -180,9 +180,7 @@ impl<B: Backend> Session<'_, B> {
                 done = front.threads.run(&tenant, work) => done.ok_or_else(no_thread),
             }
         });
-        self.block.interactive.iter_mut().for_each(|transaction| transaction.set_at_work(true));
         let done = self.watch.limit(self.time_limit(), &cancel, run).await;
-        self.block.interactive.iter_mut().for_each(|transaction| transaction.set_at_work(false));
         self.renew_cancel();
         done?.map_err(stopped)
     }

@@ -38,6 +38,7 @@ mod prepared;
 mod presumed;
 pub mod procedure;
 mod rerun;
+mod revision;
 mod rewind;
 mod savepoint;
 mod snapshot;
@@ -79,7 +80,7 @@ use crate::{
     settings::{Scoped, Settings, Values},
     startup::Client,
     watch::Watch,
-    wire::{Frame, Replies, Severity},
+    wire::{Frame, Replies},
 };
 
 const TEXT: Formats = Formats::All(Format::Text);
@@ -539,7 +540,7 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         self.tell(error.details.as_ref().map_or(&[], |details| &details.notices));
-        self.replies.error(Severity::Error, &error);
+        self.report_for_now(&error);
         (self.copying, self.outflow) = (None, None);
         // The client may have sent the rest of the block already, and that must not commit by itself.
         if self.opens_block && concerns_them_all(&error) && matches!(self.block.status, Status::Idle) {

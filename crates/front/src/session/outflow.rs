@@ -39,6 +39,7 @@ pub enum Source {
     Portal(PortalId, usize),
 }
 
+#[derive(Clone)]
 pub struct CopyOut {
     database: Option<Arc<str>>,
     query: Query,

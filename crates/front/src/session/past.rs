@@ -90,7 +90,7 @@ impl<B: Backend> Session<'_, B> {
             return Err(SqlError::unsupported(format_args!("{TAG} for {name}"), hint));
         }
         let period = (!values.is_empty()).then(|| read_period(&values.join(", "))).transpose()?;
-        self.commit_to_this_run().await?;
+        self.commit_to_this_run();
         let detail = Some(format!("{RETENTION} = {}", period.map_or("default".into(), spell)));
         let change = Change { action: "alter system", role: None, database: None, detail };
         self.front.audit.attempt(&self.seat.line, std::slice::from_ref(&change)).await?;

@@ -24,6 +24,7 @@ const MAX_STATEMENTS: usize = 250_000;
 const MAX_BYTES: usize = 320 << 20;
 
 /// How a statement's answer is put to the client.
+#[derive(Clone)]
 pub enum Reply {
     Rows {
         describe: Describe,
@@ -49,6 +50,7 @@ pub enum Reply {
     Role(Box<str>),
 }
 
+#[derive(Clone)]
 pub enum Describe {
     No,
     /// In a simple query, the columns are described if there are any.
@@ -57,6 +59,7 @@ pub enum Describe {
 }
 
 /// An Execute.
+#[derive(Clone)]
 pub struct Fetch {
     /// It keeps the rows beyond the limit.
     pub portal: PortalId,
@@ -76,6 +79,8 @@ struct Gap {
     /// Where in the replies it is.
     at: usize,
     reply: Reply,
+    /// Its statement's seed.
+    query: u64,
     mark: Mark,
     writes: bool,
     database: Arc<str>,
@@ -145,6 +150,15 @@ impl Pending {
 
     pub fn size_in_bytes(&self) -> usize {
         self.bytes + self.gaps.len() * (size_of::<Gap>() + size_of::<Routed>())
+    }
+
+    pub fn replies(&self) -> impl Iterator<Item = &Reply> {
+        self.gaps.iter().map(|gap| &gap.reply)
+    }
+
+    /// The replies before them have changed, so that what was at one place is now at another.
+    pub fn move_gaps(&mut self, from: usize, to: usize) {
+        self.gaps.iter_mut().for_each(|gap| gap.at = gap.at - from + to);
     }
 
     /// The innermost savepoint that the statement at this index is under.
@@ -274,16 +288,19 @@ impl<B: Backend> Session<'_, B> {
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
-        let database = routed.database.clone();
+        let (database, query) = (routed.database.clone(), routed.statement.seed);
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, mark, writes, database });
+        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, query, mark, writes, database });
         Ok(timeout)
     }
 
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
     pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
-        let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else { return Ok(outcome.error) };
+        let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
+            self.revise();
+            return Ok(outcome.error);
+        };
         let ran_ahead = self.replies.split_off(first);
         let (gaps, mut answers) = (std::mem::take(&mut self.pending.gaps), outcome.answers.into_iter());
         let mut copied = 0;
@@ -296,6 +313,8 @@ impl<B: Backend> Session<'_, B> {
                 });
                 self.rewind(gap.mark, &error);
                 self.drew.forget();
+                self.revise();
+                self.note_failure(gap.query);
                 if let Reply::Rows { fetch: Some(fetch), .. } = &gap.reply {
                     self.pending.failed = Some(fetch.prepared.clone());
                     self.pending.left_untyped =
@@ -318,10 +337,12 @@ impl<B: Backend> Session<'_, B> {
             }
             self.used.of(&gap.database).count_rows(&answer);
             self.show_origins(&gap.database, &mut answer);
-            self.answer(gap.reply, answer);
+            self.answer_for_now(Some(gap.query), gap.reply, answer);
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
         self.statements.stop_noting_changes();
+        // A later statement of the same call may have had an earlier one run again.
+        self.revise();
         Ok(outcome.error)
     }
 

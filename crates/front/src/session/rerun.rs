@@ -1,33 +1,30 @@
 //! Running a transaction again after a conflict, while its client has heard nothing of it.
 //!
 //! Some statements make those before them run first, so even a transaction that arrived whole may run a step at a time,
-//! and find at COMMIT that its answers are out of date. The session then goes back to a [`Checkpoint`] and reads the same
-//! messages again. This time the transaction [goes first](Transaction::go_first) in its databases, or on a busy row it
-//! would lose every time.
+//! and find at COMMIT that its answers are out of date. Most are then simply [revised](super::revision). But if a statement
+//! that failed would now succeed, say, the session goes back to a [`Checkpoint`] and reads the same messages again.
 //!
 //! Nothing can be done twice that way. A conflict says for certain that nothing was committed. A checkpoint ends with any
 //! other end of its transaction, and when replies leave. It is spent by whatever would be done twice, such as a signal.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use futures::FutureExt;
 use host::Instant;
-use sql::scan::Right;
-use values::{Result, SqlError};
+use values::SqlError;
 
 use super::{
     Position, SEND_BYTES, Session, advisory::Locks, oids::Origins, pending::sets_sequence, portal::Portals,
-    transaction::Block,
+    revision::Revisions, transaction::Block,
 };
 use crate::{
-    Backend, Routed, Transaction,
+    Backend, Routed,
     backend::is_conflict,
     settings::{Scoped, Values},
 };
 
-/// One is enough, unless the transaction goes on to more databases each time, or has to wait for advisory locks.
+/// One is enough, unless which of its statements fail keeps changing.
 const MOST_RERUNS: u32 = 16;
-/// No run begins later than this after the first conflict. Under a fault each is slow, and loses its precedence.
+/// No run begins later than this after the first conflict. Under a fault each is slow.
 const RERUN_FOR: Duration = Duration::from_secs(10);
 /// Beyond this, even the replies of a transaction that has written are sent before it ends.
 const MOST_HELD_BYTES: usize = 64 << 20;
@@ -46,6 +43,7 @@ pub struct Checkpoint<T> {
     locks: Locks,
     origins: Origins,
     runs: Runs,
+    pub revisions: Option<Box<Revisions>>,
 }
 
 /// What the runs so far have shown.
@@ -53,21 +51,10 @@ pub struct Checkpoint<T> {
 struct Runs {
     conflicts: u32,
     first_conflict_at: Option<Instant>,
-    /// Those that it has used a step at a time, with its role's right to each.
-    databases: BTreeMap<Arc<str>, Right>,
     has_written: bool,
     /// Another run would have to set the same value, which is unlikely after a conflict.
     has_set_sequence: bool,
     is_spent: bool,
-}
-
-impl Runs {
-    /// One that only reads keeps nobody waiting. Its next run reads all its databases at one moment.
-    fn goes_first(&self) -> bool {
-        self.has_written
-            && (self.conflicts > 0 || self.has_set_sequence || self.is_spent)
-            && !self.databases.is_empty()
-    }
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -91,6 +78,7 @@ impl<B: Backend> Session<'_, B> {
             locks: self.locks.clone(),
             origins: self.origins.clone(),
             runs: Runs::default(),
+            revisions: None,
         });
     }
 
@@ -106,9 +94,9 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn end_checkpoint(&mut self) {
         if self.checkpoint.is_some() {
+            self.end_revisions();
             self.checkpoint = None;
             self.statements.end_checkpoint();
-            self.give_way();
             self.forget_unused_holds();
         }
     }
@@ -136,55 +124,18 @@ impl<B: Backend> Session<'_, B> {
         self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.conflicts > 0)
     }
 
-    pub(super) fn goes_first(&self) -> bool {
-        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.runs.goes_first())
-    }
-
     /// For statements that are about to run a step at a time.
     pub(super) fn note_steps(&mut self, statements: &[Routed]) {
-        let Some(mut checkpoint) = self.checkpoint.take() else { return };
-        for Routed { database, statement, terms } in statements {
-            let is_own_business = statement.is_for_locks() || database.starts_with("pg_");
-            if let Some(right) =
-                self.access.right(database).filter(|_| terms.as_of.is_none() && !is_own_business)
-            {
-                checkpoint.runs.databases.insert(database.clone(), right);
-            }
+        if let Some(Checkpoint { runs, .. }) = &mut self.checkpoint {
+            runs.has_written |= self.block.has_written;
+            runs.has_set_sequence |= sets_sequence(statements);
         }
-        checkpoint.runs.has_written |= self.block.has_written;
-        checkpoint.runs.has_set_sequence |= sets_sequence(statements);
-        self.checkpoint = Some(checkpoint);
-    }
-
-    /// Readies the interactive transaction for these statements. If what follows `is_final`, there will be no other
-    /// run, so it goes first already, and meets any conflict now.
-    pub(super) async fn get_ready(
-        &mut self,
-        statements: &[Routed],
-        is_final: bool,
-        limit: Option<Duration>,
-    ) -> Result<()> {
-        self.check_not_launched()?;
-        self.note_steps(statements);
-        let Some(Checkpoint { runs, .. }) = &mut self.checkpoint else { return Ok(()) };
-        let was_spent = runs.is_spent;
-        runs.is_spent |= is_final;
-        if let Some(transaction) = self.block.interactive.as_mut().filter(|_| runs.goes_first()) {
-            let going = pin!(transaction.go_first(&runs.databases, &self.cancel).boxed());
-            self.watch.limit(limit, &self.cancel, going).await.inspect_err(|_| runs.is_spent = was_spent)?;
-        }
-        Ok(())
     }
 
     /// Before the session itself does something that must not be done twice.
-    pub(super) async fn commit_to_this_run(&mut self) -> Result<()> {
+    pub(super) fn commit_to_this_run(&mut self) {
         self.move_checkpoint_on();
-        self.get_ready(&[], true, self.time_limit()).await
-    }
-
-    /// For a session that is about to wait for others, who may be waiting for it.
-    pub(super) fn give_way(&mut self) {
-        self.block.interactive.iter_mut().for_each(Transaction::give_way);
+        self.spend_checkpoint();
     }
 
     /// Goes back to the checkpoint, if that is the cure for `error`.
@@ -202,7 +153,7 @@ impl<B: Backend> Session<'_, B> {
         {
             return false;
         }
-        runs.conflicts += 1;
+        (runs.conflicts, checkpoint.revisions) = (runs.conflicts + 1, None);
         self.replies.split_off(checkpoint.replies.0);
         self.statements.go_back_to_checkpoint();
         (self.position, self.opens_block) = (checkpoint.position, checkpoint.opens_block);

@@ -246,9 +246,11 @@ impl<B: Backend> Session<'_, B> {
         self.block.least_patient = used.min_by_key(patience).cloned();
         let sets_sequence = sets_sequence(&statements);
         self.block.interactive.get_or_insert_with(|| self.backend.begin());
-        if let Err(error) = self.get_ready(&statements, false, time.limit()).await {
+        if let Err(error) = self.check_not_launched() {
             return Outcome { answers: Vec::new(), error: Some(error) };
         }
+        self.note_steps(&statements);
+        self.allow_revisions(&statements);
         let transaction = self.block.interactive.as_mut().expect("it has just been begun");
         // Erasing its type keeps the session's future within the compiler's limit on nesting.
         let run = run_between_savepoints(transaction, statements, &self.pending, early_counts, &self.cancel)
@@ -273,7 +275,6 @@ impl<B: Backend> Session<'_, B> {
         let (sets_sequence, has_steps) = (self.pending.sets_sequence(), self.pending.reads_past_and_more());
         if sets_sequence && (again.is_some() || has_steps || self.has_block_of_code())
             || has_steps && self.pending.is_program()
-            || self.goes_first()
         {
             self.block.interactive = Some(self.backend.begin());
             return Box::pin(self.end_interactive(ending, check)).await;
@@ -404,11 +405,14 @@ impl<B: Backend> Session<'_, B> {
             return Ok(Some(error));
         }
         let Batch { mut statements, time } = self.take_batch();
-        let readied = self.get_ready(&statements, sets_sequence(&statements), time.limit()).await;
+        self.note_steps(&statements);
+        if sets_sequence(&statements) {
+            self.spend_checkpoint();
+        }
         statements.extend(check);
         self.detach_cursors();
         let transaction = self.block.interactive.take().expect("something has run");
-        let outcome = match readied {
+        let outcome = match self.check_not_launched() {
             Ok(()) => {
                 let commit = pin!(transaction.commit(statements, &self.cancel));
                 self.watch.limit(time.limit(), &self.cancel, commit).await

@@ -82,7 +82,7 @@ impl Replies {
         for later in &other.later[first..end] {
             self.put_off(later.at - range.start + self.bytes.len(), &later.answer, later.write.clone());
         }
-        self.bytes.extend_from_slice(&other.bytes[range]);
+        self.bytes.extend_from_slice(&other.bytes[range.start..range.end.min(other.bytes.len())]);
     }
 
     pub fn rows_later(&mut self, answer: &Answer, write: impl Fn(&mut Self, Row) + Send + Sync + 'static) {

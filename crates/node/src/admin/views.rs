@@ -100,9 +100,11 @@ impl Views {
             };
             let options = RunOptions { cancel: Some(stop), ..RunOptions::new(DATABASE) };
             match shared.engine.run(&image, &Vec::from_iter(&part.statements), &options) {
-                Ok(Run { answers, result, .. }) => {
-                    Some(Ok(Reply::Results(observed(Results { answers, error: result.err() }))))
-                }
+                Ok(Run { answers, result, .. }) => Some(Ok(Reply::Results(observed(Results {
+                    answers,
+                    error: result.err(),
+                    revised: None,
+                })))),
                 Err(Stop::Canceled) => None,
                 Err(stop) => Some(Err(stopped(stop))),
             }

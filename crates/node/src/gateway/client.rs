@@ -4,7 +4,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll},
     time::Duration,
@@ -46,10 +46,6 @@ pub struct Client {
     pub failed_on: Arc<Mutex<Vec<ShardId>>>,
     /// Those that it would need to run again.
     pub reservations: Arc<Mutex<Reservations>>,
-    /// How many of its calls have ended, which shows whether it is getting anywhere.
-    pub calls: Arc<AtomicU64>,
-    /// Whether its transaction keeps other writers waiting. Their places under way must not be what it waits for.
-    pub is_ahead: Arc<AtomicBool>,
     pub claim: Arc<std::sync::OnceLock<crate::rpc::claims::OpenClaim>>,
     /// The incarnation in which its request arrived. It is zero for the node's own work.
     arrived_in: Arc<AtomicU64>,
@@ -93,9 +89,8 @@ impl Client {
     }
 
     pub(crate) fn new(node: Arc<Incarnations>) -> Self {
-        let (failed_on, reservations, calls, is_ahead, claim, arrived_in, resumed, writers) =
-            Default::default();
-        Self { node, failed_on, reservations, calls, is_ahead, claim, arrived_in, resumed, writers }
+        let (failed_on, reservations, claim, arrived_in, resumed, writers) = Default::default();
+        Self { node, failed_on, reservations, claim, arrived_in, resumed, writers }
     }
 
     /// The incarnation through which a change may be sent. A request from before a fence may have waited for any time,
@@ -127,9 +122,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            reply = self.retry(shard, task, creates, cancel) => {
-                self.calls.fetch_add(1, Relaxed);
-                return reply.map_err(|refusal| refusal.at(shard)); }
+            reply = self.retry(shard, task, creates, cancel) => return reply.map_err(|refusal| refusal.at(shard)),
             () = overdue => {}
         }
         tracing::warn!(database = %shard, "gave up a request that is overdue");
@@ -154,9 +147,7 @@ impl Client {
 
     async fn admit(&self, task: &Task, cancel: &Cancel) -> Result<Option<Box<host::Counted>>, Refusal> {
         let counted = match task.begins().and_then(|terms| terms.tenant.as_ref()) {
-            Some(merchant) if !self.is_ahead.load(Relaxed) => {
-                Some(Box::new(Box::pin(self.count_under_way(merchant, cancel)).await?))
-            }
+            Some(merchant) => Some(Box::new(Box::pin(self.count_under_way(merchant, cancel)).await?)),
             _ => None,
         };
         self.node.current().admit(Stage::Clients, task).await?;

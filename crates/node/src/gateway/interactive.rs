@@ -5,6 +5,8 @@
 //! path, to be run again and compared. So `balance = balance + 1` never conflicts, and all locks
 //! are known before the first is taken. A shard that has not changed meanwhile runs nothing again.
 //!
+//! An answer that its client has [not heard yet](Unheard) need not stand. A replay gives a new one in its place.
+//!
 //! Even a transaction that ends in ROLLBACK must not read half a payment. Before its answers
 //! reveal a second shard, it takes a joint snapshot of all that it has seen, and compares again.
 
@@ -14,21 +16,15 @@ mod moving;
 mod steps;
 mod windows;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction};
-use futures::future::join_all;
+use front::{Cancel, Outcome, Reads, Routed, Terms, Transaction, Unheard};
 use protocol::ShardId;
-use sql::{Answer, Command, Description, Reservation, Shortage, Statement, scan::Right};
+use sql::{Answer, Command, Description, Reservation, Shortage, Statement};
 use values::{SqlError, SqlState};
 
 use self::steps::Steps;
 use super::{
-    ahead::Ahead,
     client::{Client, Draft, new_part, outcome},
     past::moment_of,
     reservations::Reservations,
@@ -39,10 +35,6 @@ use crate::rpc::{
     plan::{Anchor, Goal, Part, Results, Step, Token},
     refusal::{Cause, Refusal},
 };
-
-const ATTEMPTS_TO_GO_FIRST: usize = 8;
-/// How long a transaction waits for precedence, in all. It then goes on with what it has, and may conflict.
-const SECONDS_TO_GO_FIRST: u64 = 10;
 
 /// For a step that has no statements, and only readies the overlay.
 const UNSEEN: Reveal = Reveal { early_counts: true, when_settled: false };
@@ -66,8 +58,11 @@ struct Touched {
 
 impl Touched {
     /// For a part that may run on another version than the pinned one.
-    fn add_steps_to(&self, part: &mut Part) {
+    fn add_steps_to(&self, part: &mut Part, unheard: &Unheard) {
         (part.earlier, part.course) = (self.steps.all.clone(), self.steps.course());
+        for step in &mut part.earlier {
+            step.outline.take_if(|_| !unheard.has(step.statement.seed));
+        }
         part.ran_on = Some(self.pin).filter(|_| self.footing == Footing::Overlay);
     }
 }
@@ -90,8 +85,7 @@ pub struct Interactive {
     is_outdated: bool,
     /// The [guard](sql::advisory::guard) of the `setval` that is about to run.
     guard: Option<Routed>,
-    ahead: Option<Ahead>,
-    waited_to_go_first: Duration,
+    unheard: Unheard,
     /// How long its client has waited for its statements, and for their locks.
     spent: Duration,
     reservations: Reservations,
@@ -112,8 +106,7 @@ impl Interactive {
             listing: None,
             is_outdated: false,
             guard: None,
-            ahead: None,
-            waited_to_go_first: Duration::ZERO,
+            unheard: Unheard::default(),
             spent: Duration::ZERO,
             reservations,
         }
@@ -183,7 +176,7 @@ impl Interactive {
             statement.draw_only_grants(self.token.0);
         }
         self.touched[index].creates |= statements.iter().any(Statement::creates_database);
-        let results = loop {
+        let mut results = loop {
             let answered = match self.answer(index, &statements, early_counts, cancel).await {
                 Err(Refusal::Outdated) => Box::pin(self.answer_on_newer(index, &statements, cancel)).await,
                 answered => answered,
@@ -214,10 +207,23 @@ impl Interactive {
                 Err(refusal) => return Err(self.fail(index, refusal)),
             }
         };
+        self.revise(&mut results);
         let touched = &mut self.touched[index];
         touched.footing = Footing::Overlay;
-        touched.steps.record(statements, &results, self.savepoints);
+        touched.steps.record(statements, &results, self.savepoints, &self.unheard);
         Ok(results)
+    }
+
+    /// For the results of a replay on which the transaction now stands.
+    fn revise(&mut self, results: &mut Results) {
+        let mut revised = host::Map::from_iter(results.take_revised());
+        let is_any = !revised.is_empty();
+        for step in self.touched.iter_mut().filter(|_| is_any).flat_map(|touched| &mut touched.steps.all) {
+            if let Some(answer) = revised.remove(&step.statement.seed) {
+                step.digest = answer.digest();
+                self.unheard.revise(step.statement.seed, answer);
+            }
+        }
     }
 
     fn make_room(&mut self, index: usize, statements: &[Statement]) -> Result<(), Refusal> {
@@ -311,14 +317,13 @@ impl Interactive {
         match footing {
             Footing::Overlay => part.course = touched.steps.course(),
             Footing::Pinned => {
-                touched.add_steps_to(&mut part);
+                touched.add_steps_to(&mut part, &Unheard::default());
                 part.ran_on = None;
             }
-            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part),
+            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part, &self.unheard),
         }
         let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
-        self.note_call(&part.shard);
         self.send_step(index, &part, task, cancel).await
     }
 
@@ -341,7 +346,7 @@ impl Interactive {
         for touched in indexes.into_iter().map(|index| &self.touched[index]) {
             let index = draft.part(touched.shard.clone());
             let part = &mut draft.parts[index];
-            touched.add_steps_to(part);
+            touched.add_steps_to(part, &self.unheard);
             part.creates |= touched.creates;
             (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
             part.claim = Some(self.claim.of(self.client.node.current().me));
@@ -386,7 +391,9 @@ impl Interactive {
                     touched.anchor = Some(anchor);
                     touched.steps.note_replay();
                 }
-                Ok(results.into_inner())
+                let mut results = results.into_inner();
+                self.revise(&mut results);
+                Ok(results)
             }
             reply => Err(Refusal::unexpected(reply)),
         }
@@ -460,52 +467,6 @@ impl Interactive {
         }
     }
 
-    /// Returns the shards on which it is new. One that refuses is left to chance, since the statements will hear why.
-    async fn take_precedence(
-        &mut self,
-        databases: &BTreeMap<Arc<str>, Right>,
-        cancel: &Cancel,
-    ) -> Vec<ShardId> {
-        self.ahead.take_if(|ahead| ahead.is_given_up());
-        let mut shards = Vec::from_iter(databases.keys().cloned().map(ShardId));
-        'attempts: for _ in 0..ATTEMPTS_TO_GO_FIRST {
-            let (client, mut taken) = (&self.client, Vec::new());
-            let ahead = self.ahead.get_or_insert_with(|| {
-                Ahead::new(&client.node, self.token, client.calls.clone(), client.is_ahead.clone())
-            });
-            for (index, shard) in shards.iter().enumerate() {
-                let left = SECONDS_TO_GO_FIRST.saturating_sub(self.waited_to_go_first.as_secs());
-                if left == 0 {
-                    break;
-                }
-                let Some(task) = ahead.ask_for(shard, databases[&shard.0], Duration::from_secs(left)) else {
-                    continue;
-                };
-                ahead.note_call(client.calls.load(Relaxed), shard);
-                let began = client.node.shared.host.now();
-                let reply = client.ask(shard, task, false, cancel).await;
-                self.waited_to_go_first += client.node.shared.host.now() - began;
-                match reply {
-                    // It is busy, so we wait for it first, while we keep nobody waiting.
-                    Ok(Reply::Withheld) => {
-                        self.ahead = None;
-                        shards.rotate_left(index);
-                        continue 'attempts;
-                    }
-                    Ok(_) => taken.push(shard.clone()),
-                    Err(_) => {}
-                }
-            }
-            return taken;
-        }
-        Vec::new()
-    }
-
-    /// Before a call that concerns one shard alone.
-    fn note_call(&self, shard: &ShardId) {
-        self.ahead.iter().for_each(|ahead| ahead.note_call(self.client.calls.load(Relaxed), shard));
-    }
-
     async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
         if let Err(cause) = self.reservations.check_all_used() {
             return outcome(Err(cause.into()));
@@ -532,12 +493,10 @@ impl Interactive {
         let mut draft =
             self.draft((0..self.touched.len()).filter(|&index| !self.touched[index].steps.all.is_empty()));
         draft.add(statements);
-        // It may have precedence on a shard where it has no steps.
         draft.parts.iter_mut().for_each(|part| part.interactive = Some(self.token));
-        if let [only] = &draft.parts[..] {
-            self.note_call(&only.shard);
-        }
-        outcome(self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await)
+        let mut results = self.client.finish(draft.plan(Goal::Commit), self.spent, cancel).await;
+        results.iter_mut().for_each(|results| self.revise(results));
+        outcome(results)
     }
 
     fn unpin(&self, touched: &Touched, ended: Option<Token>) {
@@ -634,32 +593,8 @@ impl Transaction for Interactive {
         self.list(among, &ShardId(beside.clone()), cancel).await.map_err(Refusal::into_error)
     }
 
-    async fn go_first(
-        &mut self,
-        databases: &BTreeMap<Arc<str>, Right>,
-        cancel: &Cancel,
-    ) -> Result<(), SqlError> {
-        let taken = self.take_precedence(databases, cancel).await;
-        taken.first().inspect(|shard| self.note_call(shard));
-        // Once their tips have settled, every way of choosing a version to read finds those.
-        join_all(taken.iter().map(|shard| self.client.ask(shard, Task::Exists, false, cancel))).await;
-        let may_be_outdated =
-            |touched: &Touched| !touched.steps.all.is_empty() && taken.contains(&touched.shard);
-        let indexes =
-            Vec::from_iter((0..self.touched.len()).filter(|&index| may_be_outdated(&self.touched[index])));
-        if !indexes.is_empty() {
-            self.is_outdated |= self.listing.is_some();
-            self.pin_jointly(indexes, Vec::new(), cancel).await.map_err(Refusal::into_error)?;
-        }
-        Ok(())
-    }
-
-    fn give_way(&mut self) {
-        self.ahead = None;
-    }
-
-    fn set_at_work(&mut self, is_at_work: bool) {
-        self.ahead.iter().for_each(|ahead| ahead.set_at_work(is_at_work));
+    fn allow_revisions(&mut self, unheard: &Unheard) {
+        self.unheard = unheard.clone();
     }
 
     fn savepoint(&mut self, outer: Option<u32>) -> u32 {
@@ -691,9 +626,18 @@ impl Transaction for Interactive {
             return self.commit_in_present(statements, cancel).await;
         };
         let rest = statements.split_off(last + 1);
+        let queries = Vec::from_iter(statements.iter().map(|routed| routed.statement.seed));
+        queries.iter().for_each(|&query| self.unheard.add(query));
+        let unheard = self.unheard.clone();
+        let revised = |mut outcome: Outcome| {
+            for (&query, answer) in queries.iter().zip(&mut outcome.answers) {
+                unheard.remove(query).into_iter().for_each(|revised| *answer = revised);
+            }
+            outcome
+        };
         let mut earlier = Box::pin(self.run(statements, false, cancel)).await;
         if earlier.error.is_some() {
-            return earlier;
+            return revised(earlier);
         }
         let later = Box::pin(self.commit_in_present(rest, cancel)).await;
         let voids_answers = [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN, SqlState::CANCELED];
@@ -701,7 +645,7 @@ impl Transaction for Interactive {
             return later;
         }
         earlier.answers.extend(later.answers);
-        Outcome { error: later.error, ..earlier }
+        revised(Outcome { error: later.error, ..earlier })
     }
 }
 

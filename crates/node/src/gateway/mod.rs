@@ -1,7 +1,6 @@
 //! The side of a node that faces its clients. It holds no data: it splits each transaction by shard, and
 //! sends the parts to their owners.
 
-mod ahead;
 pub mod census;
 pub mod client;
 mod flight;

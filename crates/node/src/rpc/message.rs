@@ -9,7 +9,7 @@ use protocol::{
     Proposal, ShardId, Stored, Term, Timestamp, TxnId,
 };
 use serde::{Deserialize, Serialize};
-use sql::{Answer, Description, Reservation, Shortage, Statement, scan::Right};
+use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::SqlError;
 
 use super::{
@@ -139,8 +139,6 @@ pub enum Task {
     Reserve(Arc<Part>, Box<Shortage>),
     /// Open the shard, or else a stand-in that can only be dropped.
     OpenToDrop,
-    /// Give an interactive transaction [precedence](crate::shard::precedence), or say [`Reply::Withheld`].
-    Precede(Claim, Wait, Right),
 }
 
 impl Task {
@@ -183,7 +181,7 @@ impl Task {
     /// even a transaction that is rolled back may set a sequence.
     pub fn is_repeatable(&self) -> bool {
         match self {
-            Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) | Self::Precede(..) => false,
+            Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
             Self::Run(part, ..) | Self::Window(part, _) => !part.may_write(),
@@ -208,7 +206,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
-            Self::Step { .. } | Self::Window(..) | Self::Repin { .. } | Self::Precede(..) => false,
+            Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
             }
@@ -333,8 +331,6 @@ pub enum Notice {
     RetentionChanged,
     /// You would succeed us, and this is the newest snapshot, with the size of its head.
     StandBy(ShardId, pages::SnapshotName, u32),
-    /// Answers a renewal of precedence, while a statement of that transaction is running at length.
-    AtWork(Token),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

@@ -65,6 +65,8 @@ pub struct Heat(pub u8);
 pub struct Step {
     pub statement: Statement,
     pub digest: [u8; 16],
+    /// Set while its client has not heard its answer. A replay may then give any other that has this [outline](Answer::outline).
+    pub outline: Option<[u8; 16]>,
     /// It has been rolled back, so a replay needs none of its locks.
     pub is_undone: bool,
 }
@@ -238,4 +240,25 @@ impl Packed {
 pub struct Results {
     pub answers: Vec<Answer>,
     pub error: Option<SqlError>,
+    pub revised: Option<Box<Revised>>,
+}
+
+/// The new answers of earlier steps, and the seeds of their statements.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Revised {
+    pub queries: Vec<u64>,
+    pub answers: Vec<Answer>,
+}
+
+impl Revised {
+    pub fn add(&mut self, query: u64, answer: Answer) {
+        self.queries.push(query);
+        self.answers.push(answer);
+    }
+}
+
+impl Results {
+    pub fn take_revised(&mut self) -> impl Iterator<Item = (u64, Answer)> + use<> {
+        self.revised.take().into_iter().flat_map(|revised| revised.queries.into_iter().zip(revised.answers))
+    }
 }

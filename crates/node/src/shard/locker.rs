@@ -1,7 +1,7 @@
 //! Running a part under its shard's lock. One rule keeps the lock free: slow work happens before it is taken.
 //!
 //! 1. The usual part takes the lock and runs in place, in microseconds.
-//! 2. A part that would have to wait for a page, a thread, an upload, its write rate, a row or another's precedence lets go of
+//! 2. A part that would have to wait for a page, a thread, an upload, its write rate or a row lets go of
 //!    the lock, and *rehearses*: it does all of that on the tip, with no lock. It then takes the lock and adopts the result if
 //!    the tip has not moved, or else runs again in place, with its pages now at hand.
 //! 3. A slow part whose tip has moved has *lost the race*, and on a busy shard it would lose every time. Only such
@@ -17,7 +17,6 @@ use protocol::Tip;
 
 use super::{
     lock::Guard,
-    precedence::Pass,
     run::{Change, Effort, Ran, Runner},
     state::Shard,
     uploads::Uploads,
@@ -44,7 +43,6 @@ pub struct Job {
     has_asked_for_thread: bool,
     /// How long it has waited for threads and for the lock.
     waited: Duration,
-    _pass: Option<Pass>,
     /// With the shard's era at the time.
     rehearsal: Option<Box<(Executed, u64)>>,
 }
@@ -70,7 +68,6 @@ impl Job {
             has_rehearsed: false,
             has_asked_for_thread: false,
             waited: Duration::ZERO,
-            _pass: None,
             rehearsal: None,
         }
     }
@@ -180,12 +177,6 @@ impl Locker {
         if job.goal == Goal::Commit {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
-        job._pass = Some(shard.precedence.pass());
-        if shard.holds_up(&job.part) {
-            let (began, patience) = (self.host.now(), job.lock_wait(wait).patience);
-            self.host.timeout(patience, shard.precedence.await_end()).await.ok_or(Cause::LockBusy)?;
-            job.waited += self.host.now() - began;
-        }
         job.has_rehearsed = true;
         // A run in place that has its pages shows whether it needs a thread, for which its patience is limited.
         let (mut began, mut tip, mut era) = (self.host.now(), shard.tip(self.host.now())?, shard.era());
@@ -275,9 +266,6 @@ impl Locker {
         job.waited += now - began;
         // Those who were before us in the queue may have used up the burst.
         check_write_rate()?;
-        if shard.holds_up(&job.part) {
-            return Err(Need::Lock.into());
-        }
         Ok((lock, shard.tip(now)?))
     }
 

@@ -22,7 +22,6 @@ pub mod overlay;
 pub mod passing;
 pub mod pins;
 pub mod placement;
-pub mod precedence;
 pub mod purge;
 pub mod readers;
 pub mod row_locks;

@@ -25,7 +25,7 @@ use crate::{
     proof::Prover,
     rpc::{
         peers::Peers,
-        plan::{Goal, Part, Results},
+        plan::{Goal, Part, Results, Revised},
         refusal::{Cause, Need, Refusal, unreadable},
     },
     shared::{Context, Shared},
@@ -366,8 +366,10 @@ impl Runner {
                     }
                 }
                 // The answers' memory is counted now, while a refusal can still say that nothing was committed.
-                count_answers(&mut ran.results.answers, &self.shared.front.transit, part.tenant())
-                    .map_err(|error| Refusal::Failed(Box::new(error)))?;
+                let Results { answers, revised, .. } = &mut ran.results;
+                for answers in revised.iter_mut().map(|revised| &mut revised.answers).chain([answers]) {
+                    count_answers(answers, &self.shared.front.transit, part.tenant())?;
+                }
                 return Ok(ran);
             }
             Err(Halt::Conflict) => return Err(Cause::Conflict.into()),
@@ -408,7 +410,7 @@ impl Runner {
         let (base, whole, pages) = (image.clone(), part.clone(), self.shared.pages.clone());
         let progress = Arc::new(Progress::new(part.all_statements().next().and_then(|it| it.timeout)));
         let (watched, spill) = (progress.clone(), Mutex::new(effort.spill.take()));
-        let (moves_table, _at_work) = (effort.moves_table, shard.precedence.note_work(part));
+        let moves_table = effort.moves_table;
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
         let work = move |engine: &Engine, options: RunOptions| {
             let engine: Run<'_> = &|image, statements, options| match (&streaming, statements) {
@@ -572,12 +574,18 @@ fn perform(
     };
     let stands = |(at, _): &(usize, _)| earlier.get(*at).is_none_or(|step| !step.is_undone);
     let first_lock = answers.iter().enumerate().filter(stands).find_map(lock_of);
-    let mut again = answers.drain(..earlier.len().min(answers.len()));
-    if earlier.iter().any(|step| again.next().is_none_or(|answer| answer.digest() != step.digest)) {
-        return Err(Halt::Conflict);
+    let (mut again, mut revised) = (answers.drain(..earlier.len().min(answers.len())), None::<Box<Revised>>);
+    for step in earlier {
+        match again.next() {
+            Some(answer) if answer.digest() == step.digest => {}
+            Some(answer) if step.outline.is_some() && answer.outline() == step.outline => {
+                revised.get_or_insert_default().add(step.statement.seed, answer)
+            }
+            _ => return Err(Halt::Conflict),
+        }
     }
     drop(again);
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { results: Results { answers, error }, image, drawn, delta: None, first_lock })
+    Ok(Ran { results: Results { answers, error, revised }, image, drawn, delta: None, first_lock })
 }

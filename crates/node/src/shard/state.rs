@@ -17,7 +17,6 @@ use super::{
     group::{Closed, Group},
     habit::Habit,
     lock::{Guard, Lock},
-    precedence::Precedence,
     write_rate::Debt,
 };
 use crate::config::Tuning;
@@ -59,7 +58,6 @@ pub struct Shard {
     pub debt: Debt,
     pub habit: Habit,
     lock: Arc<Lock>,
-    pub precedence: Arc<Precedence>,
     /// Made when the first is taken.
     pub row_locks: std::sync::OnceLock<Arc<super::row_locks::RowLocks>>,
     /// Roles that may only read the database queue here, so that at most one of them is ahead of a writer.
@@ -234,7 +232,6 @@ impl Shard {
             debt: Debt::default(),
             habit: Habit::default(),
             lock: Arc::default(),
-            precedence: Arc::default(),
             row_locks: Default::default(),
             guests: Default::default(),
             rebuilds: tokio::sync::Semaphore::new(REBUILDS_AT_ONCE),
@@ -341,11 +338,6 @@ impl Shard {
             .filter(|_| part.course.steps > 0)
             .zip(self.row_locks.get())
             .inspect(|(transaction, locks)| locks.finish(*transaction, version));
-    }
-
-    /// Whether it must wait for another's precedence. That one may itself be waiting for the holder of a row.
-    pub fn holds_up(&self, part: &Part) -> bool {
-        self.precedence.holds_up(part) && !part.course.stops_writers
     }
 
     /// A waiter that holds other locks gives up if this one's holder is out of order, or stays slow.

@@ -290,15 +290,19 @@ fn count_reached(plan: &Plan, held: &mut [Locked]) {
 
 /// The answers up to the first error in the client's order. A retried payment must hear
 /// "duplicate key", whichever shard was locked first.
-pub fn merge(plan: &Plan, parts: Vec<Results>) -> Results {
+pub fn merge(plan: &Plan, mut parts: Vec<Results>) -> Results {
+    let mut revised = None::<Box<crate::rpc::plan::Revised>>;
+    for (query, answer) in parts.iter_mut().flat_map(Results::take_revised) {
+        revised.get_or_insert_default().add(query, answer);
+    }
     let mut parts: Vec<_> =
         parts.into_iter().map(|results| (results.answers.into_iter(), results.error)).collect();
     let mut answers = Vec::with_capacity(plan.order.len());
     for &part in &plan.order {
         match parts[part].0.next() {
             Some(answer) => answers.push(answer),
-            None => return Results { answers, error: parts[part].1.take() },
+            None => return Results { answers, error: parts[part].1.take(), revised },
         }
     }
-    Results { answers, error: parts.into_iter().find_map(|(_, error)| error) }
+    Results { answers, error: parts.into_iter().find_map(|(_, error)| error), revised }
 }

@@ -1,5 +1,4 @@
-//! The locks and rehearsals that this node keeps for coordinators, and the precedence that it keeps for gateways.
-//! They lapse if that node goes quiet.
+//! The locks and rehearsals that this node keeps for coordinators. They lapse if that node goes quiet.
 
 use std::sync::Arc;
 
@@ -12,12 +11,11 @@ use crate::{
         message::Bid,
         peers::Peers,
         place::{LOCK_PATIENCE, Rank},
-        plan::{Claim, Token},
+        plan::Token,
     },
     shard::{
         lock::Guard,
         locker::{Executed, Job},
-        precedence::Ahead,
         state::Shard,
     },
 };
@@ -30,15 +28,12 @@ pub struct Hold {
     pub executed: Executed,
 }
 
-/// With the node that it is kept for.
-type KeptFor<T> = Mutex<Map<Token, (T, IncarnationId, Instant)>>;
-
 /// Each hold and rehearsal is kept with the time at which it was last renewed.
 #[derive(Default)]
 pub struct Holds {
     held: Mutex<Map<Token, (Hold, Instant)>>,
-    rehearsed: KeptFor<Job>,
-    ahead: KeptFor<Vec<Ahead>>,
+    /// With its coordinator.
+    rehearsed: Mutex<Map<Token, (Job, IncarnationId, Instant)>>,
     /// When each coordinator last let a lock lapse.
     lapsed_at: Mutex<Map<IncarnationId, Instant>>,
 }
@@ -60,28 +55,13 @@ impl Holds {
         self.rehearsed.lock().remove(&token).map(|(job, ..)| job)
     }
 
-    pub fn keep_ahead(&self, Claim { node, token }: Claim, ahead: Ahead, now: Instant) {
-        self.ahead.lock().entry(token).or_insert((Vec::new(), node, now)).0.push(ahead);
-    }
-
     pub fn release(&self, token: Token) {
         drop((self.take(token), self.take_rehearsal(token)));
-        self.ahead.lock().remove(&token);
     }
 
     pub fn renew(&self, token: Token, now: Instant) {
         self.held.lock().entry(token).and_modify(|(_, renewed_at)| *renewed_at = now);
         self.rehearsed.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
-        self.ahead.lock().entry(token).and_modify(|(.., renewed_at)| *renewed_at = now);
-    }
-
-    /// The gateway of a transaction that has precedence here, if one of its statements is running at length.
-    pub fn gateway_if_at_work(&self, token: Token) -> Option<IncarnationId> {
-        let ahead = self.ahead.lock();
-        ahead
-            .get(&token)
-            .filter(|(all, ..)| all.iter().any(Ahead::is_at_work))
-            .map(|&(_, gateway, _)| gateway)
     }
 
     pub fn has_lapsed_since(&self, coordinator: IncarnationId, since: Instant) -> bool {
@@ -92,10 +72,6 @@ impl Holds {
     pub fn lapse(&self, now: Instant, peers: &Peers) {
         let is_quiet = |node, since| now - since >= peers.silent_after(node);
         self.rehearsed.lock().retain(|_, (_, coordinator, renewed_at)| !is_quiet(*coordinator, *renewed_at));
-        self.ahead.lock().retain(|_, (all, gateway, renewed_at)| {
-            all.retain(|ahead| !ahead.has_overstayed(now));
-            !is_quiet(*gateway, *renewed_at)
-        });
         let mut lapsed_at = self.lapsed_at.lock();
         lapsed_at.retain(|_, at| now - *at < LOCK_PATIENCE);
         self.held.lock().retain(|_, (hold, renewed_at)| {

@@ -13,7 +13,6 @@ use protocol::{
     Clock, Decision, Decisions, Durability, Gate, IncarnationId, Log, Outcome, Position, Ticket, Timestamp,
     Tip, TxnId,
 };
-use sql::scan::Right;
 
 use super::holds::{Hold, Holds};
 use crate::{
@@ -21,8 +20,8 @@ use crate::{
     rpc::{
         message::{Bid, Notice, Reply, Vote},
         peers::Peers,
-        place::{Place, Rank, Wait, Waiter},
-        plan::{Claim, Goal, Results, Token},
+        place::{Place, Rank},
+        plan::{Goal, Results, Token},
         refusal::{Cause, Need, Refusal},
     },
     shard::{
@@ -139,29 +138,6 @@ impl Participant {
         let term = executed.tip.depends_on.as_ref().map(|nearest| nearest.txn().term);
         self.holds.keep(Hold { lock: Some(lock), shard: shard.clone(), bid, executed }, self.host.now());
         Ok(Reply::Locked(results, term))
-    }
-
-    /// Keeps the shard's other writers waiting, until the transaction's gateway releases it or goes quiet.
-    pub async fn precede(
-        &self,
-        shard: &Shard,
-        claim: Claim,
-        wait: Wait,
-        right: Right,
-    ) -> Result<Reply, Refusal> {
-        let take = async {
-            match right {
-                Right::Write => Some(shard.precedence.take(&self.host, claim.token, wait).await),
-                Right::Read => shard.precedence.take_as_guest(&self.host, claim.token, wait).await,
-            }
-        };
-        let Some(ahead) = self.host.timeout(wait.patience, take).await.flatten() else {
-            return Ok(Reply::Withheld);
-        };
-        // Whoever has the lock got in before it.
-        drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await?);
-        self.holds.keep_ahead(claim, ahead, self.host.now());
-        Ok(Reply::Done)
     }
 
     async fn admit(&self, bid: &Bid) -> Result<Admitted, Cause> {

@@ -99,10 +99,12 @@ pub async fn storm_with_cursors(cluster: &Cluster) -> Step {
 
 pub async fn a_commit_checks_the_rows_that_were_fetched(cluster: &Cluster) -> Step {
     load(cluster).await?;
-    for (count, expected) in [(ROWS, Some("40001")), (200, None)] {
+    for (some, count, expected) in
+        [("", ROWS, Some("40001")), ("", 200, None), ("LIMIT 9 OFFSET 1095", 9, Some("40001"))]
+    {
         let talk = async {
             let mut client = cluster.log_in(1).await?;
-            client.query(&format!("BEGIN; DECLARE c CURSOR FOR {QUERY}")).await?;
+            client.query(&format!("BEGIN; DECLARE c CURSOR FOR {QUERY} {some}")).await?;
             client.query(&format!("FETCH {count} FROM c")).await?;
             cluster
                 .log_in(2)

@@ -354,7 +354,7 @@ pub const STORIES: &[Story] = &stories![
     reruns::a_rerun_stops_hearing_from_its_owner in trio_of_owners,
     reruns::a_rerun_passes_the_writers_that_wait_for_it in watched_trio,
     reruns::slow_reruns_end_in_time in watched_trio,
-    reruns::a_wait_for_precedence_ends_in_time in watched_trio,
+    reruns::steps_wait_for_no_other_steps in watched_trio,
     reruns::no_rerun_pays_twice in |_| {},
     row_locks::code_that_locks_first_needs_no_retry in trio_of_owners,
     row_locks::storm_with_locks in |_| {},

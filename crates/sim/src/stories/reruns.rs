@@ -2,18 +2,18 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use futures::{future::try_join_all, join};
-use lab::client::{Connection, Failure, Login, Statement, Style};
+use lab::client::{Answer, Connection, Failure, Login, Statement, Style};
 
 use super::{Step, locks::set_long_work, payments::Payment, tenants::SLOW_ONE};
 use crate::{Cluster, Halt, millis, secs, storm::storm};
 
 /// What goes between the halves of a payment. Most make the first half run before the end is in sight.
-const FORMS: [&str; 15] = [
+const FORMS: [&str; 16] = [
     "SAVEPOINT a; DELETE FROM keys; SAVEPOINT b; UPDATE d0.public.sums SET n = -1; UPDATE d1.public.sums SET n = -1; ROLLBACK TO b; DROP TABLE sums; ROLLBACK TO a",
     "SAVEPOINT a; DELETE FROM d0.public.keys; SAVEPOINT b; DELETE FROM d1.public.keys; RELEASE b; ROLLBACK TO a",
     "SAVEPOINT a; UPDATE sums SET n = -1; DISCARD SEQUENCES; ROLLBACK TO a",
@@ -26,6 +26,7 @@ const FORMS: [&str; 15] = [
     "SELECT nextval('ids'); SELECT currval('ids')",
     "SELECT nextval('ids'); SELECT lastval(); SELECT setval('unused', 5); SELECT currval('unused')",
     "EXPLAIN ANALYZE TABLE sums",
+    "DECLARE c SCROLL CURSOR FOR TABLE sums; MOVE ALL c; FETCH PRIOR c",
     "SELECT 1 FROM pg_database WHERE datname = 'd2'",
     "SELECT count(*) FROM pg_roles",
     "COMMENT ON TABLE sums IS 'x'; PREPARE p AS TABLE sums; DEALLOCATE p",
@@ -42,6 +43,8 @@ struct Ledger<'a> {
     is_over: Cell<bool>,
     /// By its key, whether each payment was committed, if its client knows.
     outcomes: RefCell<BTreeMap<i64, Option<bool>>>,
+    /// The sums that committed payments were told.
+    told: RefCell<BTreeSet<i64>>,
 }
 
 pub async fn a_whole_transaction_never_conflicts(cluster: &Cluster) -> Step {
@@ -56,7 +59,7 @@ pub async fn no_rerun_pays_twice(cluster: &Cluster) -> Step {
     pay_during(cluster, false, storm(cluster)).await
 }
 
-/// It has precedence in one database when it finds the other's owner paused. The roles' owner may be that node too.
+/// It has used one database when it finds the other's owner paused. The roles' owner may be that node too.
 pub async fn a_rerun_meets_a_paused_owner(cluster: &Cluster) -> Step {
     let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
     let log_in = async || cluster.log_in_to(coordinator, &format!("d{near}")).await.map_err(|_| Halt::Astray);
@@ -123,12 +126,13 @@ pub async fn a_rerun_passes_the_writers_that_wait_for_it(cluster: &Cluster) -> S
     ended.and(written).map(drop).map_err(|failure| Halt::Wrong(format!("a writer got {failure}")))
 }
 
-/// It spans two databases, so its slow step costs it its precedence, and every run conflicts.
+/// Its notice gives a busy row away, and cannot be revised. So every run conflicts.
 pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
     let create = "CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE d1.public.t AS SELECT 0 AS n";
     let (mut whole, mut plain) = two_clients(cluster, create, secs(3)).await?;
     let request = format!(
-        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; SAVEPOINT a; UPDATE d1.public.t SET n = {SLOW_ONE}; \
+        "BEGIN; UPDATE t SET n = n + 1 RETURNING n; DO $$ BEGIN RAISE NOTICE '%', (SELECT n FROM t); END $$; \
+         SAVEPOINT a; UPDATE d1.public.t SET n = {SLOW_ONE}; \
          DISCARD SEQUENCES; ROLLBACK TO a; UPDATE d1.public.t SET n = 1; COMMIT"
     );
     let keep_writing = async {
@@ -146,15 +150,17 @@ pub async fn slow_reruns_end_in_time(cluster: &Cluster) -> Step {
     ended
 }
 
-/// Another keeps its precedence all the while, since it is at work on its only database.
-pub async fn a_wait_for_precedence_ends_in_time(cluster: &Cluster) -> Step {
+/// The other is at work on the same database for a long time.
+pub async fn steps_wait_for_no_other_steps(cluster: &Cluster) -> Step {
     let create = "CREATE SEQUENCE s; CREATE SEQUENCE u";
     let (mut slow, mut quick) = two_clients(cluster, create, secs(40)).await?;
     let request = format!("SELECT setval('s', 5); {STEP}, {SLOW_ONE}; {STEP}");
     let wait = async {
         cluster.sleep(secs(2)).await;
         cluster.machines().for_each(|node| set_long_work(cluster, node, secs(0)));
-        expect_refusal_in_time(cluster, &mut quick, &format!("SELECT setval('u', 5); {STEP}")).await
+        let ended =
+            cluster.world.timeout(secs(2), quick.query(&format!("SELECT setval('u', 5); {STEP}"))).await;
+        matches!(ended, Some(Ok(_))).then_some(()).ok_or(Halt::Wrong("it did not commit in 2 s".into()))
     };
     join!(slow.query(&request), wait).1
 }
@@ -184,7 +190,13 @@ async fn pay_during(cluster: &Cluster, is_calm: bool, weather: impl Future<Outpu
                       CREATE SEQUENCE ids; CREATE SEQUENCE unused";
         client.query(create).await.map_err(|_| Halt::Astray)?;
     }
-    let ledger = Ledger { cluster, is_calm, is_over: Cell::default(), outcomes: RefCell::default() };
+    let ledger = Ledger {
+        cluster,
+        is_calm,
+        is_over: Cell::default(),
+        outcomes: RefCell::default(),
+        told: RefCell::default(),
+    };
     let weather = async {
         let ended = weather.await;
         ledger.is_over.set(true);
@@ -220,7 +232,17 @@ impl Ledger<'_> {
         let script = format!("BEGIN; {}; {form}; {}; COMMIT", half("public"), half(&format!("{far}.public")));
         let statements = Vec::from_iter(script.split("; ").map(Statement::new));
         let outcome = match client.send(dice.pick(&[Style::Text, Style::Pipeline]), &statements).await {
-            Ok(_) => Some(true),
+            Ok(answers) => {
+                // Both halves, and any cursor, must show the sum that this very payment made.
+                let shows_sum =
+                    |answer: &&Answer| ["UPDATE", "FETCH"].iter().any(|verb| answer.tag.starts_with(verb));
+                let rows = answers.iter().filter(shows_sum).flat_map(|answer| &answer.rows);
+                let sums = Vec::from_iter(rows.filter_map(|row| row.integer(0)));
+                if sums.iter().any(|sum| *sum != sums[0]) || !self.told.borrow_mut().insert(sums[0]) {
+                    return Err(Halt::Wrong(format!("{script} was told {sums:?}")));
+                }
+                Some(true)
+            }
             Err(Failure::Refused(refusal)) if self.is_calm => {
                 return Err(Halt::Wrong(format!("{script} gave {refusal}")));
             }

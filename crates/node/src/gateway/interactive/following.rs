@@ -54,7 +54,7 @@ impl Interactive {
         // A step with no statements brings the overlay to where the transaction stands.
         let stepped = self.step(index, &[], super::UNSEEN, cancel).await;
         stepped.map_err(|refusal| self.fail(index, refusal))?;
-        self.touched[index].steps.record(Vec::new(), &Default::default(), self.savepoints);
+        self.touched[index].steps.record(Vec::new(), &Default::default(), self.savepoints, &self.unheard);
         self.client.describe_on(routed, pin, true, cancel).await
     }
 

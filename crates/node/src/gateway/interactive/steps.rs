@@ -1,5 +1,6 @@
 //! The statements that an interactive transaction has run on one shard, as a program that can be run again.
 
+use front::Unheard;
 use sql::{Answer, Command, Flow, Statement};
 use values::{SqlError, SqlState};
 
@@ -60,7 +61,13 @@ impl Steps {
     }
 
     /// Keeps statements with what they were answered. `savepoint` is the latest that has been made.
-    pub fn record(&mut self, statements: Vec<Statement>, results: &Results, savepoint: u32) {
+    pub fn record(
+        &mut self,
+        statements: Vec<Statement>,
+        results: &Results,
+        savepoint: u32,
+        unheard: &Unheard,
+    ) {
         // A lock that was not to be had says nothing of the data, and a replay would not meet it.
         let is_of_data =
             |error: &&SqlError| ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK].contains(&error.state);
@@ -74,7 +81,8 @@ impl Steps {
             statement.note_answer(answer);
             self.stops_writers |= !answer.locks.is_empty();
             (statement.savepoint, statement.flow) = (savepoint, flow);
-            self.all.push(Step { statement, digest: answer.digest(), is_undone: false });
+            let outline = unheard.has(statement.seed).then(|| answer.outline()).flatten();
+            self.all.push(Step { statement, digest: answer.digest(), outline, is_undone: false });
         }
         // Statements that ran together are under the same savepoints, so an error undoes them all.
         if results.error.is_none() {
@@ -100,7 +108,12 @@ impl Steps {
             step.is_undone = true;
         }
         let digest = Answer::counted(Command::Select, 0).digest();
-        self.all.push(Step { statement: Statement::rollback_to(savepoint), digest, is_undone: false });
+        self.all.push(Step {
+            statement: Statement::rollback_to(savepoint),
+            digest,
+            outline: None,
+            is_undone: false,
+        });
         Some(undone)
     }
 
