@@ -54,7 +54,7 @@ fn successors_keep_what_their_predecessors_acknowledged() {
     assert_eq!(figures_of("takeover --large 8MB --rate 100 --duration 1s --kills 2").len(), 2);
 }
 
-/// Large enough for its index to be built by spilling.
+/// Large enough for its index to be built in slices.
 #[test]
 fn a_large_database_keeps_its_rows_and_its_new_index_through_a_move_and_a_takeover() {
     let bars = figures_of("large --large 40MB --rate 60 --neighbours 3 --duration 1s");

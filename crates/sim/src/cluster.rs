@@ -45,6 +45,7 @@ pub struct Cluster {
     pub(crate) harms: Harms,
     pub(crate) speeds: Speeds,
     machines: Machines,
+    disks: Option<tempfile::TempDir>,
 }
 
 impl Cluster {
@@ -60,7 +61,8 @@ impl Cluster {
         };
         let workload = Workload::new(&world, setup.shape, connect, dice.bits());
         let (executor, harms, speeds) = (executor.clone(), Harms::default(), Speeds::default());
-        Self { setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
+        let disks = setup.disk_bytes.map(|_| tempfile::tempdir().expect("there is a temporary folder"));
+        Self { disks, setup, dice, world, bucket, wires, traps, workload, executor, harms, speeds, machines }
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -142,7 +144,8 @@ impl Cluster {
         let (host, advertise) = (process.host(), format!("node{node}:{}", self.dice.pick(&[7000, 7001])));
         let bucket = Bucket::new(host.clone(), self.bucket.store(node, &process));
         let network = self.wires.listen(node, &process, &advertise);
-        let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk: None };
+        let disk = self.disks.as_ref().map(|disks| (disks.path().join(node.to_string()), setup.disk_bytes));
+        let caches = CacheConfig { memory_bytes: setup.cache_bytes, disk };
         let pages = PageStore::with_tuning(host.clone(), bucket.clone(), caches, setup.pages);
         let (front, tuning) =
             (front::Config { reads: setup.reads, ..front::Config::default() }, setup.node.clone());

@@ -21,6 +21,8 @@ pub struct Setup {
     pub node: node::Tuning,
     pub pages: pages::Tuning,
     pub cache_bytes: usize,
+    /// With a size, each machine has a disk cache in a real folder, which outlasts its nodes.
+    pub disk_bytes: Option<u64>,
     pub memory_bytes: usize,
     /// For a load that would take many processors.
     pub work_is_free: bool,
@@ -60,6 +62,7 @@ impl Setup {
             node: tuning(dice),
             pages: if tiny { pages::Tuning::tiny() } else { pages::Tuning::default() },
             cache_bytes: if tiny { dice.pick(&[48 << 10, 128 << 10, 1 << 20]) } else { 1 << 20 },
+            disk_bytes: None,
             memory_bytes: 64 << 20,
             work_is_free: false,
             reads: front::Reads::Confirmed,

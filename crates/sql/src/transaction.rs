@@ -210,6 +210,10 @@ impl<'a> Transaction<'a> {
             moving::move_table(self.connection, self.schema.catalog.table(write.table.id))?;
             self.has_moved_table = true;
         }
+        if plan.reads_catalogs {
+            let builds = define::online::Shown::all(self.connection)?;
+            self.connection.context().shelf.builds = builds;
+        }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
         let may_interpret = self.schema.has_stored_code || plan.command == Command::Do;
         let mut answer = if may_interpret {
@@ -251,10 +255,13 @@ impl<'a> Transaction<'a> {
             Work::Define(_) => {
                 self.begin_defining()?;
                 let answer;
-                (answer, self.schema) =
-                    define::carry_out(runner, &self.schema, plan, statement.slice(), |encoded, catalog| {
-                        self.caches.schema(encoded, || Ok(catalog))
-                    })?;
+                (answer, self.schema) = define::carry_out(
+                    runner,
+                    &self.schema,
+                    plan,
+                    statement.slice().map(|_| statement),
+                    |encoded, catalog| self.caches.schema(encoded, || Ok(catalog)),
+                )?;
                 answer
             }
             Work::Do(body) => {

@@ -10,7 +10,7 @@
 use serde::{Deserialize, Serialize};
 use values::Result;
 
-use crate::{Answer, Piece, Statement, plan::Plan, sqlite::Connection, transaction::complete};
+use crate::{Answer, Piece, Slice, Statement, plan::Plan, sqlite::Connection, transaction::complete};
 
 /// The first rows come at once, and the later ones in few calls. The last size holds for all the rest.
 const BYTES: [usize; 3] = [64 << 10, 256 << 10, 1 << 20];
@@ -30,6 +30,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// For rows that no client sees, and no replay compares.
+    pub(crate) fn unchecked(query: u64, number: u32, has_more: bool) -> Self {
+        Self { query, number, has_more, ..Self::default() }
+    }
+
     pub fn follows(&self, earlier: &Self) -> bool {
         self.hashes[0] == earlier.hashes[1]
     }
@@ -45,13 +50,16 @@ impl Statement {
     pub fn window(&self) -> Option<u32> {
         match self.piece {
             Piece::Window { number, .. } if !self.may_write() => Some(number),
+            Piece::Slice(Slice::Sort { window }) => Some(window),
             _ => None,
         }
     }
 
     pub fn for_window(&self, wanted: u32) -> Self {
         let mut statement = self.clone();
-        if let Piece::Window { number, .. } = &mut statement.piece {
+        if let Piece::Window { number, .. } | Piece::Slice(Slice::Sort { window: number }) =
+            &mut statement.piece
+        {
             *number = wanted;
         }
         statement
@@ -68,6 +76,16 @@ impl Answer {
 /// the run's own answer. It goes on for as long as `taker` says so.
 pub fn handing_over<T>(taker: &dyn Fn(Answer) -> bool, run: impl FnOnce() -> T) -> T {
     TAKER.set(taker, run)
+}
+
+/// Returns whether the run is to go on.
+pub(crate) fn hand_over(connection: &Connection, answer: &Answer) -> Result<bool> {
+    // These would be found out only at the end of the run.
+    connection.check_order().and_then(|()| connection.stop_if_doomed())?;
+    account::review()?;
+    // What another thread frees would stay on this one's account.
+    let copy = || Answer { rows: answer.rows.to_vec().into(), ..answer.clone() };
+    Ok(TAKER.is_set() && account::uncharged(|| TAKER.with(|taker| taker(copy()))))
 }
 
 /// Cuts a query's rows into windows as they are made.
@@ -123,9 +141,6 @@ impl<'a> Cutter<'a> {
     }
 
     fn hand_over(&self, connection: &Connection, rows: &[u8]) -> Result<bool> {
-        // These would be found out only at the end of the run.
-        connection.check_order().and_then(|()| connection.stop_if_doomed())?;
-        account::review()?;
         let notices = connection.context().running.as_ref().map(|running| running.notices.clone());
         let mut answer = Answer {
             columns: self.plan.columns.clone(),
@@ -135,9 +150,7 @@ impl<'a> Cutter<'a> {
             ..Answer::counted(self.plan.command, self.count)
         };
         complete(&mut answer, self.plan, self.statement)?;
-        // What another thread frees would stay on this one's account.
-        let copy = || Answer { rows: rows.to_vec().into(), ..answer.clone() };
-        Ok(account::uncharged(|| TAKER.with(|taker| taker(copy()))))
+        hand_over(connection, &answer)
     }
 
     /// For the answer that the run ends with.

@@ -240,7 +240,7 @@ impl Default for Caches {
 fn planned(statement: &Statement) -> impl Iterator<Item = Argument<'_>> {
     let is_copy =
         statement.template.as_bytes().get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case(b"copy"));
-    statement.arguments.iter().take(if is_copy { 0 } else { usize::MAX })
+    statement.arguments.iter().take(if is_copy || statement.slice().is_some() { 0 } else { usize::MAX })
 }
 
 fn signature(statement: &Statement) -> impl Iterator<Item = (bool, u32)> {

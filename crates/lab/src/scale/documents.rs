@@ -66,7 +66,7 @@ impl Database {
         rand::random_range(0..self.rows)
     }
 
-    fn body(&self, id: i64) -> String {
+    pub fn body(&self, id: i64) -> String {
         const LETTERS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
         let mut body = vec![0; BODY_BYTES as usize];
         SmallRng::seed_from_u64(xxh3_64_with_seed(self.name.as_bytes(), id as u64)).fill_bytes(&mut body);

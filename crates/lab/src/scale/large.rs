@@ -81,9 +81,12 @@ impl Large {
         scene.during("loading", None, load).await?;
         scene.during("serving", Some((&own, 1.0)), wait()).await?;
         scene.during("backfilling", Some((&own, 1.0)), backfill(&pool, &database, filled)).await?;
-        // As in PostgreSQL, writers wait while an index is built.
-        let readers = Traffic { reads: 1.0, ..own.clone() };
-        scene.during("indexing", Some((&readers, 1.0)), index(&pool, &database)).await?;
+        for (what, definition) in definitions(&database.name) {
+            scene.during(what, Some((&own, 1.0)), define(&pool, &definition)).await?;
+        }
+        let mut first_rows = Duration::ZERO;
+        scene.during("streaming", Some((&own, 1.0)), stream_all(&pool, &database, &mut first_rows)).await?;
+        scene.findings.bar("streaming: the first rows", first_rows.as_secs_f64(), "s", 1.0);
 
         // A third of the neighbours change owners with it.
         scene.neighbours_stay = false;
@@ -141,7 +144,10 @@ impl Scene<'_> {
         let findings = &mut *self.findings;
         findings.note(format!("{what}: took"), done.wait().await.as_secs_f64(), "s");
         if let Some((latency, most)) = served {
-            findings.note(format!("{what}: its own p99"), latency.p99_ms, "ms");
+            match self.neighbours_stay {
+                true => findings.bar(format!("{what}: its own p99"), latency.p99_ms, "ms", 250.0),
+                false => findings.note(format!("{what}: its own p99"), latency.p99_ms, "ms"),
+            }
             findings.bar(format!("{what}: its longest wait"), latency.max_ms / 1000.0, "s", most);
         }
         let (name, p99_ms) = (format!("{what}: neighbours' p99"), beside.latency.p99_ms);
@@ -177,12 +183,55 @@ async fn backfill(pool: &Arc<Pool>, Database { name, .. }: &Database, rows: i64)
 const FACTOR: i64 = 1_103_515_245;
 const PRIME: i64 = (1 << 31) - 1;
 
-async fn index(pool: &Arc<Pool>, Database { name, .. }: &Database) -> Result<()> {
+/// Every write changes the unique index, which so has the most to catch up on.
+fn definitions(database: &str) -> [(&'static str, Vec<String>); 3] {
+    let table = format!("{database}.documents");
+    let constraint = format!(
+        "ALTER TABLE {table} DROP CONSTRAINT IF EXISTS whole, ADD CONSTRAINT whole CHECK (body <> '') NOT VALID"
+    );
+    [
+        (
+            "indexing",
+            vec![format!("CREATE INDEX CONCURRENTLY IF NOT EXISTS by_code ON {table} (code, reference)")],
+        ),
+        (
+            "indexing what changes",
+            vec![format!(
+                "CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS by_stamp ON {table} (stamp, reference)"
+            )],
+        ),
+        ("validating", vec![constraint, format!("ALTER TABLE {table} VALIDATE CONSTRAINT whole")]),
+    ]
+}
+
+async fn define(pool: &Arc<Pool>, statements: &[String]) -> Result<()> {
     let mut session = pool.servers().connect().await?.connection;
-    session.query("SET statement_timeout = 0").await?;
-    session
-        .query(&format!("CREATE INDEX IF NOT EXISTS by_code ON {name}.documents (code, reference)"))
-        .await?;
+    for statement in statements {
+        session.query(statement).await?;
+    }
+    Ok(())
+}
+
+/// Reads every row through a cursor.
+async fn stream_all(pool: &Arc<Pool>, database: &Database, first_rows: &mut Duration) -> Result<()> {
+    let (mut session, began, mut next) = (pool.servers().connect().await?.connection, Instant::now(), 0);
+    let query = format!("SELECT id, body FROM {}.documents ORDER BY id", database.name);
+    session.query(&format!("BEGIN; DECLARE everything CURSOR FOR {query}")).await?;
+    while let [answer] = &session.query("FETCH 1000 FROM everything").await?[..]
+        && !answer.rows.is_empty()
+    {
+        if next == 0 {
+            *first_rows = began.elapsed();
+        }
+        for row in &answer.rows {
+            ensure!(
+                row.integer(0) == Some(next) && row.text(1) == Some(&database.body(next)),
+                "row {next} is wrong"
+            );
+            next += 1;
+        }
+    }
+    ensure!(next == database.rows, "the cursor ended after {next} rows");
     Ok(())
 }
 

@@ -50,7 +50,7 @@ enum Case {
     Takeover(cold::Takeover),
     /// The same, where the next owner has had the time and the disk to get warm
     Successor(cold::Successor),
-    /// Load one very large database, serve it, index it, backfill it, move it and take it over, beside neighbours
+    /// Load one very large database, serve, backfill, index, validate and stream it, move it and take it over, beside neighbours
     Large(large::Large),
     /// Serve far more data than the caches hold, beside a scan, and while the caches are damaged
     Serve(serve::Serve),

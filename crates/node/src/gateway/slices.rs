@@ -1,10 +1,18 @@
 //! Sending a definition that lets writers go on, as a series of [slices](sql::Slice).
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use front::{Cancel, Routed};
+use front::{Backend, Cancel, Routed, Transaction};
+use futures::{StreamExt, stream::FuturesOrdered};
 use host::Host;
-use sql::{Headway, Piece, Slice};
+use sql::{Answer, Headway, Piece, Slice, Statement};
+use values::{SqlError, SqlState};
 
 use crate::rpc::{
     plan::Results,
@@ -14,6 +22,11 @@ use crate::rpc::{
 /// With the pause between them, these outlast a takeover.
 const ATTEMPTS: usize = 120;
 const PAUSE: Duration = Duration::from_millis(500);
+/// Each load waits for two round trips of the bucket, so several are under way. They come one by one, and leave the
+/// database's lock to its writers for most of the time.
+const LOADS_AT_ONCE: usize = 4;
+const LOAD_EVERY: Duration = Duration::from_millis(40);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// Migration tools hold an advisory lock, which every commit checks.
 pub fn go_in_slices(statements: &[Routed]) -> bool {
@@ -21,7 +34,7 @@ pub fn go_in_slices(statements: &[Routed]) -> bool {
         if first.statement.lets_writers_go_on() && rest.iter().all(|it| it.statement.is_for_locks()))
 }
 
-pub trait Committer: Send + Sync + Sized + 'static {
+pub trait Committer: Backend + Sync + Sized {
     fn host(&self) -> &Host;
 
     /// One that outlasts the client's request.
@@ -35,62 +48,170 @@ pub trait Committer: Send + Sync + Sized + 'static {
     ) -> impl Future<Output = Result<Results, Refusal>> + Send;
 }
 
+struct Job<'a, C> {
+    client: &'a C,
+    definition: &'a Routed,
+    cancel: &'a Cancel,
+}
+
 pub async fn define_in_slices(
     client: &impl Committer,
     statements: Vec<Routed>,
     cancel: &Cancel,
 ) -> Result<Results, Refusal> {
-    let mut slice = Slice::Begin;
-    let sent = loop {
-        let sent = send_slice(client, &statements, Some(slice), cancel).await;
-        slice = match headway(&sent) {
-            Some(Headway::Unfinished) => Slice::Continue,
-            Some(Headway::Ready) => Slice::Finish,
-            Some(Headway::Done) if slice == Slice::Finish => return sent,
-            Some(Headway::Done | Headway::Small) => {
-                break send_slice(client, &statements, None, cancel).await;
-            }
-            None => break sent,
-        };
+    let job = Job { client, definition: &statements[0], cancel };
+    let begun = job.send(vec![job.slice(Slice::Begin { process: job.definition.terms.process })]).await?;
+    let must_load = match headway(&begun) {
+        Ok(Headway::Done | Headway::Small) => return job.send(statements.clone()).await,
+        Ok(headway) => headway == Headway::Unfinished,
+        Err(_) => return Ok(begun),
     };
-    if slice != Slice::Begin {
-        client.host().spawn(abandon(client.detached(), statements));
+    let (checked, (_goes_on, ended)) = (Arc::<AtomicU64>::default(), tokio::sync::oneshot::channel::<()>());
+    client.host().spawn(look_after(client.detached(), job.definition.clone(), checked.clone(), ended));
+    if must_load {
+        job.on_snapshots(|snapshot| job.load(snapshot)).await?;
     }
-    sent
-}
-
-async fn abandon(client: impl Committer, statements: Vec<Routed>) {
-    let never = Cancel::default();
-    while headway(&send_slice(&client, &statements, Some(Slice::Abandon), &never).await)
-        == Some(Headway::Unfinished)
-    {}
-}
-
-/// With no `slice`, it is the whole definition.
-async fn send_slice(
-    client: &impl Committer,
-    statements: &[Routed],
-    slice: Option<Slice>,
-    cancel: &Cancel,
-) -> Result<Results, Refusal> {
-    let (host, is_seen) = (client.host(), matches!(slice, None | Some(Slice::Finish)));
-    let mut statements = statements[..if is_seen { statements.len() } else { 1 }].to_vec();
-    if let (Some(slice), statement) = (slice, &mut statements[0].statement) {
-        (statement.piece, statement.now) = (Piece::Slice(slice), host.wall_micros());
-    }
-    for _ in 0..ATTEMPTS {
-        cancel.get().cloned().map_or(Ok(()), Err)?;
-        match client.commit(statements.clone(), cancel).await {
-            Err(Refusal::Retry(..)) if !matches!(slice, None | Some(Slice::Begin)) => {}
-            Err(Refusal::Unknown(..)) if !is_seen => {}
-            sent => return sent,
+    job.catch_up().await?;
+    job.on_snapshots(|snapshot| job.check(snapshot, &checked)).await?;
+    loop {
+        job.catch_up().await?;
+        let finished = job.send([&[job.slice(Slice::Finish)], &statements[1..]].concat()).await?;
+        if headway(&finished) != Ok(Headway::Unfinished) {
+            return Ok(finished);
         }
-        host.timeout(PAUSE, cancel.wait()).await;
     }
-    Err(Cause::Unreachable.into())
 }
 
-/// `None` if it has failed.
-fn headway(sent: &Result<Results, Refusal>) -> Option<Headway> {
-    sent.as_ref().ok().filter(|results| results.error.is_none())?.answers.first().map(Headway::of)
+/// Keeps a job from lapsing until it has ended, and then clears away whatever is left of it.
+async fn look_after(
+    client: impl Committer,
+    definition: Routed,
+    checked: Arc<AtomicU64>,
+    mut ended: impl Future + Unpin,
+) {
+    let job = Job { client: &client, definition: &definition, cancel: &Cancel::default() };
+    while client.host().timeout(REPORT_EVERY, &mut ended).await.is_none() {
+        client
+            .commit(vec![job.slice(Slice::Report { checked: checked.load(Relaxed) })], job.cancel)
+            .await
+            .ok();
+    }
+    job.repeat(Slice::Abandon).await.ok();
+}
+
+impl<C: Committer> Job<'_, C> {
+    fn slice(&self, slice: Slice) -> Routed {
+        let mut routed = self.definition.clone();
+        routed.statement.piece = Piece::Slice(slice);
+        routed.statement.now = self.client.now().unwrap_or(routed.statement.now);
+        // These take as long as the table is large. The session holds the whole to any limit that somebody chose.
+        routed.statement.timeout.take_if(|_| matches!(slice, Slice::Sort { .. } | Slice::Check));
+        routed
+    }
+
+    async fn catch_up(&self) -> Result<(), Refusal> {
+        self.repeat(Slice::CatchUp).await
+    }
+
+    async fn repeat(&self, slice: Slice) -> Result<(), Refusal> {
+        while headway(&self.send(vec![self.slice(slice)]).await?)? == Headway::Unfinished {}
+        Ok(())
+    }
+
+    async fn send(&self, statements: Vec<Routed>) -> Result<Results, Refusal> {
+        let (is_first, is_seen) = match statements[0].statement.piece {
+            Piece::Slice(slice) => (matches!(slice, Slice::Begin { .. }), slice == Slice::Finish),
+            _ => (true, true),
+        };
+        for _ in 0..ATTEMPTS {
+            self.cancel.get().cloned().map_or(Ok(()), Err)?;
+            match self.client.commit(statements.clone(), self.cancel).await {
+                Err(Refusal::Retry(..)) if !is_first => {}
+                Err(Refusal::Unknown(..)) if !is_seen => {}
+                sent => return sent,
+            }
+            self.client.host().timeout(PAUSE, self.cancel.wait()).await;
+        }
+        Err(Cause::Unreachable.into())
+    }
+
+    /// Does `work` in a transaction that is never committed, and in another if that one is lost.
+    async fn on_snapshots<F>(&self, work: impl Fn(C::Transaction) -> F) -> Result<(), Refusal>
+    where
+        F: Future<Output = Result<(), SqlError>>,
+    {
+        for _ in 0..ATTEMPTS {
+            let mut snapshot = self.client.detached().begin();
+            // Its version must have settled before hours of work are built on it.
+            let probe = Routed { statement: Statement::probe(), ..self.definition.clone() };
+            let done = match self.run_on(&mut snapshot, probe).await {
+                Ok(_) => work(snapshot).await,
+                Err(error) => Err(error),
+            };
+            if done.as_ref().err().is_none_or(|error| error.state != SqlState::RETRY) {
+                return Ok(done?);
+            }
+            // This fails if the job itself is over.
+            headway(&self.send(vec![self.slice(Slice::Report { checked: 0 })]).await?)?;
+            self.client.host().timeout(PAUSE, self.cancel.wait()).await;
+        }
+        Err(Cause::Unreachable.into())
+    }
+
+    async fn run_on(&self, snapshot: &mut C::Transaction, statement: Routed) -> Result<Answer, SqlError> {
+        self.cancel.get().cloned().map_or(Ok(()), Err)?;
+        let mut outcome = snapshot.run(vec![statement], false, self.cancel).await;
+        outcome.answers.pop().ok_or_else(|| outcome.error.unwrap_or(Refusal::from(Cause::Lost).into_error()))
+    }
+
+    async fn load(&self, mut snapshot: C::Transaction) -> Result<(), SqlError> {
+        let mut next = Some(self.run_on(&mut snapshot, self.slice(Slice::Sort { window: 0 })).await?);
+        let (mut loads, mut settled) = (FuturesOrdered::new(), None);
+        while next.is_some() || !loads.is_empty() {
+            let Some(batch) = next.take_if(|_| loads.len() < LOADS_AT_ONCE) else {
+                settled = loads.next().await.transpose()?;
+                continue;
+            };
+            let (mut load, window) = (self.slice(Slice::Load), batch.window.clone().filter(|it| it.has_more));
+            load.statement.load(&batch, settled.as_ref());
+            loads.push_back(self.begin_loading(load, batch));
+            if let Some(window) = window {
+                let following = snapshot.window(window.query, window.number + 1, self.cancel);
+                next = Some(futures::join!(following, self.client.host().sleep(LOAD_EVERY)).0?);
+            }
+        }
+        Ok(())
+    }
+
+    /// It goes on without being awaited. Gives the batch back once it has been loaded.
+    fn begin_loading(
+        &self,
+        load: Routed,
+        batch: Answer,
+    ) -> impl Future<Output = Result<Answer, SqlError>> + use<C> {
+        let (client, cancel, (done, loaded)) =
+            (self.client.detached(), self.cancel.clone(), tokio::sync::oneshot::channel());
+        self.client.host().spawn(async move {
+            let _ = done.send(
+                Job { client: &client, definition: &load, cancel: &cancel }.send(vec![load.clone()]).await,
+            );
+        });
+        async {
+            let sent = loaded.await.unwrap_or(Err(Cause::Lost.into()));
+            headway(&sent.map_err(Refusal::into_error)?).map(|_| batch)
+        }
+    }
+
+    async fn check(&self, mut snapshot: C::Transaction, checked: &AtomicU64) -> Result<(), SqlError> {
+        checked.store(0, Relaxed);
+        while Headway::of(&self.run_on(&mut snapshot, self.slice(Slice::Check)).await?) == Headway::Unfinished
+        {
+            checked.fetch_add(Slice::CHECKED_ROWS, Relaxed);
+        }
+        Ok(())
+    }
+}
+
+fn headway(sent: &Results) -> Result<Headway, SqlError> {
+    sent.error.clone().map_or(Ok(sent.answers.first().map_or(Headway::Done, Headway::of)), Err)
 }

@@ -184,7 +184,8 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
-            Self::Run(part, ..) | Self::Window(part, _) => !part.may_write(),
+            Self::Window(..) => true,
+            Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }

@@ -20,6 +20,16 @@ pub fn prepare(setup: &mut Setup) {
     (setup.pages, setup.cache_bytes, setup.memory_bytes) = (pages::Tuning::default(), 16 << 20, 1 << 30);
 }
 
+/// Snapshots come often, so pages pass through the disk cache, and a node that restarts finds them there.
+pub fn prepare_disks(setup: &mut Setup) {
+    prepare(setup);
+    (setup.cache_bytes, setup.disk_bytes, setup.node.snapshot_after) = (2 << 20, Some(4 << 20), millis(300));
+}
+
+pub async fn storm_with_indexes_on_disk(cluster: &Cluster) -> Step {
+    storm_with_indexes(cluster).await
+}
+
 pub async fn storm_with_indexes(cluster: &Cluster) -> Step {
     cluster.ask(0, CREATE).await.map_err(|_| Halt::Astray)?;
     let is_over = Cell::new(false);

@@ -360,6 +360,7 @@ pub const STORIES: &[Story] = &stories![
     row_locks::storm_with_locks in |_| {},
     row_locks::a_lost_lock_makes_no_deadlock in trio_of_owners,
     indexes::storm_with_indexes in indexes::prepare,
+    indexes::storm_with_indexes_on_disk in indexes::prepare_disks,
     cursors::storm_with_cursors in cursors::prepare,
     cursors::a_commit_checks_the_rows_that_were_fetched in cursors::prepare_calm,
     cursors::a_cursor_outlives_its_owner in cursors::prepare_calm,

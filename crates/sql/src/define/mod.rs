@@ -68,8 +68,9 @@ pub struct Definer<'a> {
     pub catalog: Catalog,
     path: Path,
     pub notice: Option<SqlError>,
-    /// With its statement's seed.
-    slice: Option<(Slice, u64)>,
+    /// Its statement, if that is a slice.
+    slice: Option<&'a crate::Statement>,
+    sorted: Cell<Option<Answer>>,
     headway: Cell<Headway>,
     /// The statement says ONLY, and so leaves a table's partitions alone.
     is_only: bool,
@@ -80,15 +81,15 @@ pub fn carry_out(
     runner: Runner,
     before: &Schema,
     plan: &Plan,
-    slice: Option<(Slice, u64)>,
+    slice: Option<&crate::Statement>,
     keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
     let (connection, mut definer) = (runner.connection, Definer::new(runner, (*before.catalog).clone()));
     definer.slice = slice;
-    let (answer, headway) = match slice {
+    let (answer, headway) = match slice.and_then(crate::Statement::slice) {
         Some((Slice::Abandon, worker)) => (None, online::abandon(connection, worker)?),
-        _ => (definer.define(definition)?, definer.headway.get()),
+        _ => (definer.define(definition)?.or(definer.sorted.take()), definer.headway.get()),
     };
     let mut answer = answer.unwrap_or(Answer::counted(plan.command, headway as u64));
     match headway {
@@ -120,6 +121,7 @@ impl<'a> Definer<'a> {
             is_only: false,
             notice: None,
             slice: None,
+            sorted: Cell::default(),
             headway: Cell::new(Headway::Done),
         }
     }

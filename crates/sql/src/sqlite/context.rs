@@ -272,6 +272,8 @@ pub struct Shelf {
     pub kept: Map<String, i64>,
     /// How many calls the statement has made of the functions for advisory locks.
     pub lock_calls: usize,
+    /// For `pg_stat_progress_create_index`.
+    pub builds: Vec<crate::define::online::Shown>,
     /// Why a collation could not order two cells.
     pub disorder: Option<SqlError>,
 }

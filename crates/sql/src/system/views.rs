@@ -42,6 +42,19 @@ pub const TABLES: &[Table] = &[
         },
     },
     Table {
+        name: "pg_stat_progress_create_index",
+        columns: "index_relid=0 lockers_total=0 lockers_done=0 current_locker_pid=0 blocks_total=0 blocks_done=0 \
+                  partitions_total=0 partitions_done=0",
+        rows: |context| {
+            let of = |build: &crate::define::online::Shown| {
+                row![pid: build.process, datid: crate::oids::of_name(&context.database), datname: &context.database,
+                     relid: build.table, command: build.command, phase: build.phase, tuples_total: build.rows as i64,
+                     tuples_done: build.rows_done as i64]
+            };
+            context.shelf.builds.iter().map(of).collect()
+        },
+    },
+    Table {
         name: "pg_views",
         columns: "viewowner=postgres",
         rows: |context| {

@@ -1,6 +1,6 @@
 //! Indexes that are built, and constraints that are validated, a slice at a time between writes.
 
-use sql::{Headway, Piece, Slice};
+use sql::{Answer, Headway, Piece, Slice, Statement};
 
 use crate::support::*;
 
@@ -17,33 +17,70 @@ fn loaded(key: &str) -> Database {
     database
 }
 
+const BEGIN: Slice = Slice::Begin { process: 7 };
+
 /// The error is its code.
-fn send(database: &mut Database, text: &str, slice: Slice, worker: u64) -> Result<Headway, String> {
+fn answer(database: &mut Database, text: &str, shape: impl FnOnce(&mut Statement)) -> Result<Answer, String> {
     let mut all = statements(text, 0).unwrap();
-    (all[0].piece, all[0].seed) = (Piece::Slice(slice), worker);
-    let run = attempt(&database.engine, &database.image, &all, &options(true)).unwrap();
+    all[0].seed = 1;
+    shape(&mut all[0]);
+    let mut run = attempt(&database.engine, &database.image, &all, &options(true)).unwrap();
     database.image = run.result.map_err(|error| format!("{} {error:?}", error.state.as_str()))?;
-    Ok(Headway::of(&run.answers[0]))
+    Ok(run.answers.remove(0))
 }
 
-/// `between` is told how many slices have run.
+fn send(database: &mut Database, text: &str, slice: Slice) -> Result<Headway, String> {
+    answer(database, text, |it| it.piece = Piece::Slice(slice)).map(|it| Headway::of(&it))
+}
+
+/// Loads two batches, and marks only the first. Returns whether there are more.
+fn load_some(database: &mut Database, text: &str) -> Result<bool, String> {
+    let snapshot = database.image.clone();
+    let mut sort = |window| answer(database, text, |it| it.piece = Piece::Slice(Slice::Sort { window }));
+    let (first, second) = (sort(0)?, sort(1)?);
+    database.image = snapshot;
+    answer(database, text, |it| it.load(&second, None))?;
+    answer(database, text, |it| it.load(&first, Some(&first))).map(|_| first.has_more())
+}
+
+/// As if each snapshot were soon lost. `between` is told how many steps there have been.
 fn define(
     database: &mut Database,
     text: &str,
     mut between: impl FnMut(&mut Database, u64),
 ) -> Result<u64, String> {
-    let (mut slice, mut count) = (Slice::Begin, 0);
+    let steps = [
+        BEGIN,
+        Slice::Report { checked: 0 },
+        Slice::Load,
+        Slice::CatchUp,
+        Slice::Check,
+        Slice::CatchUp,
+        Slice::CatchUp,
+        Slice::Finish,
+    ];
+    let (mut at, mut count) = (0, 0);
     loop {
-        slice = match send(database, text, slice, 1) {
-            Ok(Headway::Done) => return Ok(count),
-            Ok(Headway::Unfinished) => Slice::Continue,
-            Ok(Headway::Ready) => Slice::Finish,
-            Ok(Headway::Small) => panic!("the table is small"),
+        let mut step = || match steps[at] {
+            Slice::Load => load_some(database, text),
+            Slice::Check => {
+                let committed = database.image.clone();
+                while send(database, text, Slice::Check)? == Headway::Unfinished {}
+                database.image = committed;
+                Ok(false)
+            }
+            slice => Ok(send(database, text, slice)? == Headway::Unfinished && at > 1),
+        };
+        match step() {
+            Ok(has_more) => at += usize::from(!has_more),
             Err(error) => {
-                while send(database, text, Slice::Abandon, 1).unwrap() != Headway::Done {}
+                while send(database, text, Slice::Abandon).unwrap() != Headway::Done {}
                 return Err(error);
             }
-        };
+        }
+        if at == steps.len() {
+            return Ok(count);
+        }
         count += 1;
         between(database, count);
     }
@@ -126,9 +163,12 @@ fn a_job_is_taken_up_where_it_was_left_unless_its_table_has_changed() {
     let before = database.image.clone();
     let slices = define(database, CREATE, |_, _| ()).unwrap();
     database.image = before.clone();
-    for slice in [Slice::Begin, Slice::Continue, Slice::Continue] {
-        send(database, CREATE, slice, 2).unwrap();
-    }
+    send(database, CREATE, BEGIN)
+        .and_then(|_| load_some(database, CREATE).and(load_some(database, CREATE)))
+        .unwrap();
+    let shown = database.run("SELECT pid, relid::regclass, phase, tuples_total, tuples_done > 0 AS some FROM pg_stat_progress_create_index");
+    assert!(shown.ends_with(&format!("7|t|building index: loading tuples in tree|{ROWS}|t")), "{shown}");
+    answer(database, CREATE, |it| (it.piece, it.seed) = (Piece::Slice(BEGIN), 2)).unwrap();
     let elsewhere =
         |database: &mut Database, turn| drop(database.run(&format!("CREATE TABLE u{turn} (a int)")));
     assert_eq!(define(database, CREATE, elsewhere), Ok(slices - 2));
@@ -179,4 +219,36 @@ fn an_orphan_that_moves_behind_the_scan_is_found() {
     database.run("DELETE FROM t WHERE parent = 0");
     define(database, "ALTER TABLE t VALIDATE CONSTRAINT c", moves).unwrap();
     assert_sound(database, 0);
+}
+
+#[test]
+fn an_abandoned_job_soon_stops_failing_writes_and_is_then_never_finished() {
+    const CREATE: &str = "CREATE INDEX CONCURRENTLY ON t ((1000 / id))";
+    let database = &mut loaded("");
+    send(database, CREATE, BEGIN).and_then(|_| load_some(database, CREATE)).unwrap();
+    let mut insert = |seconds: i64| {
+        answer(database, "INSERT INTO t VALUES (0, '', 0)", |it| it.now += seconds * 1_000_000)
+    };
+    assert!(insert(10).unwrap_err().starts_with("22012"));
+    insert(60).unwrap();
+    assert!(send(database, CREATE, Slice::Finish).unwrap_err().starts_with("40001"));
+    while Headway::of(
+        &answer(database, CREATE, |it| (it.piece, it.seed) = (Piece::Slice(Slice::Abandon), 2)).unwrap(),
+    ) != Headway::Done
+    {}
+    assert_sound(database, 0);
+}
+
+#[test]
+fn a_duplicate_that_was_there_from_the_start_fails_a_unique_index() {
+    let database = &mut loaded("");
+    database.run("UPDATE t SET note = NULL; UPDATE t SET note = 'same' WHERE id = 5");
+    define(database, "CREATE UNIQUE INDEX CONCURRENTLY ON t (note DESC)", |_, _| ()).unwrap();
+    database.run("UPDATE t SET amount = id; UPDATE t SET amount = 7.00 WHERE id = 20000");
+    assert!(
+        define(database, "CREATE UNIQUE INDEX CONCURRENTLY ON t (amount)", |_, _| ())
+            .unwrap_err()
+            .starts_with("23505")
+    );
+    assert_sound(database, 1);
 }

@@ -1,7 +1,7 @@
 //! Building an index a slice at a time, while its table is written.
 //!
 //! From the start, SQLite's own triggers note the *entries* of each row that changes, so no way of writing is missed.
-//! The table is read into sorted *runs*, and those are merged into a *tree*, whose pages are so written only once.
+//! The entries of a snapshot are sorted and [loaded](super::loading) into a *tree*, whose pages are so written only once.
 //! Each noted entry is then put right from the table, and the tree is compared with the table. At last it is renamed
 //! into an index. Until then SQLite takes it for a table, which has the same records.
 
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, fail};
 
 use super::{
-    PREFIX,
+    JOBS, Job, PREFIX, Slice, disturbed,
+    loading::Mark,
     rows::{Allowance, Entry, Query, Raw, Scan},
 };
 use crate::{
@@ -30,38 +31,28 @@ pub fn named(job: u64, part: &str) -> String {
 #[derive(Serialize, Deserialize)]
 pub struct Build {
     /// For each field of an entry, the position of its column if it is one, and its collation and direction.
-    fields: Vec<(Option<usize>, String)>,
-    stage: Stage,
-    /// The key of the last row that this stage has read.
-    after: Option<Entry>,
-    /// The sum of the hashes of the tree's entries, but for those of rows that have been compared.
-    unmatched: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Stage {
-    Sorting,
-    Merging,
-    Tidying,
-    Comparing,
-    Following,
+    pub fields: Vec<(Option<usize>, String)>,
+    /// All entries up to it are in the tree.
+    pub mark: Mark,
+    pub is_loaded: bool,
+    /// Only on a snapshot: the sum of the hashes of the entries of the rows that have been checked.
+    sum: u64,
 }
 
 fn hash(entry: &[Raw]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(entry).expect("plain data serializes"))
 }
 
-fn list(count: usize, item: impl Fn(usize) -> String) -> String {
+pub fn list(count: usize, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..count).map(item)).join(", ")
 }
 
-pub fn is_watching(connection: &Connection, job: u64) -> Result<bool> {
-    connection.has_object(&named(job, "UPDATE"))
-}
-
 /// A table's key cannot be NULL, and an index's can. So the tree is used under a second name, which allows that.
-fn open_tree(connection: &Connection, job: u64) -> Result<String> {
+pub fn open_tree(connection: &Connection, job: u64) -> Result<String> {
     let (stored, open) = (named(job, "tree"), named(job, "open tree"));
+    if connection.sqlite().prepare(&format!("SELECT 1 FROM {open}")).is_ok() {
+        return Ok(open);
+    }
     let (root, definition): (u32, String) = connection
         .prepare("SELECT rootpage, sql FROM sqlite_schema WHERE name = ?")?
         .query_row([stored.trim_matches('"')], |row| row.try_into())
@@ -70,15 +61,15 @@ fn open_tree(connection: &Connection, job: u64) -> Result<String> {
     Ok(open)
 }
 
-/// Deletes a table's first rows, which have these keys. Returns whether none is left.
-fn empty(connection: &Connection, table: &str, key: &str, allowance: &mut Allowance) -> Result<bool> {
+/// Deletes a table's first rows. Returns whether none is left.
+fn empty(connection: &Connection, table: &str, allowance: &mut Allowance) -> Result<bool> {
     let mut count = 0;
     let is_all = Query::new(connection, &format!("SELECT * FROM {table}")).each(&[], |row| {
         count += 1;
         allowance.spend(&row, 1);
         Ok(!allowance.is_spent())
     })?;
-    let first = format!("WHERE ({key}) IN (SELECT {key} FROM {table} LIMIT {count})");
+    let first = format!("WHERE rowid IN (SELECT rowid FROM {table} LIMIT {count})");
     connection
         .execute_once(&format!("DELETE FROM {table} {}", if is_all { "" } else { &first }))
         .map(|()| is_all)
@@ -89,12 +80,9 @@ pub fn clear_away(connection: &Connection, job: u64, allowance: &mut Allowance) 
     connection.file.note_deletion();
     let drop = |kind, part| connection.execute_once(&format!("DROP {kind} IF EXISTS {}", named(job, part)));
     TRIGGERS.iter().try_for_each(|(event, _)| drop("TRIGGER", event))?;
-    for part in ["runs", "changed"] {
-        if connection.has_object(&named(job, part))?
-            && !empty(connection, &named(job, part), "rowid", allowance)?
-        {
-            return Ok(false);
-        }
+    let changed = named(job, "changed");
+    if connection.has_object(&changed)? && !empty(connection, &changed, allowance)? {
+        return Ok(false);
     }
     if connection.has_object(&named(job, "tree"))? {
         let tree = open_tree(connection, job)?;
@@ -109,7 +97,7 @@ pub fn clear_away(connection: &Connection, job: u64, allowance: &mut Allowance) 
             delete.get_or_insert_with(sql).run(&entry)?;
         }
     }
-    ["runs", "changed", "heads", "tree"].into_iter().try_for_each(|part| drop("TABLE", part)).map(|()| true)
+    ["changed", "tree"].into_iter().try_for_each(|part| drop("TABLE", part)).map(|()| true)
 }
 
 /// That so many of an entry's first fields are as the parameters.
@@ -120,12 +108,12 @@ fn equal(count: usize, operator: &str) -> String {
 /// The index that a job builds.
 pub struct Shape<'a> {
     definer: &'a Definer<'a>,
-    connection: &'a Connection,
-    table: &'a Table,
+    pub connection: &'a Connection,
+    pub table: &'a Table,
     index: &'a Index,
     /// With [`layout::index`] of 0 for its name.
     definition: &'a str,
-    job: u64,
+    pub job: u64,
 }
 
 impl<'a> Shape<'a> {
@@ -164,7 +152,7 @@ impl<'a> Shape<'a> {
     }
 
     /// Whether the row at this place has an entry, and its fields.
-    fn entry(&self, build: &Build, place: Place) -> Result<(String, Vec<String>)> {
+    pub fn entry(&self, build: &Build, place: Place) -> Result<(String, Vec<String>)> {
         let mut binder = self.definer.binder();
         let mut fields = binder.index_keys(self.table, self.index, place)?;
         let rest = build.fields[fields.len()..].iter().filter_map(|(position, _)| *position);
@@ -177,28 +165,30 @@ impl<'a> Shape<'a> {
     }
 
     pub fn begin(&self) -> Result<Build> {
-        let build = Build { fields: self.fields()?, stage: Stage::Sorting, after: None, unmatched: 0 };
-        let [tree, runs, heads, by_entry, changed] =
-            ["tree", "runs", "heads", "order", "changed"].map(|it| named(self.job, it));
+        let build = Build { fields: self.fields()?, mark: Mark::default(), is_loaded: false, sum: 0 };
+        let [tree, changed] = ["tree", "changed"].map(|it| named(self.job, it));
         let order = list(build.fields.len(), |at| format!("c{at} {}", build.fields[at].1));
         let columns = order.replace(" DESC", "");
         self.connection.offer_root()?;
-        // A run is a stretch of rowids. Its head is its least entry that has not been merged.
         self.connection.execute_once(&format!(
-            "CREATE TABLE {tree} ({columns}, PRIMARY KEY ({order})) WITHOUT ROWID;
-             CREATE TABLE {runs} ({columns}); CREATE TABLE {changed} ({columns});
-             CREATE TABLE {heads} (last INTEGER PRIMARY KEY, at, {columns}); CREATE INDEX {by_entry} ON {heads} ({order})"
+            "CREATE TABLE {tree} ({columns}, PRIMARY KEY ({order})) WITHOUT ROWID; CREATE TABLE {changed} ({columns})"
         ))?;
+        let (now, job) = (self.definer.binder().function("now", Vec::new())?.sql, self.job as i64);
         let (table, locator) = (layout::table(self.table), layout::locator(self.table));
         let read =
             (0..self.table.columns.len()).filter(|at| self.index.mentions(*at) || locator.contains(at));
         let read =
             Vec::from_iter(read.map(|at| layout::column(self.table, at)).chain(["rowid".into()])).join(", ");
         for (event, versions) in TRIGGERS {
-            let mut notes = String::new();
+            // A job that nobody wants any more must neither grow, nor fail writes in its expressions.
+            let mut notes = format!("UPDATE {JOBS} SET until = NULL WHERE number = {job} AND until < {now};");
             for version in versions {
                 let (filter, fields) = self.entry(&build, Place::Source(version))?;
-                notes += &format!("INSERT INTO {changed} SELECT {} WHERE {filter};", fields.join(", "));
+                let wanted = format!("number = {job} AND CASE WHEN until NOT NULL THEN {filter} END");
+                notes += &format!(
+                    "INSERT INTO {changed} SELECT {} FROM {JOBS} WHERE {wanted};",
+                    fields.join(", ")
+                );
             }
             let (name, of) = (
                 named(self.job, event),
@@ -211,106 +201,75 @@ impl<'a> Shape<'a> {
         Ok(build)
     }
 
-    /// Does one slice. Returns whether the tree is now all that the index would be, and then it `finishes` if told to.
-    pub fn advance(&self, build: &mut Build, finishes: bool) -> Result<bool> {
-        let (scan, allowance) = (Scan::new(self.connection, self.table), &mut { Allowance::SLICE });
-        let (filter, fields) = self.entry(build, STORED)?;
-        if matches!(build.stage, Stage::Comparing | Stage::Following)
-            && !self.catch_up(build, &scan, allowance)?
-        {
-            return Ok(false);
-        }
-        let (has_ended, next) = match build.stage {
-            Stage::Sorting => (self.sort(build, &scan, allowance)?, Stage::Merging),
-            Stage::Merging => (self.merge(build, allowance)?, Stage::Tidying),
-            Stage::Tidying => {
-                (empty(self.connection, &named(self.job, "runs"), "rowid", allowance)?, Stage::Comparing)
+    /// Does one slice. Returns whether the next kind may follow.
+    pub(super) fn advance(&self, job: &mut Job, slice: Slice) -> Result<bool> {
+        // Whatever copies the table leaves the copy without our triggers.
+        let is_watching = self.connection.has_object(&named(self.job, "UPDATE"))?;
+        let build = job.build.as_mut().filter(|_| is_watching).ok_or_else(disturbed)?;
+        let (scan, statement) =
+            (Scan::new(self.connection, self.table), self.definer.slice.expect("it is a slice"));
+        match slice {
+            Slice::Sort { window } => self.definer.sorted.set(Some(self.sort(build, job.worker, window)?)),
+            // One that comes late could bring back an entry that has been put right.
+            Slice::Load if !build.is_loaded => self.load(build, statement)?,
+            Slice::CatchUp => {
+                build.is_loaded = true;
+                return self.catch_up(build, &scan, Allowance::SLICE);
             }
-            Stage::Comparing => {
-                let matched = |entry: Entry| {
-                    build.unmatched = build.unmatched.wrapping_sub(hash(&entry));
+            Slice::Check => {
+                self.catch_up(build, &scan, Allowance::ENDLESS)?;
+                let (filter, fields) = self.entry(build, STORED)?;
+                let has_ended = scan.go_on(&mut job.checked_to, &filter, &fields, |entry| {
+                    build.sum = build.sum.wrapping_add(hash(&entry));
                     Ok(())
-                };
-                (scan.go_on(&mut build.after, &filter, &fields, allowance, matched)?, Stage::Following)
+                })?;
+                return if has_ended { self.check_tree(build).map(|()| true) } else { Ok(false) };
             }
-            Stage::Following if build.unmatched != 0 => {
-                fail!(
-                    INTERNAL,
-                    "index \"{}\" did not come out like its table, and was not created",
-                    self.index.name
-                )
-            }
-            Stage::Following => return if finishes { self.attach().map(|()| true) } else { Ok(true) },
-        };
-        if has_ended {
-            (build.stage, build.after) = (next, None);
+            Slice::Finish if self.catch_up(build, &scan, Allowance::SLICE)? => self.attach()?,
+            Slice::Finish => return Ok(false),
+            _ => {}
         }
-        Ok(false)
+        Ok(build.is_loaded)
     }
 
-    /// Makes one run. Returns whether the table has ended.
-    fn sort(&self, build: &mut Build, scan: &Scan, allowance: &mut Allowance) -> Result<bool> {
-        let ([runs, heads], (filter, fields)) =
-            (["runs", "heads"].map(|it| named(self.job, it)), self.entry(build, STORED)?);
-        let start = build.after.clone();
-        let has_ended = scan.go_on(&mut build.after, &filter, &fields, allowance, |_| Ok(()))?;
-        let Some(end) = &build.after else { return Ok(true) };
-        let order = list(fields.len(), |at| format!("{} {}", at + 1, build.fields[at].1));
-        let (rows, inputs) = scan.between(start, end, &filter);
-        self.query(&format!("INSERT INTO {runs} SELECT {} {rows} ORDER BY {order}", fields.join(", ")))
-            .run(&inputs)?;
-        let (count, last) =
-            (self.connection.sqlite().changes() as i64, self.connection.sqlite().last_insert_rowid());
-        if count > 0 {
-            let head = format!("INSERT INTO {heads} SELECT ?, rowid, * FROM {runs} WHERE rowid = ?");
-            self.connection.execute(&head, [last, last - count + 1])?;
+    /// Fails unless it has just the entries that the table's rows have, and they are unique if they must be.
+    fn check_tree(&self, build: &Build) -> Result<()> {
+        let (tree, keys, mut sum) = (open_tree(self.connection, self.job)?, self.index.keys.len(), 0_u64);
+        self.query(&format!("SELECT * FROM {tree}")).each(&[], |entry| {
+            sum = sum.wrapping_add(hash(&entry));
+            Ok(true)
+        })?;
+        if sum != build.sum {
+            fail!(
+                INTERNAL,
+                "index \"{}\" did not come out like its table, and was not created",
+                self.index.name
+            );
         }
-        Ok(has_ended)
+        let is_whole = String::from_iter((0..keys).map(|at| format!(" AND typeof(c{at}) <> 'null'")));
+        let [key, order] =
+            [list(keys, |at| format!("c{at}")), list(keys, |at| format!("c{at} {}", build.fields[at].1))];
+        let twice =
+            format!("SELECT 1 FROM {tree} GROUP BY {key} HAVING count(*) > 1{is_whole} ORDER BY {order}");
+        if self.index.is_unique() && self.query(&twice).first(&[])?.is_some() {
+            Err(self.duplicated())
+        } else {
+            Ok(())
+        }
     }
 
-    /// Returns whether the runs have ended.
-    fn merge(&self, build: &mut Build, allowance: &mut Allowance) -> Result<bool> {
-        let [runs, heads, changed] = ["runs", "heads", "changed"].map(|it| named(self.job, it));
-        let (tree, width, keys) =
-            (open_tree(self.connection, self.job)?, build.fields.len(), self.index.keys.len());
-        let (order, inputs) =
-            (list(width, |at| format!("c{at} {}", build.fields[at].1)), list(width, |_| "?".into()));
-        let [least, follow, end, add, rival, note] = [
-            format!("SELECT * FROM {heads} ORDER BY {order} LIMIT 1"),
-            format!("REPLACE INTO {heads} SELECT ?, rowid, * FROM {runs} WHERE rowid = ? + 1"),
-            format!("DELETE FROM {heads} WHERE last = ? AND at = ?"),
-            format!("INSERT INTO {tree} VALUES ({inputs})"),
-            format!("SELECT 1 FROM {tree} WHERE {}", equal(keys, "=")),
-            format!("INSERT INTO {changed} VALUES ({inputs})"),
-        ]
-        .map(|sql| self.query(&sql));
-        while let Some(head) = least.first(&[])? {
-            if allowance.is_spent() {
-                return Ok(false);
-            }
-            let (place, entry) = head.split_at(2);
-            allowance.spend(entry, 3);
-            // The two were read at different times, so it takes the table to say whether they clash.
-            if self.index.is_unique() && rival.first(&entry[..keys])?.is_some() {
-                note.run(entry)?;
-            }
-            add.run(entry)?;
-            build.unmatched = build.unmatched.wrapping_add(hash(entry));
-            if place[0] == place[1] { &end } else { &follow }.run(place)?;
-        }
-        Ok(true)
+    fn duplicated(&self) -> SqlError {
+        duplicated(SqlError::new(SqlState::UNIQUE_VIOLATION, ""), self.table, self.index)
     }
 
     /// Puts the entries that have been noted right. Returns whether none is left.
-    fn catch_up(&self, build: &mut Build, scan: &Scan, allowance: &mut Allowance) -> Result<bool> {
+    fn catch_up(&self, build: &Build, scan: &Scan, mut allowance: Allowance) -> Result<bool> {
         let (changed, tree) = (named(self.job, "changed"), open_tree(self.connection, self.job)?);
         let ((filter, fields), keys) = (self.entry(build, STORED)?, self.index.keys.len());
-        let (look_up, is_after, same) =
-            (scan.look_up(&filter, &fields), scan.is_after(), equal(fields.len(), "IS"));
-        let [next, forget, find, remove, add, alike] = [
+        let (look_up, same) = (scan.look_up(&filter, &fields), equal(fields.len(), "IS"));
+        let [next, forget, remove, add, alike] = [
             format!("SELECT rowid, * FROM {changed} LIMIT 1"),
             format!("DELETE FROM {changed} WHERE rowid = ?"),
-            format!("SELECT * FROM {tree} WHERE {same}"),
             format!("DELETE FROM {tree} WHERE {same}"),
             format!("INSERT INTO {tree} VALUES ({})", list(fields.len(), |_| "?".into())),
             format!("SELECT * FROM {tree} WHERE {}", equal(keys, "=")),
@@ -319,27 +278,11 @@ impl<'a> Shape<'a> {
         let field_of = |column| build.fields.iter().position(|(position, _)| *position == Some(column));
         let locator = Vec::from_iter(layout::locator(self.table).into_iter().filter_map(field_of));
         let row_of = |entry: &[Raw]| Vec::from_iter(locator.iter().map(|&at| entry[at].clone()));
-        let unmatched = |entry: &[Raw]| -> Result<u64> {
-            let is_to_come = match (build.stage, &build.after) {
-                (Stage::Following, _) => false,
-                (_, Some(after)) => is_after.first(&[row_of(entry), after.clone()].concat())?.is_some(),
-                (_, None) => true,
-            };
-            Ok(if is_to_come { hash(entry) } else { 0 })
-        };
         // Returns the entry that its row has now.
-        let mut put_right = |entry: &[Raw]| -> Result<Option<Entry>> {
+        let put_right = |entry: &[Raw]| -> Result<Option<Entry>> {
             let current = look_up.first(&row_of(entry))?;
-            for entry in [entry].into_iter().chain(current.as_deref()) {
-                if let Some(stored) = find.first(entry)? {
-                    remove.run(&stored)?;
-                    build.unmatched = build.unmatched.wrapping_sub(unmatched(&stored)?);
-                }
-            }
-            if let Some(current) = &current {
-                add.run(current)?;
-                build.unmatched = build.unmatched.wrapping_add(unmatched(current)?);
-            }
+            remove.run(entry)?;
+            current.iter().try_for_each(|current| remove.run(current).and_then(|()| add.run(current)))?;
             Ok(current)
         };
         let two_alike = |entry: &[Raw]| {
@@ -362,11 +305,7 @@ impl<'a> Shape<'a> {
             while let rivals @ [_, _] = &two_alike(&entry)?[..] {
                 rivals.iter().try_for_each(|rival| put_right(rival).map(drop))?;
                 if two_alike(&entry)? == rivals {
-                    return Err(duplicated(
-                        SqlError::new(SqlState::UNIQUE_VIOLATION, ""),
-                        self.table,
-                        self.index,
-                    ));
+                    return Err(self.duplicated());
                 }
             }
         }

@@ -1,48 +1,68 @@
-//! CREATE INDEX CONCURRENTLY and VALIDATE CONSTRAINT, as a series of short transactions between which writers go on.
+//! CREATE INDEX CONCURRENTLY and VALIDATE CONSTRAINT, in steps between which writers go on.
 //!
-//! The client's node sends the same statement again and again, each time as a [`Slice`]. How far the *job* has come is
-//! stored in the database, in tables that the catalog does not list. So it survives a takeover, and a slice that runs
-//! twice only does more of the work. Clients see nothing until the last slice changes the catalog.
+//! The client's node sends the same statement again and again, each time as a [`Slice`]. Those that read the whole table
+//! run on a snapshot, take no lock and are never committed. The others are short transactions. How far the *job* has come is
+//! stored in the database, in tables that the catalog does not list, so it survives a takeover. Any slice may run twice.
+//! Clients see nothing until the last one changes the catalog.
 
 mod index;
+mod loading;
+mod progress;
 mod rows;
 
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, fail};
 
+pub use self::progress::Shown;
 use self::{
     index::{Build, Shape},
-    rows::{Allowance, Entry, Query, Scan},
+    rows::{Allowance, Entry, Scan},
 };
 use super::Definer;
 use crate::{
     catalog::{Catalog, Id, Index, Table},
-    sqlite::{Connection, failure, layout},
+    sqlite::{Connection, failure},
 };
 
 /// How the names of all that jobs keep in SQLite begin.
 pub const PREFIX: &str = "bucketbound job";
 const JOBS: &str = "\"bucketbound jobs\"";
-/// A job whose node has died can be taken up again for so many microseconds. Any definition then clears it away.
-const KEPT_FOR: i64 = 3_600_000_000;
+/// A job that has had no slice for so many microseconds is ended by the next write to its table. That outlasts a takeover.
+const TERM: i64 = 45_000_000;
 
-/// What one transaction of a job is to do. Its statement's seed says whose job it is.
+/// What one step of a job is to do. Its statement's seed says whose job it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Slice {
     /// It takes up any job that has the same aim.
-    Begin,
-    Continue,
-    /// Like `Continue`, but it changes the catalog if nothing else is left to do.
+    Begin { process: u32 },
+    /// On a snapshot, gives a [window](crate::window) of the index's entries that are yet to be loaded.
+    Sort { window: u32 },
+    /// See [`Statement::load`](crate::Statement::load).
+    Load,
+    /// All the entries have been loaded. It puts right some of those that have changed since.
+    CatchUp,
+    /// On a snapshot, checks some more rows against the index or the constraint.
+    Check,
+    /// Shows how many rows have been checked, and that the job is still wanted.
+    Report { checked: u64 },
+    /// All rows have been checked. Like `CatchUp`, but it changes the catalog if nothing else is left to do.
     Finish,
+    /// Clears some of the job away, or of any other that has ended.
     Abandon,
+}
+
+impl Slice {
+    /// What each but the last [`Slice::Check`] covers.
+    pub const CHECKED_ROWS: u64 = 1 << 16;
 }
 
 /// A slice's answer, as its count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Headway {
     Done,
+    /// There is more of the same to do.
     Unfinished,
-    /// Only [`Slice::Finish`] is left.
+    /// The next kind of slice may follow.
     Ready,
     /// It is no job, and the statement is to be sent as it came.
     Small,
@@ -62,19 +82,17 @@ struct Job {
     /// The seed of the statement that began it, and of the one that has it now.
     number: u64,
     worker: u64,
+    process: u32,
     table: Id,
     aim: String,
-    worked_at: i64,
-    /// It is only being cleared away.
-    is_void: bool,
-    work: Work,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Work {
-    /// With the key of the last row that has been checked.
-    Validation(Option<Entry>),
-    Index(Build),
+    /// `None` once it is only being cleared away. It has a column of its own, for the triggers' sake.
+    #[serde(skip)]
+    wanted_until: Option<i64>,
+    checked: u64,
+    /// Only on a snapshot: the key of the last row that has been checked.
+    checked_to: Option<Entry>,
+    /// `None` for a validation.
+    build: Option<Build>,
 }
 
 impl Job {
@@ -82,28 +100,33 @@ impl Job {
         if !connection.has_object(JOBS)? {
             return Ok(Vec::new());
         }
-        let mut query = connection.prepare(&format!("SELECT job FROM {JOBS}"))?;
-        let decode = |bytes: Vec<u8>| {
-            postcard::from_bytes(&bytes)
-                .or_else(|_| fail!(CORRUPT, "the record of an unfinished index or check is damaged"))
+        let mut query = connection.prepare(&format!("SELECT until, job FROM {JOBS}"))?;
+        let decode = |(wanted_until, bytes): (_, Vec<u8>)| match postcard::from_bytes(&bytes) {
+            Ok(job) => Ok(Self { wanted_until, ..job }),
+            Err(_) => fail!(CORRUPT, "the record of an unfinished index or check is damaged"),
         };
         query
-            .query_map((), |row| row.get(0))
+            .query_map((), |row| row.try_into())
             .map_err(failure)?
             .map(|it| decode(it.map_err(failure)?))
             .collect()
     }
 
     fn store(&self, connection: &Connection) -> Result<()> {
-        connection
-            .execute_once(&format!("CREATE TABLE IF NOT EXISTS {JOBS} (number INTEGER PRIMARY KEY, job)"))?;
-        let encoded = postcard::to_stdvec(self).expect("plain data serializes");
-        connection.execute(&format!("REPLACE INTO {JOBS} VALUES (?, ?)"), (self.number as i64, encoded))
+        connection.execute_once(&format!(
+            "CREATE TABLE IF NOT EXISTS {JOBS} (number INTEGER PRIMARY KEY, until, job)"
+        ))?;
+        let row = (
+            self.number as i64,
+            self.wanted_until,
+            postcard::to_stdvec(self).expect("plain data serializes"),
+        );
+        connection.execute(&format!("REPLACE INTO {JOBS} VALUES (?, ?, ?)"), row)
     }
 
     /// Returns whether nothing is left of it.
     fn clear_away(mut self, connection: &Connection, mut allowance: Allowance) -> Result<bool> {
-        self.is_void = true;
+        self.wanted_until = None;
         if !index::clear_away(connection, self.number, &mut allowance)? {
             return self.store(connection).map(|()| false);
         }
@@ -113,22 +136,28 @@ impl Job {
         }
         Ok(true)
     }
+
+    fn has_ended(&self, connection: &Connection) -> bool {
+        self.wanted_until < Some(now(connection))
+    }
+}
+
+/// As a trigger finds it.
+fn now(connection: &Connection) -> i64 {
+    let now = values::function("now", &[]).and_then(|now| now.call(&[], &connection.context().env));
+    now.map_or(0, |now| now.int())
 }
 
 /// Follows any other definition. A job rests on its table, and on the types and functions that it uses, as they were.
 pub fn void_disturbed(connection: &Connection, before: &Catalog, after: &Catalog) -> Result<()> {
-    let now = connection.context().env.transaction_time;
     for job in Job::all(connection)? {
         let ground = |catalog: &Catalog| {
             let table = catalog.tables.iter().find(|table| table.id == job.table)?;
             // A constraint that is dropped and added again has not been kept meanwhile. One of the same name has another id.
-            let constraints =
-                Vec::from_iter(table.constraints().filter(|_| matches!(job.work, Work::Validation(_))));
+            let constraints = Vec::from_iter(table.constraints().filter(|_| job.build.is_none()));
             postcard::to_stdvec(&(&table.columns, table.primary_key(), constraints, &catalog.defined)).ok()
         };
-        if now.saturating_sub(job.worked_at) > KEPT_FOR {
-            job.clear_away(connection, Allowance::ENDLESS)?;
-        } else if ground(before) != ground(after) {
+        if job.has_ended(connection) || ground(before) != ground(after) {
             job.clear_away(connection, Allowance::SLICE)?;
         }
     }
@@ -137,14 +166,15 @@ pub fn void_disturbed(connection: &Connection, before: &Catalog, after: &Catalog
 
 /// It needs no table, since that may have been dropped.
 pub fn abandon(connection: &Connection, worker: u64) -> Result<Headway> {
-    let Some(job) = Job::all(connection)?.into_iter().find(|job| job.worker == worker) else {
-        return Ok(Headway::Done);
-    };
-    Ok(if job.clear_away(connection, Allowance::SLICE)? { Headway::Done } else { Headway::Unfinished })
+    let is_unwanted = |job: &Job| job.worker == worker || job.has_ended(connection);
+    match Job::all(connection)?.into_iter().find(is_unwanted) {
+        Some(job) => job.clear_away(connection, Allowance::SLICE).map(|_| Headway::Unfinished),
+        None => Ok(Headway::Done),
+    }
 }
 
 fn disturbed() -> SqlError {
-    let message = "the table was altered meanwhile, or another session has taken this work over";
+    let message = "the table was altered meanwhile, or this work was taken over or stood still for too long";
     SqlError::new(SqlState::RETRY, message).with_hint("Run it again.")
 }
 
@@ -161,13 +191,8 @@ impl Definer<'_> {
             return Ok(false);
         };
         let shape = |number| Shape::new(self, table, index, &definition, number);
-        let begin = |number| shape(number).begin().map(Work::Index);
-        self.run_slice(table, &definition, begin, |job, finishes| {
-            let (Work::Index(build), shape) = (&mut job.work, shape(job.number)) else {
-                return Err(disturbed());
-            };
-            shape.advance(build, finishes)
-        })
+        let begin = |number| shape(number).begin().map(Some);
+        self.run_slice(table, &definition, begin, |job, slice| shape(job.number).advance(job, slice))
     }
 
     /// Returns whether all rows have been checked. `breaks` is a condition on the row `t`.
@@ -178,70 +203,49 @@ impl Definer<'_> {
         breaks: &str,
         error: &SqlError,
     ) -> Result<bool> {
-        let (connection, scan) = (self.runner.connection, Scan::new(self.runner.connection, table));
-        // A row that gets another key may move behind the scan, and a foreign key that stays as it is is not checked then.
-        let begin = |job| {
-            let key = Vec::from_iter(layout::locator(table).into_iter().map(|at| layout::column(table, at)));
-            let columns = Vec::from_iter((0..key.len()).map(|at| format!("c{at}"))).join(", ");
-            let ([trigger, moved], name) =
-                (["UPDATE", "changed"].map(|it| index::named(job, it)), layout::table(table));
-            let (of, new) = (key.join(", "), key.join(", new."));
-            connection.execute_once(&format!(
-                "CREATE TABLE {moved} ({columns});
-                 CREATE TRIGGER {trigger} AFTER UPDATE OF {of}, rowid ON {name} BEGIN INSERT INTO {moved} VALUES (new.{new}); END"
-))?;
-            Ok(Work::Validation(None))
+        let advance = |job: &mut Job, slice| {
+            let scan = Scan::new(self.runner.connection, table);
+            Ok(slice != Slice::Check
+                || scan.go_on(&mut job.checked_to, breaks, &[], |_| Err(error.clone()))?)
         };
-        self.run_slice(table, &format!("{name} {breaks}"), begin, |job, _| {
-            let Work::Validation(after) = &mut job.work else { return Err(disturbed()) };
-            let (moved, allowance) = (index::named(job.number, "changed"), &mut { Allowance::SLICE });
-            let next = Query::new(
-                connection,
-                &format!("DELETE FROM {moved} WHERE rowid = (SELECT min(rowid) FROM {moved}) RETURNING *"),
-            );
-            let broken = scan.look_up(breaks, &["1".into()]);
-            while let Some(key) = next.first(&[])? {
-                broken.first(&key)?.map_or(Ok(()), |_| Err(error.clone()))?;
-                allowance.spend(&key, 4);
-                if allowance.is_spent() {
-                    return Ok(false);
-                }
-            }
-            scan.go_on(after, breaks, &[], allowance, |_| Err(error.clone()))
-        })
+        self.run_slice(table, &format!("{name} {breaks}"), |_| Ok(None), advance)
     }
 
-    /// `advance` is told whether to finish if it can, and says whether it could. Returns whether it did.
+    /// `advance` says whether the job is [ready](Headway::Ready). Returns whether it has finished.
     fn run_slice(
         &self,
         table: &Table,
         aim: &str,
-        begin: impl FnOnce(u64) -> Result<Work>,
-        advance: impl FnOnce(&mut Job, bool) -> Result<bool>,
+        begin: impl FnOnce(u64) -> Result<Option<Build>>,
+        advance: impl FnOnce(&mut Job, Slice) -> Result<bool>,
     ) -> Result<bool> {
-        let ((slice, worker), connection) = (self.slice.expect("it is a slice"), self.runner.connection);
-        let worked_at = connection.context().env.transaction_time;
+        let (slice, worker) = self.slice.and_then(crate::Statement::slice).expect("it is a slice");
+        let (connection, begins) = (self.runner.connection, matches!(slice, Slice::Begin { .. }));
         let is_ours = |job: &Job| {
-            (job.table, &*job.aim, job.is_void) == (table.id, aim, false)
-                && (slice == Slice::Begin || job.worker == worker)
+            (job.table, &*job.aim) == (table.id, aim)
+                && job.wanted_until.is_some()
+                && (begins || job.worker == worker)
         };
-        let mut job = match (Job::all(connection)?.into_iter().find(is_ours), slice) {
-            (Some(job), _) => Job { worker, worked_at, ..job },
-            (None, Slice::Begin) if Scan::new(connection, table).is_small()? => {
+        let mut job = match Job::all(connection)?.into_iter().find(is_ours) {
+            Some(job) => job,
+            None if !begins => return Err(disturbed()),
+            None if Scan::new(connection, table).is_small()? => {
                 self.headway.set(Headway::Small);
                 return Ok(false);
             }
-            (None, Slice::Begin) => {
-                let (aim, work) = (aim.into(), begin(worker)?);
-                Job { number: worker, worker, table: table.id, aim, worked_at, is_void: false, work }
+            None => {
+                let (process, wanted_until, checked, checked_to) = Default::default();
+                let (table, aim, build) = (table.id, aim.into(), begin(worker)?);
+                Job { number: worker, worker, process, table, aim, wanted_until, checked, checked_to, build }
             }
-            (None, _) => return Err(disturbed()),
         };
-        // Whatever copies the table leaves the copy without our triggers.
-        if !index::is_watching(connection, job.number)? {
-            return Err(disturbed());
+        job.wanted_until = Some(now(connection).saturating_add(TERM)).max(job.wanted_until);
+        match slice {
+            Slice::Begin { process } => (job.worker, job.process, job.checked) = (worker, process, 0),
+            Slice::Report { checked } => job.checked = checked,
+            _ => {}
         }
-        let is_ready = slice != Slice::Begin && advance(&mut job, slice == Slice::Finish)?;
+        let is_ready = advance(&mut job, slice)?;
         if is_ready && slice == Slice::Finish {
             return job.clear_away(connection, Allowance::ENDLESS);
         }

@@ -71,6 +71,14 @@ impl<'a> Query<'a> {
 
     /// `visit` says whether to go on. Returns whether the rows have ended.
     pub fn each(&self, inputs: &[Raw], mut visit: impl FnMut(Entry) -> Result<bool>) -> Result<bool> {
+        self.each_with(inputs, |row, _| visit(row))
+    }
+
+    pub fn each_with(
+        &self,
+        inputs: &[Raw],
+        mut visit: impl FnMut(Entry, &rusqlite::Statement) -> Result<bool>,
+    ) -> Result<bool> {
         let mut statement = self.0.prepared(&self.1)?;
         let width = statement.column_count();
         let mut rows = statement.query(params_from_iter(inputs)).map_err(failure)?;
@@ -85,7 +93,8 @@ impl<'a> Query<'a> {
                     ValueRef::Blob(bytes) => Raw::Blob(bytes.into()),
                 })
             };
-            if !visit((0..width).map(cell).collect::<rusqlite::Result<_>>().map_err(failure)?)? {
+            if !visit((0..width).map(cell).collect::<rusqlite::Result<_>>().map_err(failure)?, row.as_ref())?
+            {
                 return Ok(false);
             }
         }
@@ -124,7 +133,7 @@ impl<'a> Scan<'a> {
         }
     }
 
-    /// Whether it has no more rows than a slice takes.
+    /// Whether all its rows take no longer than a slice does.
     pub fn is_small(&self) -> Result<bool> {
         let rows = Allowance::SLICE.0 / Allowance::BYTES_PER_ROW;
         Ok(Query::new(self.connection, &format!("SELECT 1 {} LIMIT 1 OFFSET {rows}", self.from))
@@ -139,27 +148,12 @@ impl<'a> Scan<'a> {
         Query::new(self.connection, &format!("SELECT {outputs} {} WHERE {filter}", self.from))
     }
 
-    /// The rows after one key and up to another that pass the filter, from FROM on, and the inputs for that.
-    pub fn between(&self, after: Option<Entry>, last: &[Raw], filter: &str) -> (String, Entry) {
-        let (key, inputs) = (self.key.join(", "), &self.inputs);
-        let onward = if after.is_some() { format!("({key}) > ({inputs}) AND") } else { String::new() };
-        let rows =
-            format!("{} WHERE {onward} ({key}) <= ({inputs}) AND CASE WHEN {filter} THEN 1 END", self.from);
-        (rows, [&after.unwrap_or_default(), last].concat())
-    }
-
-    /// Gives a row if one key comes after another.
-    pub fn is_after(&self) -> Query<'a> {
-        Query::new(self.connection, &format!("SELECT 1 WHERE ({0}) > ({0})", self.inputs))
-    }
-
     /// Hands `visit` the outputs of the next rows that pass the filter. Returns whether the table has ended.
     pub fn go_on(
         &self,
         after: &mut Option<Entry>,
         filter: &str,
         outputs: &[String],
-        allowance: &mut Allowance,
         mut visit: impl FnMut(Entry) -> Result<()>,
     ) -> Result<bool> {
         let Self { connection, from, key, order, inputs } = self;
@@ -170,14 +164,15 @@ impl<'a> Scan<'a> {
         let onward = if after.is_some() { format!("WHERE ({key}) > ({inputs})") } else { String::new() };
         let query =
             Query::new(connection, &format!("SELECT {key}{outputs} {from} {onward} ORDER BY {order}"));
+        let mut left = super::Slice::CHECKED_ROWS;
         query.each(&after.clone().unwrap_or_default(), |mut row| {
-            allowance.spend(&row, 1);
+            left -= 1;
             let outputs = row.split_off(width + 1);
             if row.pop() != Some(Raw::Null) {
                 visit(outputs)?;
             }
             *after = Some(row);
-            Ok(!allowance.is_spent())
+            Ok(left > 0)
         })
     }
 }
