@@ -13,8 +13,8 @@ use host::Instant;
 /// The batch window applies in full to a bucket whose PUTs take this long, or longer.
 const ORDINARY_PUT: Duration = Duration::from_millis(25);
 
-/// The longest gap, in batch windows, before a batch that a holder of row locks waits for.
-const HURRIED: f64 = 1.5;
+/// The gap, in batch windows, before a batch that a holder of row locks waits for.
+const HURRIED: f64 = 0.6;
 
 /// `journal/paying-for-the-right-puts.md` has the settings that we tried.
 #[derive(Default)]
@@ -61,10 +61,9 @@ impl Pacer {
     /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
         let Pace { worthwhile, narrowest, widest } = self.pace;
-        let widest = if self.is_hurried { widest.min(HURRIED) } else { widest };
         let windows =
             if self.is_lone { narrowest } else { (worthwhile / self.load).clamp(narrowest, widest) };
-        let gap = self.window().mul_f64(windows);
+        let gap = self.window().mul_f64(if self.is_hurried { windows.min(HURRIED) } else { windows });
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 

@@ -45,7 +45,7 @@ const LOCK: &str = "BEGIN; SELECT cents FROM balance FOR UPDATE";
 
 #[test]
 fn sixteen_workers_do_each_job_once() {
-    for (reads, least) in [("confirmed", 110), ("leased", 180)] {
+    for (reads, least) in [("confirmed", 120), ("leased", 180)] {
         on_three_nodes(async |cluster| {
             let create = "CREATE TABLE shop.jobs (id int PRIMARY KEY); INSERT INTO shop.jobs SELECT generate_series(1, 9999)";
             assert_eq!(ask(cluster, create).await, "");

@@ -224,9 +224,14 @@ impl RowLocks {
             .any(|(locked, base)| *locked == target && settled_to_tip.contains(base))
     }
 
-    /// Whether a holder of one of these is known to have committed something that `version` lacks.
-    pub fn has_committed_since(&self, version: Version, targets: &Set<Target>) -> bool {
-        self.state.lock().committed.iter().any(|(target, base)| *base >= version && targets.contains(target))
+    /// The version that the latest holder of any of these built its commit on.
+    pub fn last_commit_of(&self, targets: &Set<Target>) -> Option<Version> {
+        self.state
+            .lock()
+            .committed
+            .iter()
+            .rfind(|(target, _)| targets.contains(target))
+            .map(|(_, base)| *base)
     }
 }
 

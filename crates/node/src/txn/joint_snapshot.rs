@@ -25,7 +25,7 @@ use futures::{
 };
 use host::{Host, Set};
 use pages::Image;
-use protocol::{Cut, Frontier, IncarnationId, Tip, TxnId};
+use protocol::{Cut, Decision, Frontier, IncarnationId, Outcome, Tip, TxnId};
 
 use super::coordinator::{Coordinator, merge};
 use crate::{
@@ -44,6 +44,9 @@ use crate::{
 
 /// An attempt fails if a write becomes durable on one of the shards within three network round trips.
 const ATTEMPTS: usize = 4;
+/// For so long it makes up to four times as many, which is still less than the fallback adds.
+const PERSEVERE_FOR: Duration = Duration::from_millis(40);
+const ASK_AGAIN: Duration = Duration::from_millis(5);
 const PARTS_AT_ONCE: usize = 64;
 
 /// Runs transactions that only read, and the joint snapshots of interactive ones.
@@ -116,6 +119,24 @@ impl JointSnapshots {
         })
     }
 
+    /// Waits until every joint snapshot holds this version, or if it is rewound a later one. That is a round trip before it has settled.
+    pub async fn await_effect(&self, shard: &Shard, mut version: Tip<Image>) -> Result<(), Cause> {
+        loop {
+            let gate = version.gate();
+            gate.wait().await;
+            let outcome = version.depends_on.clone().filter(|it| it.get() != Some(Decision::Commit));
+            let frontier =
+                Frontier { version: version.version, undecided: outcome.iter().map(Outcome::txn).collect() };
+            let is_listed = self.unlisted(&[frontier]).await.is_some_and(|unlisted| unlisted.is_empty());
+            if !gate.is_durable() || outcome.is_some_and(|it| it.get() == Some(Decision::Abort)) {
+                version = shard.tip(self.host.now())?;
+            } else if is_listed {
+                return Ok(());
+            }
+            self.host.sleep(ASK_AGAIN).await;
+        }
+    }
+
     /// Returns whether it succeeded.
     async fn pin_without_locks(
         &self,
@@ -124,7 +145,10 @@ impl JointSnapshots {
         claim: Claim,
         cancel: &Cancel,
     ) -> Result<bool, Refusal> {
-        for _ in 0..ATTEMPTS {
+        let began = self.host.now();
+        for _ in
+            (0..4 * ATTEMPTS).take_while(|&made| made < ATTEMPTS || self.host.now() - began < PERSEVERE_FOR)
+        {
             let frontiers = try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
             let Some(unlisted) = self.unlisted(&frontiers).await else { break };
             let pin = async |index: usize| {

@@ -99,23 +99,18 @@ impl Overlays {
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         // A count must hold on the tip when it commits.
-        let mut needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
+        let needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
-        let mut runs = 0..MOST_RUNS;
+        let (mut runs, mut newer, mut has_moved) = (0..MOST_RUNS, None, false);
         let (mut pin, image, mut ran) = loop {
             runs.next().ok_or(Cause::Conflict)?;
-            let mut pin = match is_new {
-                true if needs_tip => {
-                    self.pins.make(shard, shard.tip(self.host.now())?, Basis::Nothing, part.claim)
-                }
-                true => self.pins.make(
-                    shard,
-                    self.joint_snapshots.version_in_effect(shard).await?,
-                    Basis::Nothing,
-                    part.claim,
-                ),
-                false => self.pins.get(token, shard)?,
+            let on = |version| self.pins.make(shard, version, Basis::Nothing, part.claim);
+            let mut pin = match newer.take() {
+                Some(version) => on(version),
+                None if !is_new => self.pins.get(token, shard)?,
+                None if needs_tip || has_moved => on(shard.tip(self.host.now())?),
+                None => on(self.joint_snapshots.version_in_effect(shard).await?),
             };
             pin.locks = locks.take();
             let Some((image, mut ran)) =
@@ -140,8 +135,8 @@ impl Overlays {
                 Taken::Refused(_, error) => return Err(error.into()),
                 _ if cancel.initialized() => return Err(Refusal::Canceled),
                 Taken::Missed if may_wait => {}
-                Taken::Outdated if is_new => needs_tip = true,
-                Taken::Missed | Taken::Outdated => {
+                Taken::Outdated(version) if is_new => (newer, has_moved) = (Some(version), true),
+                Taken::Missed | Taken::Outdated(_) => {
                     if !is_new {
                         self.pins.update(token, pin);
                     }
@@ -160,8 +155,13 @@ impl Overlays {
         let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
         let reply = match (proof, Counts::of(ran.results)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts, pin.anchor()),
-            // The pin is wanted for its locks.
-            (None, _) if !reveal.when_settled && footing == Footing::Newest => Reply::Withheld,
+            // The pin is wanted for its locks, and the joint snapshot that follows must hold its version.
+            (None, _) if !reveal.when_settled && footing == Footing::Newest => {
+                let in_effect =
+                    self.health.within_deadline(self.joint_snapshots.await_effect(shard, pin.base.clone()));
+                Box::pin(self.health.unless_canceled(cancel, async { Ok(in_effect.await??) })).await?;
+                Reply::Withheld
+            }
             (None, _) if !reveal.when_settled => return Ok(Reply::Withheld),
             (proof, results) => {
                 let proof = match proof {

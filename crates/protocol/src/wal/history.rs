@@ -68,6 +68,10 @@ impl<S> Tip<S> {
         }
     }
 
+    pub fn gate(&self) -> &Gate {
+        &self.gate
+    }
+
     /// A copy that no longer names a prepare which is known to have committed.
     fn current(&self) -> Self
     where
@@ -207,6 +211,15 @@ impl<S: Clone> History<S> {
     pub fn newest_durable(&self) -> Tip<S> {
         let durable = self.unsettled.partition_point(|version| version.tip.gate.is_durable());
         self.unsettled.range(..durable).next_back().map_or(&self.settled, |last| &last.tip).current()
+    }
+
+    /// The oldest version that is later than `version` and that a read may use, or else the tip.
+    pub fn first_after(&self, version: Version) -> Tip<S> {
+        let durable = self.newest_durable();
+        match self.unsettled.iter().find(|later| later.tip.version > version) {
+            _ if durable.version > version => durable,
+            next => next.map_or(self.last(), |next| &next.tip).current(),
+        }
     }
 
     /// The last version at or before `moment`, durable or not, or the settled one if that is later.

@@ -58,8 +58,6 @@ impl Interactive {
         for _ in 0..ATTEMPTS {
             let lock = Task::Step { part: part.clone(), pin, footing: Footing::Newest, reveal };
             self.client.ask_cancellably(&part, lock, cancel).await?;
-            // Once the tip has settled, a joint snapshot holds it.
-            self.client.ask_cancellably(&part, Task::Exists, cancel).await?;
             match self.snapshot_jointly(index, statements, cancel).await {
                 Err(Refusal::Outdated) => {}
                 results => return results,

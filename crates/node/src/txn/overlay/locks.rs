@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use host::Set;
 use pages::Image;
+use protocol::Tip;
 use sql::{
     Answer,
     locks::{IfLocked, Target},
@@ -32,8 +33,8 @@ pub(super) enum Taken {
     All,
     /// The statement at this index has given up waiting.
     Refused(usize, values::SqlError),
-    /// It has them all, but a newer version should answer it.
-    Outdated,
+    /// It has them all, but this newer version should answer it.
+    Outdated(Tip<Image>),
     /// It has not waited for one, and must run again.
     Missed,
 }
@@ -101,15 +102,24 @@ impl Overlays {
             drop(shard.lock(&self.host, Wait::new(Waiter::Alone)).await);
         }
         let tip = shard.tip(self.host.now())?;
-        // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
-        let is_outdated = tip.version != pin.base.version
-            && (has_waited || !relied_on.is_empty())
-            && (has_waited && !relied_on.is_empty()
-                || relied_on.iter().any(|target| matches!(target, Target::Table(_)))
-                || locks.has_committed_since(pin.base.version, &relied_on)
-                || self.tell_apart(shard, part, &ran.results.answers, [&pin.base.state, &tip.state]).await);
+        let newer = match tip.version == pin.base.version || !has_waited && relied_on.is_empty() {
+            true => None,
+            false if relied_on.iter().any(|target| matches!(target, Target::Table(_))) => Some(tip),
+            false => {
+                // A row may stand for others, which its last holder has changed. So it counts even if it is the same itself.
+                // The tip of a busy shard would have to wait for the decisions of later payments too.
+                let after_holder =
+                    (locks.last_commit_of(&relied_on).filter(|&base| base >= pin.base.version))
+                        .map(|base| shard.state.lock().history.first_after(base));
+                let oldest = after_holder.as_ref().unwrap_or(&pin.base);
+                let needs_tip = has_waited && !relied_on.is_empty() && after_holder.is_none()
+                    || oldest.version < tip.version
+                        && self.tell_apart(shard, part, answers, [&oldest.state, &tip.state]).await;
+                if needs_tip { Some(tip) } else { after_holder }
+            }
+        };
         attempt.0 = None;
-        Ok(if is_outdated { Taken::Outdated } else { Taken::All })
+        Ok(newer.map_or(Taken::All, Taken::Outdated))
     }
 
     /// Whether the part's own statements, without its earlier steps, may answer otherwise on one image than on the other,
