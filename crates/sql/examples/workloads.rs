@@ -2,7 +2,8 @@
 //!
 //!     cargo run --release -p sql --example workloads -- [PART-OF-A-NAME [MILLISECONDS-FOR-EACH]]
 //!
-//! Databases are drawn evenly, so their pages are seldom in the processor's caches.
+//! Databases are drawn evenly, so their pages are seldom in the processor's caches. The script `instructions`, beside
+//! this file, counts instructions instead, which a busy machine does not change.
 
 use std::{collections::BTreeSet, env, sync::Arc, time::Duration};
 
@@ -16,6 +17,8 @@ use sql::{
 
 /// Transactions are scanned beforehand, and timed so many at once.
 const BATCH: u32 = 16;
+/// The first makes the plans.
+const LEAST_BATCHES: usize = 2;
 
 struct Bench {
     engine: Engine,
@@ -53,14 +56,24 @@ impl Bench {
         *image = after;
     }
 
+    /// `instructions` looks for this name.
+    #[inline(never)]
+    fn commit_batch(&self, images: &mut [Image], batch: &[(usize, Vec<Statement>)]) {
+        batch.iter().for_each(|(at, statements)| self.commit(&mut images[*at], statements));
+    }
+
     /// Microseconds for each transaction of each batch, sorted.
     fn measure(&mut self, mut images: Vec<Image>, text: &str, patience: Duration) -> Vec<f64> {
-        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        // Under Valgrind, rustix crashes as it looks for the clock.
+        let now = || match patience {
+            Duration::ZERO => patience,
+            _ => Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap(),
+        };
         let (mut spent, mut times) = (Duration::ZERO, Vec::new());
-        while spent < patience {
+        while spent < patience || times.len() < LEAST_BATCHES {
             let draw = |_| (self.random.random_range(0..images.len()), self.scan(text));
             let (batch, start) = (Vec::from_iter((0..BATCH).map(draw)), now());
-            batch.iter().for_each(|(at, statements)| self.commit(&mut images[*at], statements));
+            self.commit_batch(&mut images, &batch);
             let took = now() - start;
             spent += took;
             times.push((took / BATCH).as_secs_f64() * 1e6);
@@ -82,7 +95,8 @@ fn main() {
         let (databases, setup) = parts.next().unwrap();
         let mut images = Vec::new();
         for (name, text) in parts.filter(|(name, _)| name.contains(&wanted)) {
-            while images.len() < databases.parse().unwrap() {
+            let most = if patience.is_zero() { BATCH as usize } else { usize::MAX };
+            while images.len() < most.min(databases.parse().unwrap()) {
                 let setup = bench.scan(&format!("CREATE DATABASE m; {setup}"));
                 bench.commit(images.push_mut(Image::empty()), &setup);
             }

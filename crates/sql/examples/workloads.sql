@@ -16,6 +16,8 @@ INSERT INTO invoices SELECT n, 'old-' || n, n % 100, 100 FROM generate_series(0,
 SELECT name, billed FROM customers WHERE id = :any;
 SELECT id, total FROM invoices WHERE customer = :any ORDER BY id DESC LIMIT 5;
 SELECT count(*), sum(total) FROM invoices WHERE customer = :any
+-- billing: a join of two rows
+SELECT c.name, i.total * 3 FROM customers c JOIN invoices i ON i.customer = c.id WHERE c.id = :any
 -- billing: an invoice
 INSERT INTO invoices (id, key, customer, total) VALUES (:new, 'key-:new', :any, 1999);
 INSERT INTO items VALUES (:new, 1, 'Subscription', 999), (:new, 2, 'Usage', 1000);
