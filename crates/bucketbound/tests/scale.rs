@@ -136,3 +136,8 @@ fn a_fleet_keeps_its_books_through_every_stage() {
     let log = std::fs::read_to_string(format!("{dir}/all/{a}/node-0.log")).unwrap();
     assert_eq!(log.matches("accepting clients").count(), 2, "{log}");
 }
+
+#[test]
+fn rows_with_random_keys_are_all_loaded() {
+    figures_of("keys --size 60MB --batch 300KB --batches 2 --memory 512MiB");
+}

@@ -67,7 +67,13 @@ pub struct Table {
     pub partitioning: crate::bounds::Partitioning,
     /// The columns in which ANALYZE found only a few values.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
-    pub categories: Vec<usize>,
+    pub categories: Vec<(usize, Variety)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Variety {
+    One,
+    Few,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ pub mod trigger;
 
 pub use contents::{
     Action, Catalog, Check, Column, Expression, Fill, ForeignKey, Index, IndexKind, Key, MAX_CATALOG_BYTES,
-    MAX_COLUMNS, Method, Part, Relation, SYSTEM_COLUMNS, Sequence, Table, Term, View, ViewSource,
+    MAX_COLUMNS, Method, Part, Relation, SYSTEM_COLUMNS, Sequence, Table, Term, Variety, View, ViewSource,
 };
 pub use deferral::Deferral;
 pub use namespace::{Namespace, PUBLIC_ID, STORED_PATH, no_relation};

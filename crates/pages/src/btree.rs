@@ -45,6 +45,14 @@ pub fn clear_gap(number: PageNumber, page: &mut [u8; PAGE_SIZE], page_count: u32
     }
 }
 
+/// Whether it is a leaf that two more of its usual cells would overfill.
+pub fn is_full_leaf(number: PageNumber, page: &Page) -> bool {
+    let header = &page[start(number)..];
+    let [count, cells] = [3, 5].map(|at| usize::from(u16::from_be_bytes([header[at], header[at + 1]])));
+    let used = PAGE_SIZE.saturating_sub(cells) + 2 * count;
+    matches!(header[0], INDEX_LEAF | TABLE_LEAF) && used * (count + 2) > (PAGE_SIZE - 8) * count
+}
+
 /// Each cell's bytes, and whatever follows them in the page.
 fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
     let header = &page[start(number)..];

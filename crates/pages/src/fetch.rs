@@ -108,27 +108,66 @@ impl Image {
         while held.holds.len() > 2 {
             held.pages -= held.holds.pop_front().expect("just counted").0.len();
         }
-        let (done, outcome) = std::sync::mpsc::sync_channel(1);
         let (image, page, mut taken) = (self.clone(), miss.page, std::mem::take(held));
+        let (fetched, taken) =
+            self.block_on(page, async move { (image.fetch_page(miss, &mut taken).await, taken) })?;
+        *held = taken;
+        fetched.map_err(ReadFailure::Failed)
+    }
+
+    /// How many pages a run may fetch before it needs them.
+    pub(crate) fn read_ahead_allowance(&self) -> usize {
+        let store = self.0.base.as_ref().map(|base| &base.shelf.store);
+        store.map_or(0, |store| store.read_ahead.available_permits().min(4 * store.tuning.read_ahead_pages))
+    }
+
+    /// Blocks this thread while the host fetches as many of these pages as it has an allowance for. They stay at hand while
+    /// they are `held`. Returns whether it got any.
+    pub(crate) fn fetch_scattered(&self, mut numbers: Vec<PageNumber>, held: &mut Held) -> bool {
+        let store = &self.0.base().shelf.store;
+        numbers.retain(|&number| self.is_stored(number));
+        numbers.sort_unstable();
+        numbers.dedup();
+        // A quarter is left for the others' scans.
+        numbers.truncate(store.read_ahead.available_permits() * 3 / 4);
+        let permit = store.read_ahead.clone().try_acquire_many_owned(numbers.len() as u32).ok();
+        let Some(&first) = numbers.first().filter(|_| permit.is_some()) else { return false };
+        let image = self.clone();
+        let load = async move {
+            let base = image.0.base();
+            let pages = base.load(&*base.root().await?, &numbers, Urgency::Scattered).await?;
+            Ok::<_, PageError>(
+                base.shelf.hold(pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect()),
+            )
+        };
+        let Ok(Ok(hold)) = self.block_on(first, load) else { return false };
+        held.holds.push_back((hold, [permit, None]));
+        true
+    }
+
+    fn block_on<T: Send + 'static>(
+        &self,
+        page: PageNumber,
+        fetch: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, ReadFailure> {
+        let ((done, outcome), host) =
+            (std::sync::mpsc::sync_channel(1), self.0.base().shelf.store.host.clone());
         self.0.base().shelf.store.host.spawn(async move {
-            let host = &image.0.base().shelf.store.host;
-            match host.timeout(THREAD_PATIENCE, image.fetch_page(miss, &mut taken)).await {
-                Some(fetched) => _ = done.send((fetched, taken)),
+            match host.timeout(THREAD_PATIENCE, fetch).await {
+                Some(fetched) => _ = done.send(fetched),
                 None => {
                     tracing::warn!(page, "a request is overdue: a long statement is waiting for the bucket")
                 }
             }
         });
-        let (fetched, taken) = loop {
+        loop {
             match outcome.recv_timeout(LOOK_FOR_A_STOP_EVERY) {
-                Ok(fetched) => break fetched,
+                Ok(fetched) => return Ok(fetched),
                 Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
                 // Without its page, the run stops as if it had not been allowed to wait.
                 Err(_) => return Err(ReadFailure::Miss(Miss::of(page))),
             }
-        };
-        *held = taken;
-        fetched.map_err(ReadFailure::Failed)
+        }
     }
 
     async fn fetch_page(&self, mut miss: Miss, held: &mut Held) -> Result<Page, PageError> {

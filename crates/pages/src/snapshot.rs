@@ -29,6 +29,10 @@ use crate::{
 
 /// Requests that one caller keeps in flight.
 const PARALLEL_READS: usize = 64;
+/// Those of [`Urgency::Scattered`] are small.
+const SCATTERED_READS: usize = 512;
+const SCATTERED_GAP_FRAMES: u16 = 3;
+const REMEMBERED_PARENTS: usize = 256;
 /// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
 const MAX_GAP_FRAMES: u16 = 8;
 const MAX_READ_FRAMES: u16 = 128;
@@ -62,6 +66,8 @@ pub struct Cursor {
     root: Option<Arc<Root>>,
     section: Option<(ObjectNumber, Arc<Index>)>,
     reads: u32,
+    /// Once it is a long run, the interior pages that it has read, by the ends of their numbers.
+    parents: Vec<Option<(PageNumber, Page)>>,
 }
 
 /// A manifest's root and inline pages, ready for the cache.
@@ -201,6 +207,12 @@ impl Snapshot {
 
     /// The page, if the way to it is in memory, and it can be had without waiting.
     pub fn cached(&self, number: PageNumber, cursor: &mut Cursor) -> Option<Page> {
+        let slot = number as usize % REMEMBERED_PARENTS;
+        if let Some(Some((known, page))) = cursor.parents.get(slot)
+            && *known == number
+        {
+            return Some(page.clone());
+        }
         if cursor.root.is_none() {
             cursor.root = self.cached_root();
         }
@@ -216,6 +228,10 @@ impl Snapshot {
         cursor.reads = cursor.reads.saturating_add(1);
         let is_scan = cursor.reads > SCAN_PAGES;
         if let Some(Cached::Page(page)) = if is_scan { self.shelf.peek(key) } else { self.shelf.get(key) } {
+            if is_scan && crate::btree::is_interior(number, &page) {
+                cursor.parents.resize(REMEMBERED_PARENTS, None);
+                cursor.parents[slot] = Some((number, page.clone()));
+            }
             return Some(page);
         }
         let page = self.read_at_once(root, place, number)?;
@@ -315,7 +331,7 @@ impl Snapshot {
                 (None, Place::Frame(object, span)) => framed.push((object, span, number)),
             }
         }
-        let mut runs = self.plan(root, framed)?;
+        let mut runs = self.plan(root, framed, urgency)?;
         if self.shelf.store.is_rationed() {
             runs = runs.into_iter().flat_map(Run::without_waste).collect();
         }
@@ -325,7 +341,8 @@ impl Snapshot {
             inline.clear();
         }
         let reads: Vec<_> = runs.into_iter().map(|run| self.load_run(run, urgency)).collect();
-        let reads = stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat();
+        let at_once = if urgency == Urgency::Scattered { SCATTERED_READS } else { PARALLEL_READS };
+        let reads = stream::iter(reads).buffer_unordered(at_once).try_concat();
         let (framed, inline) = futures::future::try_join(reads, self.load_inline(inline)).await?;
         found.extend(framed.into_iter().chain(inline));
         found.sort_unstable_by_key(|(Key(_, number), _)| *number);
@@ -346,10 +363,15 @@ impl Snapshot {
         &self,
         root: &Root,
         mut pages: Vec<(ObjectNumber, Span, PageNumber)>,
+        urgency: Urgency,
     ) -> Result<Vec<Run>, PageError> {
         pages.sort_unstable();
         // A few lookups take a GET each. Reading through the gaps between them would cost many times the bytes.
-        let longest_gap = if pages.len() <= LOOKUP_PAGES { 1 } else { MAX_GAP_FRAMES };
+        let longest_gap = match urgency {
+            _ if pages.len() <= LOOKUP_PAGES => 1,
+            Urgency::Scattered => SCATTERED_GAP_FRAMES,
+            _ => MAX_GAP_FRAMES,
+        };
         let mut runs: Vec<Run> = Vec::new();
         for (object, span, number) in pages {
             let near = |run: &&mut Run| {

@@ -90,6 +90,8 @@ pub(crate) enum Urgency {
     Again,
     /// A scan, a snapshot or an export is.
     Bulk,
+    /// A long write is, for thousands of pages that lie far apart.
+    Scattered,
     /// A transaction may soon want them, so only pages that come many to a request are worth having.
     Guess,
     /// Nobody is waiting.
@@ -406,7 +408,7 @@ impl PageStore {
             Urgency::Opening => self.bucket.at_front(Class::Takeover),
             Urgency::Demand => self.bucket.for_class(Class::Read),
             Urgency::Again => self.bucket.for_task(Class::Read),
-            Urgency::Bulk | Urgency::Guess => self.bucket.for_class(Class::Bulk),
+            Urgency::Bulk | Urgency::Scattered | Urgency::Guess => self.bucket.for_class(Class::Bulk),
             Urgency::Ahead => self.background(),
         };
         let began = self.host.now();

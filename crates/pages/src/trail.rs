@@ -70,18 +70,38 @@ impl Trail {
         }
     }
 
+    /// The page's position among the children of a parent that has just been read, those children, and that parent.
+    fn family(
+        &self,
+        page: PageNumber,
+        mut at_hand: impl FnMut(PageNumber) -> Option<Page>,
+    ) -> Option<(usize, Vec<PageNumber>, PageNumber, Page)> {
+        self.parents.newest_first().find_map(|parent| {
+            let content = at_hand(parent)?;
+            let family = btree::children(parent, &content);
+            Some((family.iter().position(|&child| child == page)?, family, parent, content))
+        })
+    }
+
+    /// The page and so many on each side of it, or twice as many on one side at the end of its parent.
+    pub fn neighbours(
+        &self,
+        page: PageNumber,
+        reach: usize,
+        at_hand: impl FnMut(PageNumber) -> Option<Page>,
+    ) -> Vec<PageNumber> {
+        let Some((position, family, ..)) = self.family(page, at_hand) else { return Vec::new() };
+        let first = position.saturating_sub(reach).min(family.len().saturating_sub(2 * reach + 1));
+        family.into_iter().skip(first).take(2 * reach + 1).collect()
+    }
+
     /// Also returns a stand-in for the page, if the run was looking something up in a b-tree.
     pub fn miss(
         &self,
         page: PageNumber,
-        mut at_hand: impl FnMut(PageNumber) -> Option<Page>,
+        at_hand: impl FnMut(PageNumber) -> Option<Page>,
     ) -> (Miss, Option<Page>) {
-        let family_of = |parent: PageNumber| {
-            let content = at_hand(parent)?;
-            let family = btree::children(parent, &content);
-            Some((family.iter().position(|&child| child == page)?, family, parent, content))
-        };
-        let found = self.parents.newest_first().find_map(family_of);
+        let found = self.family(page, at_hand);
         let just_read = |number: &PageNumber| {
             self.pages.numbers.contains(number) || self.parents.numbers.contains(number)
         };

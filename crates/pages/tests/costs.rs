@@ -296,6 +296,35 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
     assert_eq!(node.stats().misses, misses);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_of_scattered_keys_fetches_their_leaves_together() {
+    let world = World::on(Host::real(), Duration::ZERO, Tuning::default());
+    let mut owner = world.open(&world.node(0), 1).await.unwrap();
+    owner.write(&format!("{}; REINDEX by_k", table(100_000))).await;
+    owner.publish().await;
+
+    let image = world.open(&world.node(16 * MIB), 2).await.unwrap().tip;
+    let write = world.host.offload(move || {
+        let connection = Connection::open().unwrap();
+        let (sqlite, keys) = (connection.sqlite(), || (1..90).map(|n| n * n * 16_661 % 1_000_003));
+        let insert = |key| sqlite.execute("INSERT INTO t (k) VALUES (?)", [key]).unwrap();
+        connection.attach(&image, OnMiss::Wait);
+        sqlite.execute_batch("BEGIN").unwrap();
+        insert(-1);
+        let before = connection.waits();
+        let look_up = || keys().for_each(|key| _ = rows(sqlite, &format!("SELECT 1 FROM t WHERE k = {key}")));
+        connection.fetch_for(look_up, || keys().for_each(|key| _ = insert(key))).unwrap();
+        let waits = connection.waits() - before;
+        sqlite.execute_batch("COMMIT").unwrap();
+        let found =
+            ["SELECT count(*) FROM t", "PRAGMA integrity_check"].map(|sql| rows(sqlite, sql).unwrap());
+        connection.detach().map(|_| (waits, found)).unwrap()
+    });
+    let (waits, found) = write.await;
+    assert_eq!(found, ["100090", "ok"]);
+    assert!(waits <= 2, "it waited {waits} times");
+}
+
 /// The test keeps the runtime's only thread, so the page never comes.
 #[tokio::test(start_paused = true)]
 async fn a_run_that_waits_for_a_page_can_be_stopped() {

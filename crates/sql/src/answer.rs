@@ -93,8 +93,8 @@ pub struct Description {
     pub parameters: Vec<u32>,
     /// For COPY FROM, the columns that it fills.
     pub columns: Option<Arc<[Column]>>,
-    /// It is a COPY into a table that has no index.
-    pub fills_heap: bool,
+    /// It is a COPY that could write each page just once: its table has no index, or hardly any rows.
+    pub loads_in_order: bool,
     /// As [`Answer::may_be_outdated`].
     #[serde(skip)]
     pub may_be_outdated: bool,
@@ -102,7 +102,7 @@ pub struct Description {
 
 impl Description {
     pub fn new(parameters: Vec<u32>, columns: Option<Arc<[Column]>>) -> Self {
-        Self { parameters, columns, fills_heap: false, may_be_outdated: false }
+        Self { parameters, columns, loads_in_order: false, may_be_outdated: false }
     }
 }
 

@@ -66,7 +66,9 @@ pub use answer::{Answer, Column, Description, Row};
 pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database, is_condemned};
 pub use define::online::{Headway, Slice};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
-pub use limits::{Limits, Progress, builds_too_much, cannot_sort, timed_out, writes_too_much};
+pub use limits::{
+    Limits, Progress, builds_too_much, cannot_sort, is_from_sorting, timed_out, writes_too_much,
+};
 pub use lines::Lines;
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use notify::{Notification, Notifications};

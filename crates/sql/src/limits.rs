@@ -92,6 +92,12 @@ pub fn cannot_sort(error: &io::Error) -> SqlError {
     }
 }
 
+/// Whether a temporary file, in memory or on disk, has failed or has had no room.
+pub fn is_from_sorting(error: &SqlError) -> bool {
+    [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::DISK_FULL].contains(&error.state)
+        && error.message.contains("temporary file")
+}
+
 impl From<Refusal> for Stop {
     fn from(refusal: Refusal) -> Self {
         match refusal {

@@ -5,7 +5,7 @@
 //! statement [may build](Statement::may_build), and so its new pages need not fit in memory either. If the session
 //! dies first, the rows go as its other temporary tables do.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Type, Value};
@@ -13,8 +13,9 @@ use values::{Result, SqlError, SqlState, Type, Value};
 use crate::{
     Arguments, Effect, Format, Naming, Settings, Statement,
     advisory::Hold,
-    bind::finish,
+    bind::{Place, finish},
     catalog::{Catalog, Relation},
+    plan::Sql,
     run::{Inputs, Runner},
     sqlite::layout,
 };
@@ -26,11 +27,16 @@ pub struct Staging {
     token: u64,
     batches: u32,
     bytes: u64,
+    fields: u64,
 }
 
 impl Staging {
     pub fn new(token: u64) -> Self {
-        Self { token, batches: 0, bytes: 0 }
+        Self { token, batches: 0, bytes: 0, fields: 0 }
+    }
+
+    pub(crate) fn fields(self) -> u64 {
+        self.fields
     }
 
     fn name(self) -> String {
@@ -61,6 +67,7 @@ impl Staging {
         arguments.push_number(&self.batches.to_string());
         arguments.push_parameter(Type::Bytea.oid(), Format::Binary, Some(fields.as_bytes()));
         (self.batches, self.bytes) = (self.batches + 1, self.bytes + fields.size_in_bytes() as u64);
+        self.fields += fields.iter().count() as u64;
         let template = format!("INSERT INTO pg_temp.{} VALUES ($1, $2) ON CONFLICT DO NOTHING", self.name());
         Self::statement(hold, template, arguments)
     }
@@ -69,29 +76,41 @@ impl Staging {
         Self::statement(hold, format!("DROP TABLE IF EXISTS pg_temp.{}", self.name()), Arguments::default())
     }
 
-    /// Hands `visit` each batch in turn. Fails unless they are all there, and whole.
-    pub(crate) fn each(
-        self,
-        runner: Runner,
-        catalog: &Catalog,
-        mut visit: impl FnMut(&Arguments) -> Result<()>,
-    ) -> Result<()> {
+    pub(crate) fn batches(self, runner: Runner, catalog: &Catalog) -> Result<Batches> {
         let schema = runner.connection.context().temporary_schema();
-        let lost = || SqlError::new(SqlState::RETRY, "the rows of this COPY were dropped before it ended");
         let Some(Relation::Table(table)) = schema.and_then(|schema| catalog.find_in(schema, &self.name()))
         else {
-            return Err(lost());
+            return Err(Batches::lost());
         };
-        let (query, mut count) =
-            (finish(&format!("SELECT n, fields FROM {} ORDER BY n", layout::table(table))), 0);
-        let mut bytes = 0;
-        runner.each(&query, Inputs::default(), &[Type::Int8, Type::Bytea], |row| {
-            if row[0] != Value::from(i64::from(count)) || row[1].is_null() {
-                return Err(lost());
+        let (name, number) = (layout::table(table), Place::Input(0).value(table, 0).sql);
+        let query = finish(&format!("SELECT n, fields FROM {name} WHERE n >= {number} ORDER BY n"));
+        Ok(Batches { staging: self, query, count: 0, bytes: 0 })
+    }
+}
+
+/// Reads back the fields that were set aside.
+pub(crate) struct Batches {
+    staging: Staging,
+    query: Sql,
+    count: u32,
+    bytes: u64,
+}
+
+impl Batches {
+    pub fn lost() -> SqlError {
+        SqlError::new(SqlState::RETRY, "the rows of this COPY were dropped before it ended")
+    }
+
+    /// Fails unless they are all there, and whole.
+    pub fn next(&mut self, runner: Runner) -> Result<Option<Vec<u8>>> {
+        let number = [Value::from(i64::from(self.count))];
+        match runner.first(&self.query, Inputs::of(&number), &[Type::Int8, Type::Bytea])?.as_deref_mut() {
+            Some([own, Value::Bytes(fields)]) if *own == number[0] => {
+                (self.count, self.bytes) = (self.count + 1, self.bytes + fields.len() as u64);
+                Ok(Some(std::mem::take(fields)))
             }
-            (count, bytes) = (count + 1, bytes + row[1].bytes().len() as u64);
-            visit(&Arguments::from_bytes(row[1].bytes())).map(ControlFlow::Continue)
-        })?;
-        if (count, bytes) == (self.batches, self.bytes) { Ok(()) } else { Err(lost()) }
+            None if (self.count, self.bytes) == (self.staging.batches, self.staging.bytes) => Ok(None),
+            _ => Err(Self::lost()),
+        }
     }
 }

@@ -640,25 +640,27 @@ impl Arguments {
         &self.0
     }
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
-        Self(bytes.into())
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = Argument<'_>> + Clone {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (&[source, a, b, c, d, e, f, g, h], tail) = rest.split_first_chunk()?;
-            let bytes = match u32::from_le_bytes([e, f, g, h]) {
-                NULL_LENGTH => None,
-                length => Some(tail.get(..length as usize)?),
-            };
-            rest = &tail[bytes.map_or(0, <[u8]>::len)..];
-            let source = match source {
-                0 => Source::Literal,
-                1 => Source::Parameter(Format::Text),
-                _ => Source::Parameter(Format::Binary),
-            };
-            Some(Argument { source, oid: u32::from_le_bytes([a, b, c, d]), bytes })
-        })
+        std::iter::from_fn(move || Argument::split_off(&mut rest))
+    }
+}
+
+impl<'a> Argument<'a> {
+    /// Takes the first from the bytes of some [`Arguments`].
+    #[inline]
+    pub(crate) fn split_off(rest: &mut &'a [u8]) -> Option<Self> {
+        let (&[source, a, b, c, d, e, f, g, h], tail) = rest.split_first_chunk()?;
+        let bytes = match u32::from_le_bytes([e, f, g, h]) {
+            NULL_LENGTH => None,
+            length => Some(tail.get(..length as usize)?),
+        };
+        *rest = &tail[bytes.map_or(0, <[u8]>::len)..];
+        let source = match source {
+            0 => Source::Literal,
+            1 => Source::Parameter(Format::Text),
+            _ => Source::Parameter(Format::Binary),
+        };
+        Some(Argument { source, oid: u32::from_le_bytes([a, b, c, d]), bytes })
     }
 }

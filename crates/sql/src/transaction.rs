@@ -83,10 +83,15 @@ impl<'a> Transaction<'a> {
         check_types(plan, statement)?;
         self.check_arguments(&cached, statement)?;
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
-        let fills_heap = matches!(&plan.work, Work::Steps(_, Step::Write(write))
-            if plan.copied.is_some() && write.table.router.is_none() && self.schema.catalog.table(write.table.id).indexes.is_empty());
+        let loads_in_order = match &plan.work {
+            Work::Steps(_, Step::Write(write)) if plan.copied.is_some() && write.table.router.is_none() => {
+                self.schema.catalog.table(write.table.id).indexes.is_empty()
+                    || run::may_build_indexes_last(self.connection, &self.schema, plan, write)?
+            }
+            _ => false,
+        };
         Ok(Description {
-            fills_heap,
+            loads_in_order,
             ..Description::new(parameter_types(plan, statement).collect(), columns)
         })
     }
@@ -204,11 +209,8 @@ impl<'a> Transaction<'a> {
         let arguments = self.begin(&cached, statement)?;
         if let Work::Steps(_, Step::Write(write)) = &plan.work
             && plan.copied.is_some()
-            && std::mem::take(&mut self.moves_table)
         {
-            self.begin_defining()?;
-            moving::move_table(self.connection, self.schema.catalog.table(write.table.id))?;
-            self.has_moved_table = true;
+            self.ready_table(plan, write, statement)?;
         }
         if plan.reads_catalogs {
             let builds = define::online::Shown::all(self.connection)?;
@@ -226,8 +228,52 @@ impl<'a> Transaction<'a> {
         if plan.writes || (may_interpret && statement.may_write()) {
             Counters::store(self.connection)?;
             answer.drew = self.connection.context().counters.drew.take();
+            if !statement.read_only && !statement.sets_sequence() {
+                self.analyze_if_due(plan, statement.seed, answer.count)?;
+            }
         }
         Ok(answer)
+    }
+
+    fn analyze(&mut self, tables: &[crate::catalog::Id]) -> Result<()> {
+        if let Some(catalog) = estimates::analyze(self.connection, &self.schema.catalog, tables)? {
+            self.begin_defining()?;
+            estimates::revise(self.connection, &self.schema.catalog, &catalog)?;
+            self.schema = self.caches.schema(&catalog.encode(), || Ok(catalog))?;
+        }
+        Ok(())
+    }
+
+    /// Follows a statement that may have written so many rows. If its table is not plain to see, any has its turn.
+    fn analyze_if_due(&mut self, plan: &Plan, seed: u64, rows: u64) -> Result<()> {
+        let tables = &self.schema.catalog.tables;
+        match &plan.work {
+            Work::Steps(_, Step::Write(write)) if estimates::is_due(seed, rows) => {
+                let own = tables.iter().map(|table| table.id).find(|&id| id == write.table.id);
+                self.analyze(own.as_slice())
+            }
+            Work::Steps(_, Step::Query(_) | Step::Late(_) | Step::Call(..))
+                if estimates::is_due(seed, 1) && !tables.is_empty() && !plan.only_notifies =>
+            {
+                self.analyze(&[tables[seed as usize % tables.len()].id])
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Picks the way in which a COPY fills its table.
+    fn ready_table(&mut self, plan: &Plan, write: &crate::plan::Write, statement: &Statement) -> Result<()> {
+        if std::mem::take(&mut self.moves_table) {
+            self.begin_defining()?;
+            moving::move_table(self.connection, self.schema.catalog.table(write.table.id))?;
+            self.has_moved_table = true;
+        } else if matches!(statement.piece, crate::Piece::Staged(_))
+            && run::may_build_indexes_last(self.connection, &self.schema, plan, write)?
+        {
+            self.begin_defining()?;
+            self.carried.builds_indexes_last = true;
+        }
+        Ok(())
     }
 
     fn work_with_stored_code(
@@ -255,6 +301,7 @@ impl<'a> Transaction<'a> {
             Work::Define(_) => {
                 self.begin_defining()?;
                 let answer;
+                let before = self.schema.catalog.clone();
                 (answer, self.schema) = define::carry_out(
                     runner,
                     &self.schema,
@@ -262,6 +309,7 @@ impl<'a> Transaction<'a> {
                     statement.slice().map(|_| statement),
                     |encoded, catalog| self.caches.schema(encoded, || Ok(catalog)),
                 )?;
+                self.analyze(&estimates::newly_indexed(&before, &self.schema.catalog))?;
                 answer
             }
             Work::Do(body) => {
@@ -282,11 +330,8 @@ impl<'a> Transaction<'a> {
                 if statement.may_write()
                     && !statement.read_only
                     && statement.privileges.contains(crate::Privileges::CREATE)
-                    && let Some(catalog) = estimates::analyze(self.connection, &self.schema.catalog, tables)?
                 {
-                    self.begin_defining()?;
-                    estimates::revise(self.connection, &self.schema.catalog, &catalog)?;
-                    self.schema = self.caches.schema(&catalog.encode(), || Ok(catalog))?;
+                    self.analyze(tables)?;
                 }
                 Answer::counted(plan.command, 0)
             }

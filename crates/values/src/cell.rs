@@ -24,20 +24,31 @@ impl Type {
     /// has no NaN, so we hold that as text, which sorts after every number as NaN should.
     pub fn storage(self) -> &'static str {
         match self {
-            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::Money => "INTEGER",
-            Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz => "INTEGER",
+            _ if self.is_stored_as_integer() => "INTEGER",
             Self::Float4 | Self::Float8 | Self::Bytea | Self::Uuid => "BLOB",
             _ => "TEXT",
         }
     }
 
-    /// Whether its cell is its text in every session, and yet would have to be parsed to be a value.
+    #[inline]
+    pub fn is_stored_as_integer(self) -> bool {
+        matches!(self, Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::Money)
+            || matches!(self, Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz)
+    }
+
+    /// Whether a cell of text is the value's text in every session.
     pub fn is_stored_as_shown(self) -> bool {
         let element = self.element().unwrap_or(self);
-        self == Self::Numeric
+        matches!(self, Self::Numeric | Self::Jsonb)
+            || self.is_sent_as_stored()
             || (self.is_array()
                 && !element.holds_moments()
                 && !matches!(element.opened(), Self::Interval | Self::Record))
+    }
+
+    /// Whether its cell is its binary form too.
+    pub fn is_sent_as_stored(self) -> bool {
+        matches!(self, Self::Text | Self::Varchar | Self::Bpchar | Self::Json | Self::Enum(_))
     }
 
     /// What SQLite must be told wherever it compares, sorts, groups or indexes this type.
@@ -67,6 +78,7 @@ impl Type {
             Value::Float(value) => Cell::Real(*value),
             Value::Text(text) => Cell::Text(text.into()),
             Value::Bytes(bytes) => Cell::Blob(bytes),
+            Value::Numeric(number) => Cell::Text(number.spell().into()),
             _ if self.holds_records() => Cell::Text(record::to_cell(value).into()),
             _ => Cell::Text(self.to_text(value, &Env::default()).into()),
         }
@@ -77,7 +89,7 @@ impl Type {
         Ok(match (self, cell) {
             (_, Cell::Null) => Value::Null,
             (Self::Bool, Cell::Integer(value)) => Value::Bool(value != 0),
-            (_, Cell::Integer(value)) if self.storage() == "INTEGER" => Value::Int(value),
+            (_, Cell::Integer(value)) if self.is_stored_as_integer() => Value::Int(value),
             (Self::Float4 | Self::Float8, Cell::Real(value)) => Value::Float(value),
             (Self::Float4 | Self::Float8, Cell::Integer(value)) => Value::Float(value as f64),
             (Self::Bytea, Cell::Blob(bytes)) => Value::Bytes(bytes.into()),
@@ -85,6 +97,8 @@ impl Type {
             (
                 Self::Text
                 | Self::Varchar
+                | Self::Bpchar
+                | Self::Enum(_)
                 | Self::Json
                 | Self::Jsonb
                 | Self::JsonPath
@@ -92,6 +106,7 @@ impl Type {
                 | Self::Cidr,
                 Cell::Text(text),
             ) => Value::Text(text.into()),
+            (Self::Numeric, Cell::Text(text)) => Value::Numeric(crate::Numeric::parse(&text)?),
             (_, Cell::Text(text)) if self.holds_records() => record::from_cell(&text)?,
             (_, Cell::Text(text)) => self.parse_text(&text, &Env::default())?,
             (_, cell) => fail!(INTERNAL, "{cell:?} does not hold a value of type {self}"),
@@ -129,9 +144,8 @@ impl Collation {
         let read = |text: &str| self.0.from_cell(Cell::Text(text.into()));
         Ok(match self.0 {
             _ if left == right && !self.0.holds_records() => Ordering::Equal,
-            Type::Numeric if numeric::is_spelling(left) && numeric::is_spelling(right) => {
-                numeric::compare_spellings(left, right)
-            }
+            Type::Numeric if let Some(order) = numeric::compare_spellings(left, right) => order,
+            Type::Bpchar => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
             other => other.try_compare(&read(left)?, &read(right)?, true)?,
         })
     }

@@ -33,7 +33,7 @@ pub enum Native {
     Identity,
     /// The comparison operator of the same name, under the first argument's collation.
     Comparison,
-    /// The aggregate of the same name (count, min or max), under the argument's collation.
+    /// The aggregate of the same name (count, sum, min or max), under the argument's collation.
     Aggregate,
 }
 

@@ -64,19 +64,29 @@ impl Value {
     pub fn size(&self) -> usize {
         size_of::<Self>()
             + match self {
+                Self::Null | Self::Bool(_) | Self::Int(_) => 0,
                 Self::Text(text) => text.len(),
-                Self::Bytes(bytes) => bytes.len(),
-                Self::Record(record) => record.size(),
-                Self::Numeric(Numeric::Finite(decimal)) => decimal.size(),
-                Self::Array(items) => items.iter().map(Self::size).sum(),
-                Self::Range(range) => range.bounds().iter().map(|bound| bound.value.size()).sum(),
-                _ => 0,
+                other => other.size_of_parts(),
             }
+    }
+
+    fn size_of_parts(&self) -> usize {
+        match self {
+            Self::Bytes(bytes) => bytes.len(),
+            Self::Record(record) => record.size(),
+            Self::Numeric(Numeric::Finite(decimal)) => decimal.size(),
+            Self::Array(items) => items.iter().map(Self::size).sum(),
+            Self::Range(range) => range.bounds().iter().map(|bound| bound.value.size()).sum(),
+            _ => 0,
+        }
     }
 
     /// A clone, if the account has room for one.
     #[inline]
     pub fn copy(&self) -> Result<Self> {
+        if let Self::Int(number) = self {
+            return Ok(Self::Int(*number));
+        }
         account::afford(self.size())?;
         Ok(self.clone())
     }

@@ -59,3 +59,24 @@ fn random_values_follow_the_seed() {
         assert_ne!(draw(1)[0], uuid.call(&[], &env).unwrap());
     }
 }
+
+/// Once a statement has been stopped, long arithmetic gives zeros, whose logarithm once overflowed a scale.
+#[test]
+fn logarithms_and_powers_may_be_stopped_at_any_step() {
+    let numbers = ["12345678901234567890123456789.5", "0.000000000000000000000000000007", "2.5"];
+    for (number, steps) in numbers.into_iter().flat_map(|number| (0..200).map(move |steps| (number, steps))) {
+        for (name, count) in [("ln", 1), ("log", 1), ("sqrt", 1), ("exp", 1), ("log", 2), ("^", 2), ("/", 2)]
+        {
+            let _account = account::Account::open(account::Terms {
+                steps: Some(steps),
+                stop: None,
+                memory_bytes: 1 << 20,
+                scratch_bytes: 0,
+                reservation: None,
+            });
+            let function = account::unstoppable(|| function(name, &[Type::Numeric; 2][..count])).unwrap();
+            let value = account::unstoppable(|| Type::Numeric.parse_text(number, &Env::default())).unwrap();
+            let _ = function.call(&vec![value; count], &Env::default());
+        }
+    }
+}

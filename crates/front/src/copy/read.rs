@@ -1,5 +1,6 @@
 //! Rows of COPY FROM STDIN. A client may cut its data anywhere, even inside a field.
 
+use memchr::{memchr2, memchr3};
 use sql::{
     Arguments, Column, Lines,
     scan::{CopyFormat, CopyOptions},
@@ -101,7 +102,12 @@ impl Reader {
             let used = self.binary_rows(&partial)?;
             partial.drain(..used);
         } else {
-            for &byte in data {
+            let mut rest = data;
+            loop {
+                partial.extend_from_slice(
+                    rest.split_off(..self.plain_bytes(rest, &partial)).unwrap_or_default(),
+                );
+                let Some(&byte) = rest.split_off_first() else { break };
                 if self.completes_line_end(byte)? || self.ended {
                     continue;
                 } else if self.ends_line(byte, &partial)? {
@@ -153,6 +159,18 @@ impl Reader {
             fail!(LIMIT_EXCEEDED, "one COPY may hold at most {} MiB", MAX_BYTES >> 20);
         }
         Ok(())
+    }
+
+    /// How many of the bytes that follow `line` only lengthen it.
+    fn plain_bytes(&self, data: &[u8], line: &[u8]) -> usize {
+        let CopyOptions { quote, escape, format, .. } = self.options;
+        let special = match format {
+            _ if self.after_escape || self.after_return || self.ended || line == END_MARKER => Some(0),
+            CopyFormat::Csv if self.in_quotes => memchr3(b'\n', quote, escape, data),
+            CopyFormat::Csv => memchr3(b'\n', b'\r', quote, data),
+            _ => memchr3(b'\n', b'\r', b'\\', data),
+        };
+        special.unwrap_or(data.len())
     }
 
     /// Whether this is the newline of a line that its carriage return has ended already.
@@ -323,6 +341,8 @@ fn misplaced_end<T>() -> Result<T> {
 fn text_field(line: &[u8], delimiter: u8, field: &mut Vec<u8>) -> usize {
     let mut rest = line;
     loop {
+        let plain = memchr2(delimiter, b'\\', rest).unwrap_or(rest.len());
+        field.extend_from_slice(rest.split_off(..plain).unwrap_or_default());
         let (byte, length) = match *rest {
             [] | [b'\\'] => return line.len(),
             [byte, ..] if byte == delimiter => return line.len() - rest.len(),
@@ -348,6 +368,9 @@ fn number(escape: &[u8], start: usize, most: usize, radix: u32) -> (u8, usize) {
 fn csv_field(line: &[u8], options: &CopyOptions, field: &mut Vec<u8>) -> usize {
     let (mut at, mut in_quotes) = (0, false);
     loop {
+        let plain = memchr3(options.delimiter, options.quote, options.escape, &line[at..]);
+        let end = plain.map_or(line.len(), |plain| at + plain);
+        field.extend_from_slice(&line[std::mem::replace(&mut at, end)..end]);
         match line[at..] {
             [] => return at,
             [byte, ..] if byte == options.delimiter && !in_quotes => return at,

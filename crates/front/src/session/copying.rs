@@ -84,7 +84,7 @@ impl<B: Backend> Session<'_, B> {
         copy.check_columns(filled)?;
         self.replies.copy_in(format, described.parameters.len());
         let columns = Column::fingerprint(filled);
-        let stages_at = self.staging_threshold(&database, described.fills_heap);
+        let stages_at = self.staging_threshold(&database, described.loads_in_order);
         let reader =
             Reader::new(options.clone(), copy.table().unwrap_or_default(), filled, described.parameters);
         let origin = self.position.origin;

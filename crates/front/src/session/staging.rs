@@ -9,11 +9,11 @@ use super::{Origin, Session};
 use crate::{Backend, Cancel, Ending, Routed, copy};
 
 /// Each slice waits for the bucket twice, so they are large.
-const SLICE_BYTES: usize = 16 << 20;
+const SLICE_BYTES: usize = 32 << 20;
 /// A COPY holds three slices while it sets one aside, and a small node must have room for a few such.
 const SLICES_IN_POOL: usize = 12;
-/// A table without indexes is written once from front to back, which costs the same staged or not.
-const HEAP_BYTES: usize = 4 * SLICE_BYTES;
+/// A load that writes each page once is no slower for being staged, and with scattered keys it is quicker.
+const ORDERLY_BYTES: usize = 2 * SLICE_BYTES;
 /// With the pause between them, these outlast a takeover.
 const ATTEMPTS: u32 = 30;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -31,13 +31,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Only a COPY that is a transaction by itself can be staged, since any other reads a version that lacks the
     /// rows. A staged one uploads an index's pages again whenever it returns to them, so for a table with
-    /// indexes that is the last resort.
-    pub(super) fn staging_threshold(&self, database: &str, fills_heap: bool) -> Option<usize> {
+    /// indexes and rows that is the last resort.
+    pub(super) fn staging_threshold(&self, database: &str, loads_in_order: bool) -> Option<usize> {
         let is_alone = self.position.origin == Origin::Query && !self.block.is_begun();
-        (is_alone && self.sees_schemas() && *database == *self.own).then_some(if fills_heap {
-            HEAP_BYTES
+        (is_alone && self.sees_schemas() && *database == *self.own).then_some(if loads_in_order {
+            ORDERLY_BYTES
         } else {
-            copy::MAX_BYTES - SLICE_BYTES
+            copy::MAX_BYTES - SLICE_BYTES / 2
         })
     }
 

@@ -9,6 +9,7 @@ mod cold;
 mod documents;
 mod findings;
 mod fleet;
+mod keys;
 mod large;
 mod merchants;
 mod pressure;
@@ -40,6 +41,8 @@ enum Case {
     Idle(merchants::Idle),
     /// Run month-end beside very many idle databases, then restart, list and back up all of them
     Fleet(fleet::Fleet),
+    /// Load a table that has a random unique key, by one COPY and then in batches
+    Keys(keys::Keys),
     /// Count what a month-end transaction uploads, and its processor time, with data beyond memory and within it
     Uploads(uploads::Uploads),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
@@ -70,6 +73,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
     let outcome = match case {
         Case::Idle(case) => case.run(&site, &mut findings).await,
         Case::Fleet(case) => case.run(&site, &mut findings).await,
+        Case::Keys(case) => case.run(&site, &mut findings).await,
         Case::Uploads(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,

@@ -19,6 +19,14 @@ unsafe extern "C" {
 /// Safety: as for `memcmp`.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn metered_memcmp(left: *const c_void, right: *const c_void, bytes: usize) -> c_int {
+    // Most keys differ in their first word, and a sort does little but compare them.
+    if bytes >= size_of::<u64>() {
+        let [left, right] =
+            [left, right].map(|key| u64::from_be(unsafe { key.cast::<u64>().read_unaligned() }));
+        if left != right {
+            return left.cmp(&right) as c_int;
+        }
+    }
     if bytes <= PIECE_BYTES {
         return unsafe { memcmp(left, right, bytes) };
     }

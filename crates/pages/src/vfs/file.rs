@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::spill::Spill;
+use super::{ahead::LookAhead, spill::Spill};
 use crate::{
     Image, Miss, OnMiss, PageError, ReadFailure, btree,
     fetch::Held,
@@ -35,6 +35,8 @@ const VERSION_VALID_FOR: usize = 92;
 pub enum Refusal {
     /// The reason waits for [`File::detach`].
     Unreadable,
+    /// It is only [looking ahead](File::look_ahead), so the run goes on.
+    NotAtHand,
     PastTheEnd,
     TooLarge,
     Misaligned,
@@ -86,6 +88,8 @@ struct Attachment {
     cursor: Cursor,
     trail: Trail,
     held: Held,
+    waits: u32,
+    ahead: Option<Box<LookAhead>>,
 }
 
 #[derive(Default)]
@@ -135,6 +139,8 @@ impl File {
             cursor: Cursor::default(),
             trail: Trail::default(),
             held: Held::default(),
+            waits: 0,
+            ahead: None,
         });
         !same
     }
@@ -175,6 +181,27 @@ impl File {
 
     pub fn set_scouting(&mut self, is_scouting: bool) {
         self.attachment.as_mut().expect("an image is attached").is_scouting = is_scouting;
+    }
+
+    pub fn waits(&self) -> u32 {
+        self.attachment.as_ref().map_or(0, |attachment| attachment.waits)
+    }
+
+    /// Until [`fetch_lacking`](Self::fetch_lacking), a read that would wait fails instead.
+    pub fn look_ahead(&mut self, ahead: Box<LookAhead>) {
+        self.attachment.as_mut().expect("an image is attached").ahead = Some(ahead);
+    }
+
+    pub fn read_ahead_allowance(&self) -> usize {
+        self.attachment.as_ref().map_or(0, |attachment| attachment.image.read_ahead_allowance())
+    }
+
+    /// `None` if it fetched none.
+    pub fn fetch_lacking(&mut self, held: &mut Held) -> Option<Box<LookAhead>> {
+        let attachment = self.attachment.as_mut().expect("an image is attached");
+        let mut ahead = attachment.ahead.take()?;
+        let lacking = std::mem::take(&mut ahead.lacking);
+        (!lacking.is_empty() && attachment.image.fetch_scattered(lacking, held)).then_some(ahead)
     }
 
     pub fn note_deletion(&mut self) {
@@ -402,6 +429,12 @@ impl Attachment {
     fn at_hand(&mut self, number: PageNumber) -> Result<Option<Page>, PageError> {
         let version = self.draft.as_ref().map_or(&*self.image.0, |draft| &draft.version);
         let page = version.at_hand(number, &mut self.cursor)?;
+        if let (Some(ahead), Some(page)) = (&mut self.ahead, &page) {
+            ahead.visit(number, page, &self.trail, |number| {
+                let exists = (1..=version.page_count).contains(&number);
+                exists.then(|| version.at_hand(number, &mut self.cursor).ok())??
+            });
+        }
         Ok(page.inspect(|page| self.trail.pass(number, page)))
     }
 
@@ -427,6 +460,11 @@ impl Attachment {
         let failure = match self.at_hand(number) {
             Ok(Some(page)) => return Ok(page),
             Ok(None) if self.on_miss == OnMiss::Wait && self.failure.is_none() => {
+                if let Some(ahead) = &mut self.ahead {
+                    ahead.lacking.push(number);
+                    return Err(Refusal::NotAtHand);
+                }
+                self.waits += 1;
                 let (miss, _) = self.miss(number);
                 match self.image.fetch_blocking(miss, &mut self.held) {
                     Ok(page) => {

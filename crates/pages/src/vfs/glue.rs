@@ -98,6 +98,8 @@ fn code(outcome: Result<(), Refusal>) -> c_int {
     match outcome {
         Ok(()) => ffi::SQLITE_OK,
         Err(Refusal::Unreadable) => ffi::SQLITE_IOERR_READ,
+        // After an error of I/O, SQLite would roll the transaction back.
+        Err(Refusal::NotAtHand) => ffi::SQLITE_CANTOPEN,
         Err(Refusal::PastTheEnd) => ffi::SQLITE_IOERR_SHORT_READ,
         Err(Refusal::TooLarge) => ffi::SQLITE_FULL,
         Err(Refusal::Misaligned | Refusal::Account | Refusal::Spill) => ffi::SQLITE_IOERR,

@@ -5,6 +5,7 @@
 //! made, and its schema and prepared statements if the image has the same schema fingerprint.
 #![allow(unsafe_code)]
 
+mod ahead;
 mod compare;
 mod file;
 mod glue;
@@ -139,6 +140,40 @@ impl Connection {
     /// fetches them all. The caller must keep nothing that it learns from such a run, and must bound its steps.
     pub fn scout(&self, is_scouting: bool) {
         self.with_file(|file| file.set_scouting(is_scouting));
+    }
+
+    /// How often this run has [waited](OnMiss::Wait) for a page.
+    #[inline]
+    pub fn waits(&self) -> u32 {
+        self.with_file(|file| file.waits())
+    }
+
+    /// How many pages [`fetch_for`](Self::fetch_for) may hold.
+    pub fn read_ahead_allowance(&self) -> usize {
+        self.with_file(|file| file.read_ahead_allowance())
+    }
+
+    /// Each of the `lookups` fails at the first page that it would wait for. Those pages are fetched together, with the
+    /// neighbours of any full leaf, and so on until none is lacking. They all stay at hand during `work`.
+    pub fn fetch_for<T>(&self, mut lookups: impl FnMut(), work: impl FnOnce() -> T) -> rusqlite::Result<T> {
+        /// Each gets one level further down a tree.
+        const MOST_ROUNDS: usize = 6;
+        // The file sees only the reads that SQLite's cache does not serve.
+        self.sqlite.cache_flush().and_then(|()| self.sqlite.release_memory())?;
+        let (mut held, mut ahead) = (crate::Held::default(), Some(account::uncharged(Box::default)));
+        for _ in 0..MOST_ROUNDS {
+            let Some(known) = ahead.take() else { break };
+            self.with_file(|file| file.look_ahead(known));
+            lookups();
+            ahead = account::uncharged(|| self.with_file(|file| file.fetch_lacking(&mut held)));
+        }
+        // A lookup that was stopped, or could not read a page, has rolled the transaction back.
+        let done = (!self.sqlite.is_autocommit()).then(work);
+        account::uncharged(|| drop((held, ahead)));
+        done.ok_or(rusqlite::Error::SqliteFailure(
+            rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_IOERR),
+            None,
+        ))
     }
 
     /// Whether [`detach`](Self::detach) will fail.

@@ -234,7 +234,9 @@ impl<'a> Binder<'a> {
             })?;
         // Inside a subquery, SQLite would take it for an aggregate of the subquery's own rows.
         let is_aggregate = |argument: &Typed| {
-            ["count(", "min(", "max(", names::FOLD, " OVER ("].iter().any(|it| argument.sql.contains(it))
+            ["count(", "sum(", "min(", "max(", names::FOLD, " OVER ("]
+                .iter()
+                .any(|it| argument.sql.contains(it))
         };
         if value.sql.contains("SELECT ") && arguments.iter().any(is_aggregate) {
             return refuse("an aggregate as an argument of a function that has a query in it");

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     catalog::{Id, Index, IndexKind, Part, Table},
-    sqlite::{layout, names},
+    sqlite::{estimates, layout, names},
     syntax::unparenthesized,
 };
 
@@ -35,6 +35,11 @@ pub struct Joins {
     pub equality: Option<(String, [Typed; 2])>,
     /// For each subquery that has a [guard](super::query::Query::guard), the hidden column that holds it. For a view that is written to, its condition.
     pub guards: Vec<Typed>,
+    /// Whether this query, or the subquery about to be bound, is run for every row of a table if nothing is implied.
+    pub is_for_every_row: bool,
+    pub tests_every_row: bool,
+    /// See [`Binder::implied_outside`]. It is that of the latest subquery.
+    pub implied: Option<String>,
     /// The alias of the entry that SQLite must read in its outermost loop.
     pub outermost: Option<String>,
     /// For each key of a FULL JOIN, the SQL of whichever side is not NULL, and of a plain column that equals it.
@@ -51,7 +56,7 @@ pub struct Entry {
 
 /// One operand of the ANDs of a WHERE or an ON. None is volatile.
 pub struct Condition {
-    sql: String,
+    pub sql: String,
     sides: Option<[Typed; 2]>,
     pub stands: Stands,
 }
@@ -68,6 +73,8 @@ pub enum Stands {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lookup {
     None,
+    /// By another row's value of a category, though they are joined on more.
+    Broad,
     /// By constants alone. SQLite takes that to find ten rows, and would read them again for each row that they join.
     SameRows,
     /// By another row's values, or by all of a unique key.
@@ -99,7 +106,7 @@ pub fn is_of(value: &str, alias: &str) -> bool {
     aliases(value).into_iter().eq([alias])
 }
 
-fn is_column(value: &Typed) -> bool {
+pub fn is_column(value: &Typed) -> bool {
     value.direct.is_none() && !value.sql.contains('(')
 }
 
@@ -215,7 +222,7 @@ impl Binder<'_> {
     }
 
     /// The built indexes of the entry's table, each with its keys.
-    fn indexes_of(&self, entry: &Entry) -> Vec<(&Index, Vec<Typed>)> {
+    pub(super) fn indexes_of(&self, entry: &Entry) -> Vec<(&Index, Vec<Typed>)> {
         let Some(table) = entry.table.filter(|_| !self.is_outline).map(|id| self.catalog.table(id)) else {
             return Vec::new();
         };
@@ -227,18 +234,38 @@ impl Binder<'_> {
     }
 
     /// Whether an index of the entry's table begins with this value.
-    fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
+    pub(super) fn is_indexed(&self, entry: &Entry, value: &Typed) -> bool {
         self.indexes_of(entry).iter().any(|(_, keys)| keys[0].sql == value.sql)
+    }
+
+    /// The entry's table and the position in it, if the value is one of its columns.
+    pub(super) fn column_of(&self, entry: &Entry, value: &Typed) -> Option<(&Table, usize)> {
+        let table = self.catalog.table(entry.table.filter(|_| !self.is_outline)?);
+        account::charge(table.columns.len());
+        let is_it = |&at: &usize| Place::Source(alias(&entry.sql)).value(table, at).sql == value.sql;
+        Some((table, (0..table.columns.len()).find(is_it)?))
+    }
+
+    pub(super) fn is_category_of(&self, entry: &Entry, value: &Typed) -> bool {
+        self.column_of(entry, value).is_some_and(|(table, at)| estimates::is_category(table, at))
     }
 
     /// The best that an index does for the entry's equalities.
     fn lookup(&self, entry: &Entry, joins: &Joins) -> Lookup {
         let equalities = self.keys_of(entry, joins);
+        let has_finer_key = equalities.len() > 1
+            && equalities
+                .iter()
+                .any(|(_, own, other)| reads_a_row(&other.sql) && !self.is_category_of(entry, own));
         let by_index = |(index, keys): (&Index, Vec<Typed>)| {
             let by_key = |key: &Typed| {
                 let own = equalities.iter().filter(|(_, own, _)| own.sql == key.sql);
-                own.map(|(.., other)| if reads_a_row(&other.sql) { Lookup::Narrow } else { Lookup::SameRows })
-                    .max()
+                let joined = if has_finer_key && self.is_category_of(entry, key) {
+                    Lookup::Broad
+                } else {
+                    Lookup::Narrow
+                };
+                own.map(|(.., other)| if reads_a_row(&other.sql) { joined } else { Lookup::SameRows }).max()
             };
             let used = Vec::from_iter(keys.iter().map_while(by_key));
             if index.is_unique() && used.len() == keys.len() {
@@ -259,8 +286,12 @@ impl Binder<'_> {
     /// Whether SQLite would read the same range of an index for each row that the entry joins. `keyed` have an index made for them.
     fn is_rescanned(&self, entry: &Entry, joins: &Joins, keyed: &[&String]) -> bool {
         let reads_same_rows = |it: &Entry| {
-            joins.filters_of(it).any(|sql| is_of(sql, alias(&it.sql)))
-                && self.lookup(it, joins) == Lookup::SameRows
+            let is_filtered = joins.filters_of(it).any(|sql| is_of(sql, alias(&it.sql)));
+            (is_filtered || self.keys_of(it, joins).len() > 1)
+                && match self.lookup(it, joins) {
+                    Lookup::SameRows => is_filtered,
+                    other => other == Lookup::Broad,
+                }
         };
         if !reads_same_rows(entry) {
             return false;
@@ -291,7 +322,11 @@ impl Binder<'_> {
     }
 
     /// The equalities between a value of this entry and one of others, if they apply to its rows before any join.
-    fn keys_of<'j>(&self, entry: &Entry, joins: &'j Joins) -> Vec<(&'j Condition, &'j Typed, &'j Typed)> {
+    pub(super) fn keys_of<'j>(
+        &self,
+        entry: &Entry,
+        joins: &'j Joins,
+    ) -> Vec<(&'j Condition, &'j Typed, &'j Typed)> {
         let own = alias(&entry.sql);
         let key = |condition: &'j Condition| {
             let [left, right] = condition.sides.as_ref()?;

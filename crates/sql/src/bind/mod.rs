@@ -36,6 +36,7 @@ mod rows;
 mod scope;
 mod select;
 mod sets;
+mod shortcuts;
 mod sorted;
 mod system;
 mod target;
@@ -300,6 +301,8 @@ pub struct Binder<'a> {
     volatility: Volatility,
     /// How many calls compute a value from a row, and so may fail on some rows only.
     row_calls: usize,
+    /// Whether any query so far has a LIMIT.
+    has_limit: bool,
     /// How many subqueries of IN have a LIMIT.
     limited_lists: usize,
     /// The positions of the row at hand that a name has stood for.
@@ -401,6 +404,7 @@ impl<'a> Binder<'a> {
             first_call: None,
             volatility: Volatility::Immutable,
             row_calls: 0,
+            has_limit: false,
             limited_lists: 0,
             read_inputs: Set::default(),
             is_row_by_row: false,

@@ -185,6 +185,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn query_without_with(&mut self, query: &Clauses) -> Result<Query> {
+        self.has_limit |= query.limit.is_some();
         let sorted = match query.body {
             SetExpr::Select(select) => self.select(select, query.order, &query.locks)?,
             SetExpr::Table(table) => self.whole_table(table, query.order, &query.locks)?,

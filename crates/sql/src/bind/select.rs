@@ -92,7 +92,7 @@ impl Binder<'_> {
             };
         }
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
-        self.joins.clauses = locks.to_vec();
+        (self.joins.clauses, self.joins.is_for_every_row) = (locks.to_vec(), outer_joins.tests_every_row);
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let is_materialized =
@@ -102,7 +102,7 @@ impl Binder<'_> {
         }
         let scope = Scope::new(names, Clause::WHERE);
         let (query, mut scope) = self.within(scope, |binder| binder.select_from(from, &select, order))?;
-        self.joins = outer_joins;
+        self.joins.implied = std::mem::replace(&mut self.joins, outer_joins).implied;
         for entry in scope.names.relations.iter_mut().filter(|entry| entry.kind == Kind::Outer) {
             let is_inner = select.filter.is_some_and(|filter| rejects_nulls(filter, &entry.name));
             entry.kind = if is_inner { Kind::Stored } else { Kind::Merged };
@@ -157,8 +157,12 @@ impl Binder<'_> {
             binder.scope().clause = Clause::Outputs;
             Ok((group, windows_aggregate, binder.fields(items)?))
         })?;
-        let outputs_aggregate = self.scope().aggregated;
+        let mut outputs_aggregate = self.scope().aggregated;
         self.scope().aggregated |= windows_aggregate;
+        self.joins.tests_every_row = matches!(filter, Some(Expr::Exists { .. }))
+            && self.joins.entries.len() == 1
+            && self.depth == super::QUERY_DEPTH
+            && (outputs_aggregate || !self.has_limit);
         // After the outputs, as in PostgreSQL: a parameter gets its type where it is first met.
         let (mut filter, mut grouping) = (self.where_clause(filter)?, group);
         let (guard, locked) = (self.guard(&filter), std::mem::take(&mut self.joins.locked));
@@ -166,6 +170,12 @@ impl Binder<'_> {
         let (shows_order, generates) =
             (order.is_empty() || scope.aggregated || scope.windowed, scope.generators.is_some());
         let is_sorted = shows_order && self.keep_orders(&mut from, &mut filter, generates)?;
+        let is_bare = filter.is_empty() && group_by.is_empty() && having.is_none() && distinct_on.is_empty();
+        if is_bare && order.is_empty() && self.look_at_ends(&mut outputs) {
+            (from, outputs_aggregate) = (Vec::new(), false);
+        }
+        let implied = if self.scopes.len() > 2 { self.implied_outside() } else { None };
+        let idle = if order.is_empty() { Vec::new() } else { self.idle_equalities() };
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         for skip in locked.iter().filter_map(super::locking::Locked::skip) {
             filter = match filter.strip_prefix(" WHERE ") {
@@ -185,6 +195,11 @@ impl Binder<'_> {
             let on = on.collect::<Result<Vec<_>>>()?;
             Ok((order, on))
         })?;
+        for (equality, _) in
+            idle.iter().filter(|(_, keys)| order.first().is_some_and(|it| keys.contains(&it.value.sql)))
+        {
+            filter = super::joins::replace_whole(&filter, equality, &format!("(+{equality})"));
+        }
 
         let scope = self.scope();
         let grouped = scope.aggregated || !group_by.is_empty() || having.is_some();
@@ -229,6 +244,7 @@ impl Binder<'_> {
             // There is one group whatever the rows are, and PostgreSQL does not read them.
             (from, filter) = Default::default();
         }
+        self.joins.implied = implied.filter(|_| !grouped);
         let at_most_one_row = from.is_empty() || (grouped && !has_keys);
         if !distinct && distinct_on.is_empty() {
             // Without an aggregate among the outputs, SQLite would not make the rows one group.

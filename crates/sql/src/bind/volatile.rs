@@ -168,9 +168,15 @@ impl Binder<'_> {
         for (at, conjunct) in conjuncts.iter().chain(&implied).enumerate() {
             let (references, row_calls, used) = (self.scope().references, self.row_calls, self.used.len());
             let bind = |binder: &mut Self| binder.condition(conjunct, place);
+            self.joins.implied = None;
             let mut condition = if at < conjuncts.len() { bind(self) } else { self.unlisted(bind) }?.tested();
             if !condition.volatility.is_volatile() {
                 self.note_condition(&mut condition);
+                if let Expr::Exists { subquery, negated: false } = conjunct
+                    && is_lone_select(subquery)
+                {
+                    steady.extend(self.joins.implied.take().map(boolean));
+                }
                 if self.row_calls > row_calls {
                     computing.push((condition, self.used[used..].to_vec()));
                 } else {
@@ -196,4 +202,15 @@ impl Binder<'_> {
         steady.append(&mut volatile);
         Ok(if steady.len() == 1 { steady.remove(0) } else { connect(&steady, "AND") })
     }
+}
+
+/// Whether its one SELECT is the last thing in it to be bound.
+fn is_lone_select(query: &ast::Query) -> bool {
+    let ast::Query { body, with: None, limit_clause, fetch: None, .. } = query else { return false };
+    let is_plain = |limit: &ast::LimitClause| {
+        matches!(limit, ast::LimitClause::LimitOffset { limit: Some(Expr::Value(_)), offset: None, .. })
+    };
+    let has_no_groups = |select: &ast::Select| matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    matches!(&**body, ast::SetExpr::Select(select) if has_no_groups(select))
+        && limit_clause.iter().all(is_plain)
 }

@@ -1,79 +1,140 @@
 //! From the fields of a COPY FROM to its rows. An error says where in the file it was met.
 
-use values::{Result, SqlState};
+use std::borrow::Cow;
 
-use super::{Inputs, Row, table::Changer};
+use values::{Result, SqlError, SqlState};
+
+use super::{Inputs, Row, Runner, ahead::Backlog, table::Changer};
 use crate::{
-    Argument, Arguments, Format, Lines, Piece, Source,
-    plan::{Scalar, Writer},
+    Argument, Format, Lines, Piece, Source, Statement,
+    catalog::{Catalog, Table},
+    plan::{Direct, Scalar, Slot, Write},
     sqlite::context::STEPS_PER_ROW,
+    staging::Batches,
 };
 
+/// The rows of one statement of a COPY, in the order of the file.
+pub(super) struct CopiedRows<'a> {
+    runner: Runner<'a>,
+    catalog: &'a Catalog,
+    pub file: File<'a>,
+    /// These make a row of fields that are meant for the columns at `targets`.
+    scalars: &'a [Scalar],
+    targets: &'a [usize],
+    /// The fields at hand, how many bytes of them have been read, and those to come.
+    batch: Cow<'a, [u8]>,
+    read: usize,
+    staged: Option<Batches>,
+    fields: Row,
+    /// The number of the latest row.
+    pub count: u64,
+}
+
+/// What an error says of the client's file.
+#[derive(Clone, Copy)]
+pub(super) struct File<'a>(&'a Statement, &'a Table);
+
+impl File<'_> {
+    pub fn blame(self, error: SqlError, row: u64, field: Option<(usize, Argument)>) -> SqlError {
+        let Self(statement, table) = self;
+        if error.state == SqlState::CANCELED {
+            return error;
+        }
+        let place = statement.settings.as_ref().map(|it| it.lines.clone()).unwrap_or_default().place(row);
+        let field = field.map(|(at, field)| {
+            let is_text = field.source != Source::Parameter(Format::Binary);
+            (&*table.columns[at].name, field.bytes.filter(|_| is_text))
+        });
+        Lines::blame(error, &table.name, &place, field)
+    }
+}
+
+impl CopiedRows<'_> {
+    pub fn next(&mut self) -> Result<Option<Row>> {
+        while self.read == self.batch.len() {
+            let Some(staged) = &mut self.staged else { return Ok(None) };
+            let Some(batch) = staged.next(self.runner)? else { return Ok(None) };
+            (self.batch, self.read) = (batch.into(), 0);
+        }
+        self.count += 1;
+        let (start, mut column) = (self.read, None);
+        self.read_row(&mut column).map(Some).map_err(|error| {
+            let rest = &mut &self.batch[start..];
+            let mut fields = self.targets.iter().map_while(|&at| Some((at, Argument::split_off(rest)?)));
+            self.file.blame(error, self.count, fields.find(|(at, _)| Some(*at) == column))
+        })
+    }
+
+    /// It leaves in `column` the one that it was working on.
+    fn read_row(&mut self, column: &mut Option<usize>) -> Result<Row> {
+        let Self { runner, scalars, targets, .. } = *self;
+        account::spend(STEPS_PER_ROW + scalars.len())?;
+        let mut rest = &self.batch[self.read..];
+        let mut next_field = || Argument::split_off(&mut rest).ok_or_else(Batches::lost);
+        // A row without columns comes as one NULL.
+        if targets.is_empty() {
+            next_field()?;
+        }
+        self.fields.clear();
+        let context = runner.connection.context();
+        for (&ty, &target) in runner.types.iter().zip(targets) {
+            *column = Some(target);
+            let value = self.fields.push_mut(next_field()?.decode(ty, &context.env)?);
+            self.catalog.finish_reading(ty, value)?;
+        }
+        drop(context);
+        self.read = self.batch.len() - rest.len();
+        // With room for a rowid.
+        let mut row = Row::with_capacity(scalars.len() + 1);
+        for (at, scalar) in scalars.iter().enumerate() {
+            *column = Some(at);
+            row.push(match scalar {
+                // No other column reads it.
+                Scalar::Direct(Direct::Slot(Slot::Input(field, _))) => {
+                    std::mem::take(&mut self.fields[*field])
+                }
+                _ => runner.value(scalar, Inputs::of(&self.fields))?,
+            });
+        }
+        Ok(row)
+    }
+}
+
 impl Changer<'_> {
-    /// `scalars` make a row of fields that are meant for the columns at `targets`.
     pub(super) fn copied_rows(
         &mut self,
-        table: &Writer,
+        write: &Write,
         scalars: &[Scalar],
         targets: &[usize],
         mut insert: impl FnMut(&mut Self, Row) -> Result<()>,
     ) -> Result<()> {
         let (runner, catalog) = (self.runner, &*self.schema.catalog);
-        let (statement, table) = (self.statement.expect("a COPY is a statement"), catalog.table(table.id));
-        let (mut count, mut values) = (0, Row::new());
-        // It leaves in `column` the one that it was working on.
-        let mut copy_row = |fields: &[Argument], column: &mut Option<usize>| {
-            account::spend(STEPS_PER_ROW + scalars.len())?;
-            values.clear();
-            for ((field, &ty), &target) in fields.iter().zip(runner.types).zip(targets) {
-                *column = Some(target);
-                let value = values.push_mut(field.decode(ty, &runner.connection.context().env)?);
-                catalog.finish_reading(ty, value)?;
-            }
-            // With room for a rowid.
-            let mut row = Row::with_capacity(scalars.len() + 1);
-            for (at, scalar) in scalars.iter().enumerate() {
-                *column = Some(at);
-                row.push(runner.value(scalar, Inputs::of(&values))?);
-            }
-            *column = None;
-            insert(self, row)
+        let statement = self.statement.expect("a COPY is a statement");
+        let file = File(statement, catalog.table(write.table.id));
+        let staging = if let Piece::Staged(staging) = statement.piece { Some(staging) } else { None };
+        let mut rows = CopiedRows {
+            runner,
+            catalog,
+            file,
+            scalars,
+            targets,
+            batch: statement.arguments.as_bytes().into(),
+            read: 0,
+            staged: staging.map(|staging| staging.batches(runner, catalog)).transpose()?,
+            fields: Row::new(),
+            count: 0,
         };
-        let mut copy = |batch: &Arguments| {
-            let (mut fields, mut column) = (Vec::with_capacity(targets.len()), None);
-            for field in batch.iter() {
-                fields.push(field);
-                // A row without columns comes as one NULL.
-                if fields.len() < targets.len() {
-                    continue;
-                }
-                count += 1;
-                match copy_row(&fields, &mut column) {
-                    Err(error) if error.state != SqlState::CANCELED => {
-                        let place = statement
-                            .settings
-                            .as_ref()
-                            .map(|it| it.lines.clone())
-                            .unwrap_or_default()
-                            .place(count);
-                        let field = targets.iter().zip(&fields).find(|(target, _)| Some(**target) == column);
-                        let field = field.map(|(&at, field)| {
-                            (
-                                &*table.columns[at].name,
-                                field.bytes.filter(|_| field.source != Source::Parameter(Format::Binary)),
-                            )
-                        });
-                        return Err(Lines::blame(error, &table.name, &place, field));
-                    }
-                    copied => copied?,
-                }
-                fields.clear();
+        let insert = |changer: &mut Self, number, row| {
+            insert(changer, row).map_err(|error| file.blame(error, number, None))
+        };
+        if let Some(staging) = staging.filter(|_| self.builds_indexes_last) {
+            return self.load(&write.table, rows, staging.fields() / targets.len().max(1) as u64, insert);
+        }
+        Backlog::run(self, write, insert, |add| {
+            while let Some(row) = rows.next()? {
+                add(row)?;
             }
             Ok(())
-        };
-        match statement.piece {
-            Piece::Staged(staging) => staging.each(runner, catalog, copy),
-            _ => copy(&statement.arguments),
-        }
+        })
     }
 }

@@ -136,12 +136,30 @@ impl Changer<'_> {
             moved.map_or(Ok(()), |new| self.lock_parent(link, new))?;
             // If the parent goes later, this row is an orphan before the cascade can take it along.
             if let Some(new) = moved
-                && (self.may_lose_parents || !self.runner.exists(&link.parent_exists, new)?)
+                && (self.may_lose_parents || !self.has_parent(index, link, new)?)
             {
                 self.unsettled.push_back(Unsettled::Orphan(table.clone(), index, new.clone()));
             }
         }
         Ok(())
+    }
+
+    /// For a statement that removes no parent. One row after another often has the same.
+    fn has_parent(&mut self, index: usize, link: &Link, row: &Row) -> Result<bool> {
+        let parent = match link.key.columns[..] {
+            [only]
+                if !self.schema.has_stored_code
+                    && let Value::Int(number) = row[only] =>
+            {
+                Some((link.key.id, number))
+            }
+            _ => None,
+        };
+        let latest = &mut self.latest_parents[index % 2];
+        let is_there =
+            (parent.is_some() && parent == *latest) || self.runner.exists(&link.parent_exists, row)?;
+        *latest = parent.filter(|_| is_there);
+        Ok(is_there)
     }
 
     /// FOR KEY SHARE, as in PostgreSQL.

@@ -26,7 +26,8 @@ impl Changer<'_> {
         let (mut count, mut new) = (0, Row::new());
         let mut new_value = |call: &Call| {
             if call.len() > 1 {
-                let mut old = Row::new();
+                // All that is left of the last row is about to be overwritten.
+                let mut old = std::mem::take(&mut new);
                 old.resize_with(table.types.len(), Value::default);
                 for (argument, &at) in plan.inputs.iter().enumerate() {
                     old[at] = read(table.types[at], call.get_raw(argument + 1))?;

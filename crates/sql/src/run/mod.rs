@@ -3,12 +3,14 @@
 //! `write` works out which rows change, `table` changes each one under its constraints, and `foreign`
 //! settles foreign keys at the end. An error ends the whole transaction, so nothing here tidies up after one.
 
+mod ahead;
 mod construct;
 mod copy;
 mod deferred;
 mod explain;
 mod foreign;
 mod in_place;
+mod load;
 mod route;
 mod table;
 mod transition;
@@ -19,11 +21,13 @@ use std::{collections::VecDeque, ops::ControlFlow};
 
 use account::Metered;
 use pages::heap::may_refuse;
+use rusqlite::types::ValueRef;
 use values::{Result, SqlError, Type, Value};
 
 pub use deferred::set_constraints;
 pub use explain::explain;
 pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
+pub use load::may_build_indexes_last;
 pub use trigger::fire_truncation;
 
 use self::{foreign::Unsettled, table::Changer};
@@ -48,7 +52,7 @@ pub type Row = Vec<Value>;
 pub struct Inputs<'a>(&'a [Value], &'a [Value]);
 
 impl<'a> Inputs<'a> {
-    fn of(row: &'a [Value]) -> Self {
+    pub fn of(row: &'a [Value]) -> Self {
         Self(row, &[])
     }
 }
@@ -71,14 +75,23 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Hands `visit` each row, as values of these types. It may take the row.
-    pub fn each(
+    /// Hands `visit` each row as SQLite has it.
+    #[inline]
+    fn each_stored(
         self,
         sql: &Sql,
         inputs: Inputs<'a>,
-        types: &[Type],
-        mut visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>>,
+        mut visit: impl FnMut(&rusqlite::Row) -> Result<ControlFlow<()>>,
     ) -> Result<()> {
+        let mut statement = self.bound(sql, inputs)?;
+        let mut rows = statement.raw_query();
+        while let Some(row) = may_refuse(true, || rows.next()).map_err(failure)?
+            && visit(row)?.is_continue()
+        {}
+        Ok(())
+    }
+
+    fn bound(self, sql: &Sql, inputs: Inputs<'a>) -> Result<pages::Prepared<'a>> {
         if sql.draws {
             Counters::load(self.connection, None)?;
         }
@@ -87,8 +100,19 @@ impl<'a> Runner<'a> {
             may_refuse(true, || statement.raw_bind_parameter(at + 1, self.slot(slot, inputs)))
                 .map_err(failure)?;
         }
-        let (mut rows, mut values) = (statement.raw_query(), Row::new());
-        while let Some(row) = may_refuse(true, || rows.next()).map_err(failure)? {
+        Ok(statement)
+    }
+
+    /// Hands `visit` each row, as values of these types. It may take the row.
+    pub fn each(
+        self,
+        sql: &Sql,
+        inputs: Inputs<'a>,
+        types: &[Type],
+        mut visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let mut values = Row::new();
+        self.each_stored(sql, inputs, |row| {
             account::spend(STEPS_PER_ROW + types.len())?;
             values.clear();
             values.reserve_exact(types.len());
@@ -100,11 +124,8 @@ impl<'a> Runner<'a> {
                     read(ty, row.get_ref_unwrap(at))?
                 });
             }
-            if visit(&mut values)?.is_break() {
-                break;
-            }
-        }
-        Ok(())
+            visit(&mut values)
+        })
     }
 
     pub fn first(self, sql: &Sql, inputs: Inputs<'a>, types: &[Type]) -> Result<Option<Row>> {
@@ -120,6 +141,7 @@ impl<'a> Runner<'a> {
         Ok(self.first(sql, Inputs::of(row), &[])?.is_some())
     }
 
+    #[inline]
     pub fn value(self, scalar: &Scalar, inputs: Inputs<'a>) -> Result<Value> {
         match scalar {
             Scalar::Direct(direct) => self.direct(direct, inputs),
@@ -131,6 +153,9 @@ impl<'a> Runner<'a> {
 
     /// See [`folding::fold`].
     pub fn fold(self, constants: &[Fold], writes: bool) -> Result<Option<SqlError>> {
+        if constants.is_empty() {
+            return Ok(None);
+        }
         folding::fold(constants, writes, &|constant| self.value(constant, Inputs::default()).map(Some))
     }
 
@@ -164,13 +189,23 @@ impl<'a> Runner<'a> {
         Ok(row)
     }
 
+    /// Most operands are leaves, which are spared the call.
+    #[inline]
     fn direct(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
+        match direct {
+            Direct::Constant(value) => value.copy(),
+            Direct::Slot(slot) => self.slot(*slot, inputs).1.copy(),
+            other => self.computed(other, inputs),
+        }
+    }
+
+    #[inline(never)]
+    fn computed(self, direct: &Direct, inputs: Inputs<'a>) -> Result<Value> {
         let all = |arguments: &[Direct]| {
             arguments.iter().map(|argument| self.direct(argument, inputs)).collect::<Result<Row>>()
         };
         match direct {
-            Direct::Constant(value) => value.copy(),
-            Direct::Slot(slot) => self.slot(*slot, inputs).1.copy(),
+            Direct::Constant(_) | Direct::Slot(_) => self.direct(direct, inputs),
             Direct::Call(function, arguments) => {
                 let call = |arguments: &[Value]| function.call(arguments, &self.connection.context().env);
                 match &arguments[..] {
@@ -235,16 +270,6 @@ impl<'a> Output<'a> {
         types
     }
 
-    /// Has the cells that would only be parsed and spelt again read as text.
-    fn spare_parsing(&self, read_as: &mut std::borrow::Cow<[Type]>) {
-        let Self::Client(types, formats, _) = self else { return };
-        for at in
-            (0..types.len()).filter(|&at| types[at].is_stored_as_shown() && formats.of(at) == Format::Text)
-        {
-            read_as.to_mut()[at] = Type::Text;
-        }
-    }
-
     fn is_full(&self) -> bool {
         matches!(self, Self::Collected(_, own) if own.most > 0 && own.rows.len() == own.most)
     }
@@ -266,36 +291,96 @@ impl<'a> Output<'a> {
             true => &types.iter().zip(row).map(open).collect::<Result<Row>>()?,
             false => row,
         };
-        // Doubling would charge the statement for up to twice what its result takes.
-        let bytes: usize = row.iter().map(Value::size).sum();
-        if buffer.capacity() - buffer.len() < bytes {
-            let room = bytes.max(buffer.len().min(1 << 20)).max(buffer.len() / 4);
-            account::afford(room)?;
-            buffer.reserve_exact(room);
-        }
+        make_room(buffer, row.iter().map(Value::size).sum())?;
         length_prefixed(buffer, |buffer| {
             for (column, (ty, value)) in types.iter().zip(row).enumerate().metered() {
-                match (value, formats.of(column)) {
-                    (Value::Null, _) => buffer.extend((-1i32).to_be_bytes()),
-                    (_, Format::Text) => {
-                        length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer))
-                    }
-                    (_, Format::Binary) => length_prefixed(buffer, |buffer| {
-                        oids::write_binary(*ty, value, buffer, |oid| context.moved(oid))
-                    }),
-                }
+                write_field(context, *ty, formats.of(column), value, buffer);
             }
         });
         Ok(())
     }
+
+    /// Most of a client's fields are copied straight from their cells.
+    fn push_stored(&mut self, connection: &Connection, row: &rusqlite::Row) -> Result<()> {
+        account::spend(STEPS_PER_ROW + self.types().len())?;
+        // A literal of unknown type is taken from the plan by whoever gave it a type.
+        let cell = |at: usize, ty| if ty == Type::Unknown { ValueRef::Null } else { row.get_ref_unwrap(at) };
+        let Self::Client(types, formats, buffer) = self else {
+            let values = self.types().iter().enumerate().map(|(at, &ty)| read(ty, cell(at, ty)));
+            return self.push(connection, &values.collect::<Result<Row>>()?);
+        };
+        /// What most fields fit in.
+        const SHORT_BYTES: usize = 20;
+        let mut context = None;
+        make_room(buffer, 4 + types.len() * (4 + SHORT_BYTES))?;
+        length_prefixed(buffer, |buffer| {
+            for (at, &ty) in types.iter().enumerate() {
+                match (cell(at, ty), formats.of(at)) {
+                    (ValueRef::Null, _) => buffer.extend((-1i32).to_be_bytes()),
+                    (ValueRef::Integer(number), Format::Text) if ty.is_integer() => {
+                        put_field(buffer, itoa::Buffer::new().format(number).as_bytes())
+                    }
+                    (ValueRef::Text(text), format)
+                        if (ty.is_sent_as_stored() || format == Format::Text && ty.is_stored_as_shown())
+                            && (text.is_ascii() || str::from_utf8(text).is_ok()) =>
+                    {
+                        account::spend_on(text.len())?;
+                        make_room(buffer, text.len() + (types.len() - at) * (4 + SHORT_BYTES))?;
+                        put_field(buffer, text);
+                    }
+                    (cell, format) => {
+                        let (context, mut value) =
+                            (context.get_or_insert_with(|| connection.context()), read(ty, cell)?);
+                        if ty.holds_composites() {
+                            value = context.catalog.open(ty, &value)?;
+                        }
+                        make_room(buffer, value.size() + (types.len() - at) * (4 + SHORT_BYTES))?;
+                        write_field(context, ty, format, &value, buffer);
+                        account::spend(1)?;
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
 }
 
-fn length_prefixed(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+/// Doubling would charge the statement for up to twice what its result takes.
+#[inline]
+fn make_room(buffer: &mut Vec<u8>, bytes: usize) -> Result<()> {
+    if buffer.capacity() - buffer.len() < bytes {
+        let room = bytes.max(buffer.len().min(1 << 20)).max(buffer.len() / 4);
+        account::afford(room)?;
+        buffer.reserve_exact(room);
+    }
+    Ok(())
+}
+
+#[inline]
+fn put_field(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    buffer.extend((bytes.len() as u32).to_be_bytes());
+    buffer.extend_from_slice(bytes);
+}
+
+#[inline]
+fn write_field(context: &context::Context, ty: Type, format: Format, value: &Value, buffer: &mut Vec<u8>) {
+    match (value, format) {
+        (Value::Null, _) => buffer.extend((-1i32).to_be_bytes()),
+        (_, Format::Text) => length_prefixed(buffer, |buffer| ty.write_text(value, &context.env, buffer)),
+        (_, Format::Binary) => {
+            length_prefixed(buffer, |buffer| oids::write_binary(ty, value, buffer, |oid| context.moved(oid)))
+        }
+    }
+}
+
+#[inline]
+fn length_prefixed<T>(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
     let start = buffer.len();
     buffer.extend([0; 4]);
-    write(buffer);
+    let written = write(buffer);
     let bytes = buffer.len() - start;
     buffer[start..start + 4].copy_from_slice(&(bytes as u32 - 4).to_be_bytes());
+    written
 }
 
 /// The same rows, with a lower bound of 0 on the arrays of numbers in these columns.
@@ -331,6 +416,8 @@ pub struct Carried {
     unsettled: VecDeque<Unsettled>,
     /// Whether the run has another statement after this one.
     pub may_wait: bool,
+    /// Whether the statement at hand is a [`load`].
+    pub builds_indexes_last: bool,
     /// Set if the statement's rows are for stored code, and not for the client.
     pub collected: Option<Collected>,
 }
@@ -357,6 +444,8 @@ pub fn steps(
     plan.checks.iter().try_for_each(|check| runner.value(check, Inputs::default()).map(drop))?;
     let unsettled = std::mem::take(&mut carried.unsettled);
     let mut changer = Changer { statement: Some(statement), unsettled, ..Changer::new(runner, schema) };
+    changer.builds_indexes_last = std::mem::take(&mut carried.builds_indexes_last);
+    changer.calls_code = plan.call_sites > 0;
     if statement.lists_rows {
         (changer.listed, changer.locked) = (Some(Vec::new()), &plan.locked);
     }

@@ -60,6 +60,12 @@ pub struct Changer<'a> {
     pub listed: Option<Vec<u64>>,
     pub locked: &'a [(Id, Vec<Type>)],
     pub cutter: Option<Box<crate::window::Cutter<'a>>>,
+    /// Foreign keys, and the values for which this write has last found their parents.
+    pub latest_parents: [Option<(Id, i64)>; 2],
+    pub calls_code: bool,
+    /// Whether it is a [load](super::load), and then what stores a row in its table alone.
+    pub builds_indexes_last: bool,
+    pub bare_insert: Option<pages::Text>,
 }
 
 /// Equal for two versions of a row only if they are the same row.
@@ -84,6 +90,10 @@ impl<'a> Changer<'a> {
             listed: None,
             locked: &[],
             cutter: None,
+            latest_parents: [None; 2],
+            calls_code: false,
+            builds_indexes_last: false,
+            bare_insert: None,
         }
     }
 
@@ -202,7 +212,7 @@ impl<'a> Changer<'a> {
                 self.check(table, &new)?;
                 self.probe(table, None, &new)?;
                 let values = (0..table.width).map(|position| at(table, &new)(&position));
-                self.execute(&table.insert, values)
+                self.execute(self.bare_insert.as_ref().unwrap_or(&table.insert), values)
                     .map_err(|error| self.explain(error, table, None, &new))?;
                 self.changed(table, None, Some(new), &[])
             }
@@ -346,9 +356,12 @@ impl<'a> Changer<'a> {
             has_rival = old.is_none_or(|old| identity(table, old) != identity(table, holder));
             Ok(if has_rival { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
-        let Some(Relation::Index(definition, index)) =
-            has_rival.then(|| self.schema.catalog.find_id(unique.index)).flatten()
-        else {
+        if has_rival { self.clash(unique, new) } else { Ok(None) }
+    }
+
+    /// The error for a row whose key another has.
+    pub(super) fn clash(&self, unique: &Unique, new: &Row) -> Result<Option<SqlError>> {
+        let Some(Relation::Index(definition, index)) = self.schema.catalog.find_id(unique.index) else {
             return Ok(None);
         };
         let names = index.keys.iter().map(|key| match &key.term {

@@ -1,7 +1,6 @@
 //! Working out which rows a write changes, and what it returns.
 
 use std::{
-    borrow::Cow,
     collections::{BTreeSet, VecDeque},
     ops::ControlFlow,
     sync::Arc,
@@ -11,11 +10,12 @@ use values::{Result, SqlError, SqlState, Value};
 
 use super::{
     Inputs, Output, Row,
+    ahead::Backlog,
     table::{Change, Changer, identity},
 };
 use crate::{
     plan::{Late, NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
-    sqlite::names,
+    sqlite::{names, read},
     stored,
     syntax::refuse,
 };
@@ -58,24 +58,22 @@ impl Changer<'_> {
             self.set_target(&write.table, true);
         }
         match step {
-            Step::Query(sql) => {
-                let (mut types, locked) = (Cow::from(output.types()), self.locked);
-                output.spare_parsing(&mut types);
-                locked.iter().for_each(|(_, key)| types.to_mut().extend(key));
-                self.runner.each(sql, Inputs::default(), &types, |row| {
-                    count += 1;
-                    let (row, keys) = row.split_at(output.types().len());
-                    let keys = &mut keys.iter();
-                    locked.iter().for_each(|(table, key)| self.list_row(*table, keys.take(key.len())));
-                    output.push(connection, row)?;
-                    if let (Some(cutter), Output::Client(.., rows)) = (&mut self.cutter, &mut *output)
-                        && cutter.ends_run(connection, rows)?
-                    {
-                        return Ok(ControlFlow::Break(()));
-                    }
-                    Ok(if output.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-                })?
-            }
+            Step::Query(sql) => self.runner.each_stored(sql, Inputs::default(), |row| {
+                count += 1;
+                let mut positions = output.types().len()..;
+                for (table, key) in self.locked {
+                    let key =
+                        key.iter().zip(&mut positions).map(|(&ty, at)| read(ty, row.get_ref_unwrap(at)));
+                    self.list_row(*table, key.collect::<Result<Row>>()?.iter());
+                }
+                output.push_stored(connection, row)?;
+                if let (Some(cutter), Output::Client(.., rows)) = (&mut self.cutter, &mut *output)
+                    && cutter.ends_run(connection, rows)?
+                {
+                    return Ok(ControlFlow::Break(()));
+                }
+                Ok(if output.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            })?,
             Step::Late(Late { rows: query, outputs }) => {
                 let mut rows = Vec::from_iter(query.is_none().then(Row::new));
                 if let Some((sql, types)) = query {
@@ -222,6 +220,7 @@ impl Changer<'_> {
         let only_adds = matches!(write.kind, WriteKind::Insert(..))
             && write.on_conflict().is_none_or(|clause| clause.update.is_none());
         self.may_lose_parents = !only_adds && !write.table.children.is_empty();
+        self.latest_parents = Default::default();
         let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
         let has_no_query =
             matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(..), _));
@@ -406,15 +405,25 @@ impl Changer<'_> {
             visit(changer, Change::Insert(row), &[])
         };
         match &write.kind {
-            WriteKind::Insert(NewRows::Values(rows, order), _) => {
-                rows.iter().try_for_each(|row| insert(self, runner.new_row(row, order.as_deref())?))
-            }
             WriteKind::Insert(NewRows::Copy(row, targets), _) => {
-                self.copied_rows(table, row, targets, insert)
+                self.copied_rows(write, row, targets, insert)
             }
-            WriteKind::Insert(NewRows::Query(sql, types, row), _) => runner.each(sql, none, types, |found| {
-                insert(self, runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)
-            }),
+            WriteKind::Insert(NewRows::Values(rows, order), _) => Backlog::run(
+                self,
+                write,
+                |changer, _, row| insert(changer, row),
+                |add| rows.iter().try_for_each(|row| add(runner.new_row(row, order.as_deref())?)),
+            ),
+            WriteKind::Insert(NewRows::Query(sql, types, row), _) => Backlog::run(
+                self,
+                write,
+                |changer, _, row| insert(changer, row),
+                |add| {
+                    runner.each(sql, none, types, |found| {
+                        add(runner.values(row, Inputs::of(found))?).map(ControlFlow::Continue)
+                    })
+                },
+            ),
             WriteKind::Update(sql, types, assignment) => runner.each(sql, none, types, |found| {
                 let others = found.split_off(width + assignment.columns.len());
                 let values = found.split_off(width);

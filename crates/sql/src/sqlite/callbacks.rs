@@ -1,7 +1,11 @@
 //! The few functions through which SQLite reaches all of ours. Each takes a routine's symbol as its
 //! first argument, so a new connection has little to register, and an index can name any routine.
 
-use std::{cell::RefCell, panic::AssertUnwindSafe, sync::Arc};
+use std::{
+    cell::{Ref, RefCell},
+    panic::AssertUnwindSafe,
+    sync::Arc,
+};
 
 use account::Metered;
 use catalog::polymorphic::Routine;
@@ -130,18 +134,26 @@ impl<R> Resolved<R> {
         Self(RefCell::default(), from_symbol)
     }
 
-    fn get(&self, symbol: ValueRef) -> Result<Arc<R>> {
-        let mut known = self.0.borrow_mut();
-        if let Some(routine) = known.get(symbol.as_bytes().unwrap_or_default()) {
-            return Ok(routine.clone());
+    #[inline]
+    fn get(&self, symbol: ValueRef) -> Result<Ref<'_, Arc<R>>> {
+        loop {
+            let symbol = symbol.as_bytes().unwrap_or_default();
+            if let Ok(routine) = Ref::filter_map(self.0.borrow(), |known| known.get(symbol)) {
+                return Ok(routine);
+            }
+            self.add(str::from_utf8(symbol).map_err(|_| unknown("of that name"))?)?;
         }
+    }
+
+    #[cold]
+    fn add(&self, symbol: &str) -> Result<()> {
+        let mut known = self.0.borrow_mut();
         if known.len() >= CACHED_ROUTINES {
             known.clear();
         }
-        let symbol = symbol.as_str().unwrap_or_default();
         let routine = Arc::new(self.1(symbol).ok_or_else(|| unknown(symbol))?);
-        known.insert(symbol.as_bytes().into(), routine.clone());
-        Ok(routine)
+        known.insert(symbol.as_bytes().into(), routine);
+        Ok(())
     }
 }
 
@@ -232,7 +244,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     })?;
     let operators = Resolved::new(Function::from_symbol);
     scalar!(names::QUANTIFY, steady, |call, context| quantify(
-        &*operators.get(call.get_raw(0))?,
+        &operators.get(call.get_raw(0))?.clone(),
         call,
         context
     ));
@@ -319,7 +331,7 @@ type Folding = AssertUnwindSafe<Group>;
 
 impl functions::Aggregate<Folding, Bound<Value>> for Fold {
     fn init(&self, call: &mut Call) -> rusqlite::Result<Folding> {
-        let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?;
+        let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?.clone();
         let accumulator = if self.moving { aggregate.start_moving() } else { aggregate.start() };
         Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None }))
     }

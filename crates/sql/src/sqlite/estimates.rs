@@ -5,13 +5,14 @@
 //! on a customer. We guess from the schema which columns have few values, and say so. A wrong guess
 //! costs little: such an index still beats a scan, and loses only to another that the query can use.
 //! ANALYZE adds the columns that the guess has missed. It does so only in large tables, so small databases stay alike.
+//! It also runs by itself, as a part of a statement that builds an index, and of one write in so many rows.
 
 use std::collections::BTreeSet;
 
 use values::{Category, Result, Type};
 
 use super::{Connection, failure, layout};
-use crate::catalog::{Catalog, Fill, Id, Index, Table, Term};
+use crate::catalog::{Catalog, Fill, Id, Index, Table, Term, Variety};
 
 /// What SQLite assumes of every table.
 const ROWS: u32 = 1 << 20;
@@ -20,6 +21,8 @@ const ROWS: u32 = 1 << 20;
 const CATEGORY_ROWS: u32 = ROWS / CATEGORIES;
 const CATEGORIES: u32 = 32;
 const CATEGORY_NAMES: [&str; 7] = ["status", "state", "kind", "type", "category", "currency", "direction"];
+/// A smaller table is quickly read by any plan.
+const LEAST_ROWS: u64 = 4096;
 
 pub fn is_category(table: &Table, position: usize) -> bool {
     let column = &table.columns[position];
@@ -29,24 +32,47 @@ pub fn is_category(table: &Table, position: usize) -> bool {
     });
     matches!(column.ty, Type::Bool | Type::Enum(_))
         || is_listed
-        || table.categories.contains(&position)
+        || table.categories.iter().any(|(at, _)| *at == position)
         || (is_text
             && matches!(&column.fill, Fill::Default(text) if text.starts_with('\'') && !text.starts_with("''")))
         || column.name.rsplit('_').next().is_some_and(|noun| CATEGORY_NAMES.contains(&noun))
 }
 
+/// Whether an index would find all rows by it. A state that all rows happen to be in is mostly asked for by another value.
+pub fn is_uniform(table: &Table, position: usize) -> bool {
+    let column = &table.columns[position];
+    let is_state = matches!(column.ty, Type::Bool | Type::Enum(_))
+        || ["status", "state"].iter().any(|noun| column.name.ends_with(noun));
+    !is_state && table.categories.contains(&(position, Variety::One))
+}
+
+/// Whether a statement that has written so many rows is followed by ANALYZE. Its seed decides, so a replay does the same.
+pub fn is_due(seed: u64, rows: u64) -> bool {
+    xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()) % LEAST_ROWS < rows
+}
+
+/// The tables that have an index which they had not `before`.
+pub fn newly_indexed(before: &Catalog, after: &Catalog) -> Vec<Id> {
+    let old =
+        BTreeSet::from_iter(before.tables.iter().flat_map(|table| &table.indexes).map(|index| index.id));
+    let has_new = |table: &&Table| table.indexes.iter().any(|index| !old.contains(&index.id));
+    after.tables.iter().filter(has_new).map(|table| table.id).collect()
+}
+
 /// The catalog with what ANALYZE finds in these tables, unless that is nothing new.
 pub fn analyze(connection: &Connection, catalog: &Catalog, tables: &[Id]) -> Result<Option<Catalog>> {
-    const LEAST_ROWS: u32 = 4096;
     let holds = |query: String| connection.prepare(&query)?.exists(()).map_err(failure);
     let mut revised = None;
     for table in tables.iter().flat_map(|&id| catalog.downwards(catalog.table(id))) {
         let (name, mut categories) = (layout::table(table), Vec::new());
         let whole = table.indexes.iter().filter(|index| index.method.is_built() && index.predicate.is_none());
-        let firsts =
-            whole.filter_map(|index| if let Term::Column(at) = index.keys[0].term { Some(at) } else { None });
-        let is_large = holds(format!("SELECT 1 FROM {name} LIMIT 1 OFFSET {LEAST_ROWS}"))?;
-        for at in BTreeSet::from_iter(firsts.filter(|_| is_large)) {
+        let first = |index: &Index| if let Term::Column(at) = index.keys[0].term { Some(at) } else { None };
+        let mut firsts =
+            BTreeSet::from_iter(whole.filter(|it| !it.is_unique() || it.keys.len() > 1).filter_map(first));
+        if !firsts.is_empty() && !holds(format!("SELECT 1 FROM {name} LIMIT 1 OFFSET {LEAST_ROWS}"))? {
+            firsts.clear();
+        }
+        for at in firsts {
             // It skips through the index from value to value, and so reads a few pages of any table.
             let column = layout::collate(&format!("t.{}", layout::column(table, at)), table.columns[at].ty);
             let least = |condition| {
@@ -66,7 +92,9 @@ pub fn analyze(connection: &Connection, catalog: &Catalog, tables: &[Id]) -> Res
                     "SELECT 1 FROM {name} t WHERE {column} >= {first} LIMIT 1 OFFSET {LEAST_ROWS}"
                 ))?
             {
-                categories.push(at);
+                let has_others = holds(format!("SELECT 1 FROM {name} t WHERE {column} > {first}"))?
+                    || holds(format!("SELECT 1 FROM {name} t WHERE {column} IS NULL"))?;
+                categories.push((at, if has_others { Variety::Few } else { Variety::One }));
             }
         }
         if categories != table.categories {
@@ -107,6 +135,11 @@ fn estimate(table: &Table, index: &Index) -> Option<String> {
     for key in 0..index.keys.len() {
         rows = match key {
             _ if index.is_unique() && key + 1 == index.keys.len() => 1,
+            _ if key < categories
+                && matches!(index.keys[key].term, Term::Column(at) if is_uniform(table, at)) =>
+            {
+                (rows / 2).max(10)
+            }
             _ if key < categories => (rows / 2).clamp(10, CATEGORY_ROWS),
             _ => (rows - 1).clamp(5, 9),
         };

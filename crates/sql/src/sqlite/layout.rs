@@ -19,6 +19,8 @@ pub const DEFERRED: &str = "\"bucketbound deferred\"";
 pub const LOCKS: &str = "\"bucketbound locks\"";
 /// What SQLite calls a table while it is being copied or renamed.
 pub const OLD_TABLE: &str = "\"bucketbound old\"";
+/// And while it is being loaded without its indexes.
+pub const BARE_TABLE: &str = "\"bucketbound bare\"";
 
 fn stored(name: &str, number: usize) -> String {
     let taken = name.starts_with("sqlite_") || ["rowid", "json_each", "generate_series"].contains(&name);

@@ -126,6 +126,15 @@ impl Connection {
             .map_err(failure)
     }
 
+    /// Under it the table has no indexes, and its key may hold NULLs. It lasts until SQLite next reads the schema.
+    pub fn give_second_name(&self, table: &str, second: &str) -> Result<()> {
+        let (root, definition): (u32, String) = self
+            .prepare("SELECT rootpage, sql FROM sqlite_schema WHERE name = ?")?
+            .query_row([table.trim_matches('"')], |row| row.try_into())
+            .map_err(failure)?;
+        self.file.lay_table_over(root, &definition.replacen(table, second, 1)).map_err(failure)
+    }
+
     /// For a change that SQLite has no statement for.
     pub fn edit_schema(&self, edit: impl FnOnce() -> Result<()>) -> Result<()> {
         self.execute_once("PRAGMA writable_schema = ON")?;
@@ -209,11 +218,15 @@ pub struct Bound<V>(pub Type, pub V);
 
 impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
     fn to_sql(&self, target: Assign) -> rusqlite::Result<()> {
-        if let Value::Int(number) = self.1.borrow() {
-            return target.assign_int(*number);
-        }
-        // For a callback's result, rusqlite calls this straight from C and catches nothing.
-        match account::contain(|| self.0.to_cell(self.1.borrow())).unwrap_or(Cell::Null) {
+        let cell = match self.1.borrow() {
+            Value::Int(number) => return target.assign_int(*number),
+            plain @ (Value::Null | Value::Bool(_) | Value::Text(_) | Value::Bytes(_)) => {
+                self.0.to_cell(plain)
+            }
+            // For a callback's result, rusqlite calls this straight from C and catches nothing.
+            other => account::contain(|| self.0.to_cell(other)).unwrap_or(Cell::Null),
+        };
+        match cell {
             Cell::Null => target.assign_null(),
             Cell::Integer(number) => target.assign_int(number),
             Cell::Real(number) => target.assign_real(number),
@@ -224,8 +237,15 @@ impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
 }
 
 /// A value on its way out of SQLite.
-#[inline]
+#[inline(always)]
 pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
+    match cell {
+        ValueRef::Integer(number) if ty != Type::Bool && ty.is_stored_as_integer() => Ok(Value::Int(number)),
+        _ => read_any(ty, cell),
+    }
+}
+
+fn read_any(ty: Type, cell: ValueRef) -> Result<Value> {
     if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = cell {
         account::afford(bytes.len())?;
     }

@@ -181,7 +181,7 @@ fn what_postgres_does_in_its_catalog_alone_visits_no_rows() {
 
 /// Going through one table for each row of another would take 25 million steps or more.
 #[test]
-fn reports_are_not_quadratic_and_analyze_finds_a_column_of_one_value() {
+fn reports_are_not_quadratic_and_a_column_of_one_value_is_found() {
     let mut database = Database::new();
     database.run(
         "CREATE TABLE e (id int PRIMARY KEY, book int, transfer int, code text, amount numeric, day int);
@@ -190,6 +190,7 @@ fn reports_are_not_quadratic_and_analyze_finds_a_column_of_one_value() {
     );
     for text in [
         "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer WHERE a.book = 1 AND b.book = 1",
+        "SELECT count(*) FROM e a JOIN e b ON a.transfer = b.transfer AND a.book = b.book",
         "SELECT count(b.id) FROM e a LEFT JOIN e b ON a.transfer = b.transfer AND b.book = 1",
         "SELECT count(*) FROM e a FULL JOIN e b ON lower(a.code) = lower(b.code) AND b.amount > 7",
         "SELECT count(*) FROM e a WHERE NOT EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.book = 1)",
@@ -199,8 +200,38 @@ fn reports_are_not_quadratic_and_analyze_finds_a_column_of_one_value() {
         let run = within(20_000_000, &database, &statements(text, 0).unwrap());
         assert!(run.is_ok_and(|run| run.result.is_ok()), "{text}");
     }
-    let text = "SELECT * FROM e WHERE book = 1 AND day BETWEEN 7 AND 9";
+    assert_quick(
+        &database,
+        &[
+            "SELECT * FROM e WHERE book = 1 AND day BETWEEN 7 AND 9",
+            "SELECT * FROM e WHERE book = 1 AND day > 4990",
+            "SELECT * FROM e WHERE book = 1 ORDER BY day DESC LIMIT 3",
+            "SELECT * FROM e WHERE book = 2",
+            "SELECT min(day), max(day), max(id) FROM e",
+            "SELECT * FROM e a WHERE EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.id = 7)",
+        ],
+    );
+}
+
+#[test]
+fn statistics_follow_small_writes_and_new_indexes() {
+    let (mut database, text) = (Database::new(), "SELECT * FROM e WHERE book = 1 AND day BETWEEN 7 AND 9");
+    database
+        .run("CREATE TABLE e (book int, day int); CREATE INDEX books ON e (book); CREATE INDEX ON e (day)");
+    let add = |database: &mut Database, day: u64, seed| {
+        let mut all =
+            statements(&format!("INSERT INTO e SELECT 1, {day} FROM generate_series(1, 50)"), 0).unwrap();
+        all[0].seed = seed;
+        database.image = within(100_000, database, &all).unwrap().result.unwrap();
+    };
+    (0..100).for_each(|day| add(&mut database, day, 0));
     assert!(!is_quick(&database, &statements(text, 0).unwrap()));
-    database.run("ANALYZE");
+    let unlucky = database.image.clone();
+    for cure in ["ANALYZE", "DROP INDEX books; CREATE INDEX ON e (book)"] {
+        database.run(cure);
+        assert_quick(&database, &[text]);
+        database.image = unlucky.clone();
+    }
+    (100..600).for_each(|day| add(&mut database, day, day));
     assert_quick(&database, &[text]);
 }

@@ -66,3 +66,76 @@ fn a_session_that_has_lost_its_hold_sets_nothing_aside() {
     assert_eq!(run(&mut database, staging.append(HOLD, &row())), "ERROR 57P01");
     assert_eq!(run(&mut database, staging.create(HOLD)), "ERROR 57P01");
 }
+
+/// Copies these rows into `t`, with or without setting them aside.
+fn copy(database: &mut Database, columns: &str, rows: &[Vec<String>], is_staged: bool) -> String {
+    let batch = |rows: &[Vec<String>]| {
+        let mut fields = Arguments::default();
+        for field in rows.iter().flatten() {
+            fields.push_parameter(0, Format::Text, (field != "NULL").then_some(field.as_bytes()));
+        }
+        fields
+    };
+    let mut staging = Staging::new(6);
+    let mut copy =
+        Statement::new(format!("COPY t ({columns}) FROM STDIN").into(), batch(rows), Effect::Write);
+    if is_staged {
+        run(database, Change { add: Some(HOLD), ..Change::default() }.statement());
+        run(database, staging.create(HOLD));
+        rows.chunks(70).for_each(|rows| _ = run(database, staging.append(HOLD, &batch(rows))));
+        let Statement { settings, naming, .. } = staging.create(HOLD);
+        (copy.settings, copy.naming) = (settings, naming);
+        (copy.piece, copy.arguments) = (Piece::Staged(staging), Arguments::default());
+    }
+    let answer = run(database, copy);
+    run(database, staging.discard(HOLD));
+    answer
+}
+
+#[test]
+fn a_load_that_builds_its_indexes_last_does_what_any_copy_does() {
+    let row = |n: u32| {
+        let code = if n.is_multiple_of(9) { "NULL".into() } else { format!("C{}", n * 311 % 1009) };
+        vec![(n * 577 % 1009).to_string(), code, format!("{}.50", n * 13 % 1009)]
+    };
+    let rows = Vec::from_iter((1..500).map(row));
+    let last_rows = [
+        ["2000", "new", "1"],
+        ["577", "new", "1"],
+        ["2000", "C311", "1"],
+        ["2000", "c311", "1"],
+        ["2000", "old", "1"],
+        ["2000", "new", "13.5"],
+        ["2000", "new", "-1"],
+        ["NULL", "new", "1"],
+        ["2000", "new", "many"],
+    ];
+    for keys in [
+        "PRIMARY KEY (id), UNIQUE (code)",
+        "PRIMARY KEY (amount), UNIQUE (id)",
+        "PRIMARY KEY (amount, id), UNIQUE NULLS NOT DISTINCT (id, code)",
+        "UNIQUE (amount), UNIQUE (code, id)",
+        "PRIMARY KEY (serial), UNIQUE (id), FOREIGN KEY (id) REFERENCES t (id)",
+    ] {
+        for last in last_rows {
+            let [usual, loaded] = [false, true].map(|is_staged| {
+                let mut database = Database::new();
+                let made = database.run(&format!(
+                    "CREATE TABLE t (serial serial, gone int, id int, code text, amount numeric CHECK (amount > 0), {keys});
+                     ALTER TABLE t DROP gone; CREATE INDEX ON t (code DESC, amount);
+                     CREATE UNIQUE INDEX ON t (lower(code)) WHERE id > 500;
+                     INSERT INTO t (id, code, amount) VALUES (3000, 'old', 0.1)"
+                ));
+                assert!(made.ends_with("INSERT 0 1"), "{made}");
+                let rows = [&rows[..], &[last.map(String::from).into()]].concat();
+                copy(&mut database, "id, code, amount", &rows, is_staged)
+                    + &database.run(
+                        "SELECT * FROM t ORDER BY serial; SELECT code FROM t WHERE code > 'C5' ORDER BY code DESC;
+                         SELECT serial FROM t WHERE lower(code) = 'c311' AND id > 500; SELECT id FROM t WHERE amount = 13.5",
+                    )
+            });
+            assert_eq!(usual, loaded, "{keys}: {last:?}");
+            assert!(last != last_rows[0] || loaded.starts_with("COPY 500"), "{keys}: {loaded}");
+        }
+    }
+}

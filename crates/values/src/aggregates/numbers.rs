@@ -10,7 +10,11 @@ use crate::{
 
 pub fn add(table: &mut Aggregates) {
     for (ty, sum) in [("int2", "int8"), ("int4", "int8"), ("int8", "numeric")] {
-        table.add(&format!("sum({ty}) -> {sum}"), start::<IntegerSum<false>>);
+        let total = table.add(&format!("sum({ty}) -> {sum}"), start::<IntegerSum<false>>);
+        // SQLite adds up in 64 bits too.
+        if sum == "int8" {
+            total.native(crate::Native::Aggregate);
+        }
         table.add(&format!("avg({ty}) -> numeric"), start::<IntegerSum<true>>);
     }
     for ty in ["numeric", "float4", "float8", "interval", "money"] {

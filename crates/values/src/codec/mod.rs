@@ -57,7 +57,7 @@ pub(crate) fn trim(text: &str) -> &str {
 /// Text is UTF-8 with no zero byte.
 pub fn utf8(bytes: &[u8]) -> Result<&str> {
     match str::from_utf8(bytes) {
-        Ok(text) if !bytes.contains(&0) => Ok(text),
+        Ok(text) if memchr::memchr(0, bytes).is_none() => Ok(text),
         _ => Err(SqlError::not_utf8()),
     }
 }

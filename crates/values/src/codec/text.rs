@@ -59,8 +59,19 @@ impl Type {
     }
 
     /// As [`Type::parse_text`], for bytes from a client, which must be UTF-8 without a zero byte.
+    #[inline]
     pub fn read_text(self, bytes: &[u8], env: &Env) -> Result<Value> {
-        self.parse_text(utf8(bytes)?, env)
+        let add = |sum, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'));
+        match (self, bytes.len()) {
+            // So few digits always fit.
+            (Self::Int2, 1..=4) | (Self::Int4, 1..=9) | (Self::Int8, 1..=18)
+                if let Some(number) = bytes.iter().try_fold(0, add) =>
+            {
+                Ok(Value::Int(number))
+            }
+            (Self::Text | Self::Varchar, _) => Ok(Value::Text(utf8(bytes)?.into())),
+            _ => self.parse_text(utf8(bytes)?, env),
+        }
     }
 
     /// Appends the type's output. NULL appends nothing. Only the zone of `env` is used.
@@ -70,6 +81,10 @@ impl Type {
             Value::Int(value) if self.is_integer() => {
                 out.put_slice(itoa::Buffer::new().format(*value).as_bytes())
             }
+            Value::Int(moment) if matches!(self, Self::Date | Self::Timestamp | Self::Timestamptz) => {
+                out.put_slice(time::output::spell(self, *moment, &env.zone, false).as_bytes())
+            }
+            Value::Bytes(bytes) if self == Self::Uuid => out.put_slice(&spell_uuid(bytes)),
             Value::Bool(truth) => out.put_u8(if *truth { b't' } else { b'f' }),
             _ => out.put_slice(self.to_text(value, env).as_bytes()),
         }
@@ -83,15 +98,12 @@ impl Type {
             Value::Int(cents) if self == Self::Money => money::spell(*cents),
             Value::Int(moment) => time::output::text(self, *moment, &env.zone),
             Value::Float(value) => float::spell(self, *value),
-            Value::Numeric(value) => value.to_string(),
+            Value::Numeric(value) => value.spell(),
             Value::Interval(value) if env.iso_intervals => value.iso_8601(),
             Value::Interval(value) => value.to_string(),
             Value::Text(text) => text.clone(),
             Value::Bytes(bytes) if self == Self::Uuid => {
-                let mut digits = [0; 32];
-                hex::encode_to_slice(bytes, &mut digits).expect("a uuid has 16 bytes");
-                let digits = str::from_utf8(&digits).expect("digits are ASCII");
-                [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-")
+                str::from_utf8(&spell_uuid(bytes)).expect("digits are ASCII").into()
             }
             Value::Bytes(bytes) => to_hex("\\x", bytes),
             Value::Range(range) => range.spell(self, env),
@@ -173,10 +185,19 @@ pub fn parse_bytea(text: &str) -> Result<Vec<u8>> {
 /// 32 hex digits, perhaps in braces, with a hyphen allowed after any four.
 fn parse_uuid(text: &str) -> Option<Vec<u8>> {
     let text = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
-    // The longest has a hyphen after every four digits.
-    if text.len() > 39 {
-        return None;
+    let (mut rest, mut bytes) = (text.as_bytes(), vec![0; 16]);
+    for (at, pair) in bytes.chunks_mut(2).enumerate() {
+        rest = rest.strip_prefix(b"-").filter(|_| at > 0).unwrap_or(rest);
+        hex::decode_to_slice(rest.split_off(..4)?, pair).ok()?;
     }
-    let grouped = text.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
-    hex::decode(text.replace('-', "")).ok().filter(|bytes| grouped && bytes.len() == 16)
+    rest.is_empty().then_some(bytes)
+}
+
+fn spell_uuid(bytes: &[u8]) -> [u8; 36] {
+    let mut text = [b'-'; 36];
+    for (hyphens, (from, to)) in [(0, 4), (4, 6), (6, 8), (8, 10), (10, 16)].into_iter().enumerate() {
+        hex::encode_to_slice(&bytes[from..to], &mut text[hyphens..][2 * from..2 * to])
+            .expect("the lengths match");
+    }
+    text
 }

@@ -43,10 +43,20 @@ fn parse_short(text: &str) -> Option<Decimal> {
 }
 
 impl Numeric {
+    #[inline]
     pub fn parse(input: &str) -> Result<Self> {
-        if let Some(decimal) = parse_short(input) {
-            return Ok(Self::Finite(decimal));
+        parse_short(input).map_or_else(|| Self::parse_any(input), |decimal| Ok(Self::Finite(decimal)))
+    }
+
+    pub fn spell(&self) -> String {
+        match self {
+            Self::Finite(decimal) => decimal.spell(),
+            Self::Infinite { negative } => if *negative { "-Infinity" } else { "Infinity" }.into(),
+            Self::NaN => "NaN".into(),
         }
+    }
+
+    fn parse_any(input: &str) -> Result<Self> {
         let invalid = || invalid_text(Type::Numeric, input);
         let text = trim(input);
         let negative = text.starts_with('-');
@@ -127,33 +137,28 @@ impl Numeric {
 
 impl fmt::Display for Numeric {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Finite(decimal) => decimal.fmt(f),
-            Self::Infinite { negative } => f.write_str(if *negative { "-Infinity" } else { "Infinity" }),
-            Self::NaN => f.write_str("NaN"),
-        }
+        f.write_str(&self.spell())
     }
 }
 
-/// Orders two numerics by what `Display` wrote, without parsing them: an index calls this at every step.
-pub fn compare_spellings(left: &str, right: &str) -> Ordering {
-    fn magnitude(text: &str) -> (usize, &str, &str) {
-        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-        // "Infinity" and "NaN" count as longer than any number, and happen to be in alphabetical order.
-        let length = if text.starts_with(['I', 'N']) { usize::MAX } else { whole.len() };
-        (length, whole, fraction.trim_end_matches('0'))
+/// Orders two finite numerics by what `Display` wrote, without parsing them: an index calls this at every step.
+pub fn compare_spellings(left: &str, right: &str) -> Option<Ordering> {
+    /// Its sign, the rest, and how many digits come before the point.
+    fn parts(text: &str) -> Option<(bool, &[u8], usize)> {
+        let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+        let whole = digits.iter().take_while(|digit| digit.is_ascii_digit()).count();
+        let is_number = match &digits[whole..] {
+            [b'.', fraction @ ..] => fraction.iter().all(u8::is_ascii_digit),
+            rest => rest.is_empty(),
+        };
+        (is_number && whole > 0).then_some((digits.len() < text.len(), digits, whole))
     }
-    match (left.strip_prefix('-'), right.strip_prefix('-')) {
-        (None, None) => magnitude(left).cmp(&magnitude(right)),
-        (Some(left), Some(right)) => magnitude(right).cmp(&magnitude(left)),
-        (Some(_), None) => Ordering::Less,
-        (None, Some(_)) => Ordering::Greater,
-    }
-}
-
-/// Whether it looks like a number as we write them.
-pub fn is_spelling(text: &str) -> bool {
-    let digits = text.strip_prefix('-').unwrap_or(text);
-    (!digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.'))
-        || matches!(digits, "Infinity" | "NaN")
+    let ((is_negative, left, left_whole), (other_is_negative, right, right_whole)) =
+        (parts(left)?, parts(right)?);
+    let magnitude = left_whole.cmp(&right_whole).then_with(|| {
+        let goes_on = |digits: &[u8]| digits[left.len().min(right.len())..].iter().any(|&digit| digit > b'0');
+        let mut orders = left.iter().zip(right).map(|(left, right)| left.cmp(right));
+        orders.find(|order| order.is_ne()).unwrap_or_else(|| goes_on(left).cmp(&goes_on(right)))
+    });
+    Some(other_is_negative.cmp(&is_negative).then(if is_negative { magnitude.reverse() } else { magnitude }))
 }

@@ -39,6 +39,9 @@ fn power_of_ten(exponent: i32) -> BigInt {
 }
 
 fn multiply(left: &BigInt, right: &BigInt) -> BigInt {
+    if let Some(product) = left.to_i64().and_then(|left| left.checked_mul(right.to_i64()?)) {
+        return product.into();
+    }
     if may_work_on(left.bits(), right.bits()) { left * right } else { BigInt::ZERO }
 }
 
@@ -48,6 +51,11 @@ fn divide_truncating(dividend: &BigInt, divisor: &BigInt) -> BigInt {
 }
 
 fn divide_rounding(dividend: &BigInt, divisor: &BigInt) -> BigInt {
+    if let (Some(dividend), Some(divisor @ 1..)) = (dividend.to_i64(), divisor.to_i64())
+        && let Some(dividend) = dividend.checked_add(divisor / 2 * dividend.signum())
+    {
+        return (dividend / divisor).into();
+    }
     let half = divisor.abs() / 2 * dividend.signum();
     divide_truncating(&(dividend + half), divisor)
 }
@@ -82,6 +90,28 @@ impl Decimal {
 
     pub fn abs(&self) -> Self {
         Self::new(self.unscaled.abs(), self.scale)
+    }
+
+    /// As `widened`, if that fits a word. Nearly every amount does, and then takes a tenth of the time.
+    #[inline]
+    fn short(&self, scale: i32) -> Option<i64> {
+        self.unscaled.to_i64()?.checked_mul(10i64.checked_pow((scale - self.scale) as u32)?)
+    }
+
+    /// Their sum or difference.
+    #[inline]
+    fn combine(
+        &self,
+        other: &Self,
+        short: fn(i64, i64) -> Option<i64>,
+        long: fn(BigInt, BigInt) -> BigInt,
+    ) -> Self {
+        let scale = self.scale.max(other.scale);
+        let short = self.short(scale).zip(other.short(scale)).and_then(|(left, right)| short(left, right));
+        Self {
+            unscaled: short.map_or_else(|| long(self.widened(scale), other.widened(scale)), BigInt::from),
+            scale,
+        }
     }
 
     /// The unscaled integer for a scale that is at least its own.
@@ -155,6 +185,29 @@ impl Decimal {
         Self::new(root, scale + 1).round(scale)
     }
 
+    pub(super) fn spell(&self) -> String {
+        let (mut short, long);
+        let digits = match self.unscaled.magnitude().to_u64() {
+            Some(small) => {
+                short = itoa::Buffer::new();
+                short.format(small)
+            }
+            None => {
+                long = self.digits();
+                &long
+            }
+        };
+        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(self.scale as usize));
+        let mut text = String::with_capacity(3 + whole.len() + self.scale as usize);
+        text.extend(self.is_negative().then_some('-'));
+        text += if whole.is_empty() { "0" } else { whole };
+        if self.scale > 0 {
+            text.push('.');
+            (fraction.len()..self.scale as usize).for_each(|_| text.push('0'));
+        }
+        text + fraction
+    }
+
     pub(super) fn digits(&self) -> String {
         let magnitude = self.unscaled.magnitude();
         match magnitude.to_u64() {
@@ -166,7 +219,8 @@ impl Decimal {
 
     /// The power of ten of the first digit. It means nothing for zero.
     pub fn exponent(&self) -> i32 {
-        self.digits().len() as i32 - self.scale - 1
+        let short = self.unscaled.magnitude().to_u64().and_then(u64::checked_ilog10);
+        short.map_or_else(|| self.digits().len() as i32 - 1, |exponent| exponent as i32) - self.scale
     }
 
     /// As PostgreSQL holds it: the power of 10,000 of the first digit in that base, and the digits,
@@ -176,6 +230,15 @@ impl Decimal {
             return (0, Vec::new());
         }
         let exponent = self.exponent();
+        if let Some(short) = self.short((self.scale + 3) / 4 * 4) {
+            let rests = std::iter::successors(Some(short.unsigned_abs()), |rest| {
+                Some(rest / 10_000).filter(|&it| it > 0)
+            });
+            let mut digits =
+                Vec::from_iter(rests.map(|rest| (rest % 10_000) as i16).skip_while(|&digit| digit == 0));
+            digits.reverse();
+            return (exponent.div_euclid(4), digits);
+        }
         let padding = std::iter::repeat_n(b'0', 3 - exponent.rem_euclid(4) as usize);
         let digits: Vec<_> = padding.chain(self.digits().trim_end_matches('0').bytes()).collect();
         let group = |chunk: &[u8]| {
@@ -190,7 +253,14 @@ impl Decimal {
     }
 
     pub fn to_f64(&self) -> f64 {
-        self.to_string().parse().expect("a decimal is spelt like a float")
+        // Both operands are exact, so the quotient is rounded just once.
+        if let Some(short) =
+            self.unscaled.to_i64().filter(|it| it.unsigned_abs() >> f64::MANTISSA_DIGITS == 0)
+            && let Some(unit) = 10u64.checked_pow(self.scale as u32)
+        {
+            return short as f64 / unit as f64;
+        }
+        self.spell().parse().expect("a decimal is spelt like a float")
     }
 }
 
@@ -204,11 +274,7 @@ impl ops::Add for &Decimal {
     type Output = Decimal;
 
     fn add(self, other: Self) -> Decimal {
-        if self.scale == other.scale {
-            return Decimal { unscaled: &self.unscaled + &other.unscaled, scale: self.scale };
-        }
-        let scale = self.scale.max(other.scale);
-        Decimal::new(self.widened(scale) + other.widened(scale), scale)
+        self.combine(other, i64::checked_add, ops::Add::add)
     }
 }
 
@@ -216,8 +282,7 @@ impl ops::Sub for &Decimal {
     type Output = Decimal;
 
     fn sub(self, other: Self) -> Decimal {
-        let scale = self.scale.max(other.scale);
-        Decimal::new(self.widened(scale) - other.widened(scale), scale)
+        self.combine(other, i64::checked_sub, ops::Sub::sub)
     }
 }
 
@@ -240,26 +305,6 @@ impl ops::Neg for &Decimal {
 
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (mut short, long);
-        let digits = match self.unscaled.magnitude().to_u64() {
-            Some(small) => {
-                short = itoa::Buffer::new();
-                short.format(small)
-            }
-            None => {
-                long = self.digits();
-                &long
-            }
-        };
-        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(self.scale as usize));
-        if self.is_negative() {
-            f.write_str("-")?;
-        }
-        f.write_str(if whole.is_empty() { "0" } else { whole })?;
-        if self.scale > 0 {
-            f.write_str(".")?;
-            (fraction.len()..self.scale as usize).try_for_each(|_| f.write_str("0"))?;
-        }
-        f.write_str(fraction)
+        f.write_str(&self.spell())
     }
 }

@@ -9,7 +9,7 @@ mod powers;
 
 use std::cmp::Ordering;
 
-pub(crate) use codec::{compare_spellings, is_spelling};
+pub(crate) use codec::compare_spellings;
 pub use decimal::Decimal;
 pub(crate) use powers::{check_logarithm, check_power};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,7 @@ fn inexact_scale(exponent: i32, operands: &[&Decimal]) -> i32 {
 }
 
 impl Numeric {
+    #[inline]
     pub fn checked(decimal: Decimal) -> Result<Self> {
         // A digit takes more than three bits, so small numbers need no counting.
         let large = decimal.unscaled.bits() > 3 * MAX_WHOLE_DIGITS as u64;
@@ -101,6 +102,7 @@ impl Numeric {
         }
     }
 
+    #[inline]
     fn combine(
         &self,
         other: &Self,
@@ -130,8 +132,10 @@ impl Numeric {
     }
 
     pub fn multiply(&self, other: &Self) -> Result<Self> {
-        let exact =
-            |left: &Decimal, right: &Decimal| (left * right).round((left.scale + right.scale).min(MAX_SCALE));
+        let exact = |left: &Decimal, right: &Decimal| match left * right {
+            product if product.scale > MAX_SCALE => product.round(MAX_SCALE),
+            product => product,
+        };
         self.combine(other, exact, |left, right| left * right)
     }
 

@@ -18,6 +18,7 @@ pub const WEEKDAYS: [&str; 7] =
     ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
 /// The calendar repeats every 400 years, weekdays and all.
 pub const DAYS_IN_CYCLE: i64 = 146_097;
+const DAYS_BEFORE_MONTH: [i64; 12] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334];
 
 /// A day as people write it, except that 1 BC is the year 0.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -66,14 +67,21 @@ impl Civil {
     }
 
     pub fn from_days(days: i64) -> Self {
-        let guess = 2000 + (days * 400).div_euclid(DAYS_IN_CYCLE);
-        let year = guess + i64::from(year_start(guess + 1) <= days) - i64::from(year_start(guess) > days);
-        let mut civil = Self { year, month: 1, day: days - year_start(year) + 1 };
-        while civil.day > civil.month_length() {
-            civil.day -= civil.month_length();
-            civil.month += 1;
+        // From the first of March, each leap day comes last in its year, its four years and its cycle.
+        let since = days - DAYS_BEFORE_MONTH[2] - 1;
+        let (cycle, day) = (since.div_euclid(DAYS_IN_CYCLE), since.rem_euclid(DAYS_IN_CYCLE) as u32);
+        let century = (day / 36_524).min(3);
+        let day = day - century * 36_524;
+        let (fours, day) = (day / 1461, day % 1461);
+        let year = (day / 365).min(3);
+        let day = day - year * 365;
+        // Five months in a row have 153 days.
+        let month = (5 * day + 2) / 153;
+        Self {
+            year: 2000 + 400 * cycle + i64::from(100 * century + 4 * fours + year + month / 10),
+            month: ((month + 2) % 12 + 1).into(),
+            day: (day - (153 * month + 2) / 5 + 1).into(),
         }
-        civil
     }
 
     pub fn to_days(self) -> i64 {
@@ -81,7 +89,8 @@ impl Civil {
     }
 
     pub fn day_of_year(self) -> i64 {
-        (1..self.month).map(|month| Self { month, ..self }.month_length()).sum::<i64>() + self.day
+        let leap_day = if self.month > 2 { Self { month: 2, ..self }.month_length() - 28 } else { 0 };
+        DAYS_BEFORE_MONTH[self.month as usize - 1] + leap_day + self.day
     }
 
     pub fn month_length(self) -> i64 {

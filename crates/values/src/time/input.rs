@@ -56,6 +56,9 @@ struct Written<'a> {
 }
 
 pub fn parse(ty: Type, input: &str, env: &Env) -> Result<i64> {
+    if let Some(moment) = as_written_out(ty, input.as_bytes()) {
+        return Ok(moment);
+    }
     let text = trim(input);
     if let Some(moment) = special(ty, text, env) {
         return moment;
@@ -321,4 +324,42 @@ fn offset(scanner: &mut Scanner, sign: i64) -> Option<[i64; 4]> {
         });
     }
     Some([sign, first, scanner.number()?, if scanner.eat(":") { scanner.number()? } else { 0 }])
+}
+
+/// A valid date or timestamp as PostgreSQL and drivers write it, if it needs no zone. Loads are full of them.
+fn as_written_out(ty: Type, mut text: &[u8]) -> Option<i64> {
+    /// So many digits, after any of these separators, if there are any.
+    #[inline(always)]
+    fn field(text: &mut &[u8], separators: &[u8], width: usize) -> Option<i64> {
+        if !separators.is_empty() {
+            text.split_off_first().filter(|first| separators.iter().any(|it| it == *first))?;
+        }
+        let add = |sum, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + i64::from(digit - b'0'));
+        text.split_off(..width)?.iter().try_fold(0, add)
+    }
+    let text = &mut text;
+    let pair = |text: &mut &[u8], separators: &[u8], end| field(text, separators, 2).filter(|&it| it < end);
+    let year = field(text, b"", 4).filter(|&year| year > 0)?;
+    let days = Civil::checked(year, field(text, b"-", 2)?, field(text, b"-", 2)?)?.to_days();
+    if ty == Type::Date {
+        return text.is_empty().then_some(days);
+    }
+    let mut moment = days * DAY
+        + pair(text, b" T", 24)? * HOUR
+        + pair(text, b":", 60)? * MINUTE
+        + pair(text, b":", 60)? * SECOND;
+    if let [b'.', rest @ ..] = *text {
+        let width = Some(rest.iter().take(7).take_while(|it| it.is_ascii_digit()).count())
+            .filter(|it| (1..=6).contains(it))?;
+        moment += field(text, b".", width)? * 10i64.pow(6 - width as u32);
+    }
+    let sign = match (ty, *text) {
+        (Type::Timestamp, []) | (Type::Timestamptz, b"Z") => return Some(moment),
+        (Type::Timestamptz, [b'+', ..]) => 1,
+        (Type::Timestamptz, [b'-', ..]) => -1,
+        _ => return None,
+    };
+    let east =
+        pair(text, b"+-", 16)? * HOUR + if text.is_empty() { 0 } else { pair(text, b":", 60)? * MINUTE };
+    text.is_empty().then_some(moment - sign * east)
 }

@@ -14,6 +14,7 @@ use crate::{Result, SqlError};
 const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY DDD DD DY D FF1 FF2 FF3 FF4 FF5 FF6 FX HH24 HH12 HH IDDD \
     ID IW IYYY IYY IY I J MI MM MONTH MON MS OF P.M. PM Q RM SSSSS SSSS SS TZH TZM TZ US WW W Y,YYY YYYY YYY YY Y";
 
+static NAMES: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| PATTERNS.split(' ').collect());
 /// Each is looked for among all the patterns.
 const STEPS_PER_PIECE: usize = 50;
 
@@ -45,13 +46,12 @@ pub(super) fn pieces(template: &str) -> Result<Vec<Piece<'_>>> {
         let prefix =
             ["FM", "fm", "TM", "tm"].into_iter().find(|prefix| rest.starts_with(prefix)).unwrap_or("");
         rest = &rest[prefix.len()..];
-        let found = PATTERNS.split(' ').find_map(|name| {
-            let spelling = rest.get(..name.len())?;
-            let lower = spelling == name.to_ascii_lowercase() && !matches!(name, "OF" | "TZH" | "TZM");
-            (spelling == name
-                || lower
-                || matches!(spelling, "Day" | "Dy" | "Month" | "Mon") && spelling.eq_ignore_ascii_case(name))
-            .then_some((name, spelling))
+        let first = rest.bytes().next().map(|letter| letter.to_ascii_uppercase());
+        let found = NAMES.iter().filter(|name| name.bytes().next() == first).find_map(|&name| {
+            let spelling = rest.get(..name.len()).filter(|spelling| spelling.eq_ignore_ascii_case(name))?;
+            let is_lower = || !spelling.contains(char::is_uppercase) && !matches!(name, "OF" | "TZH" | "TZM");
+            (spelling == name || is_lower() || matches!(spelling, "Day" | "Dy" | "Month" | "Mon"))
+                .then_some((name, spelling))
         });
         if let Some((name, spelling)) = found {
             rest = &rest[name.len()..];

@@ -49,3 +49,38 @@ INSERT INTO logins VALUES ('10.0.0.3', '10.0.0.1/8')
 SELECT *, address::text, host(address), address << network FROM logins ORDER BY address
 SELECT address, network FROM logins WHERE address <<= $1 \bind 10.0.0.0/24
 SELECT min(address), max(network) FROM logins
+
+## uses of an index that are spelt out
+CREATE TABLE a (id int PRIMARY KEY, k int, n numeric, p numeric(6, 2), status text, book int)
+CREATE TABLE b (k int, n numeric, t text)
+CREATE INDEX ON a (k); CREATE INDEX ON a (p); CREATE INDEX ON a (status); CREATE INDEX ON a (book); CREATE INDEX ON b (t)
+SELECT min(k), max(k), max(p) FROM a
+INSERT INTO a SELECT n, nullif(n % 700, 3), n % 5, n % 900, CASE WHEN n < 9 THEN 'open' ELSE 'paid' END, 1 FROM generate_series(1, 4200) n
+INSERT INTO b VALUES (1, 1.00, 'x'), (1, 3, 'x'), (NULL, NULL, 'x'), (4, 2.0, 'y'), (900, 4.5, NULL)
+SELECT min(k), max(k), max(p) FROM a
+SELECT DISTINCT min(k), max(id) FROM a
+SELECT high FROM b, (SELECT min(k) AS low, max(k) AS high FROM a) ends
+SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.n = a.n AND b.t = 'x' LIMIT 1) AND id < 50
+SELECT count(*) FROM a WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE id = 9 OR EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND b.t = 'x' GROUP BY ROLLUP (b.n))
+SELECT count(*) FROM a WHERE EXISTS (SELECT 1 WHERE a.id = 9 UNION ALL SELECT 1 FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE EXISTS (SELECT (SELECT 1 FROM b WHERE b.k = a.k AND b.t = 'y'))
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b c WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x'))
+SELECT count(*), count(c.t) FROM a LEFT JOIN b c ON EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'y')
+SELECT * FROM b WHERE EXISTS (SELECT FROM a WHERE a.k = b.k AND status = 'open')
+SELECT k FROM a WHERE book = 1 ORDER BY k DESC LIMIT 8
+SELECT k FROM a WHERE book = 2 ORDER BY k DESC LIMIT 8
+SELECT sum(k), sum(DISTINCT k), sum(k) FILTER (WHERE k > 999), sum(2147483647) FROM a
+DELETE FROM a WHERE EXISTS (SELECT FROM a c WHERE c.k = a.k AND c.id = 5) RETURNING id
+
+## the usual spellings, and their neighbours
+SELECT v::timestamptz FROM unnest('{2024-02-29T23:59:59Z,0001-01-01 00:00:00+15:59,9999-12-31 23:59:59.999999-15,2027-01-31 24:00:00+00,2027-01-31 23:59:60+00,2027-01-31 01:02:03.5-03:30,2027-01-31 01:02:03.1234567+01,2027-01-31 01:02:03+0130}'::text[]) v
+SELECT v::timestamp, v::date FROM unnest('{1900-03-01 00:00:00,2000-02-29T01:02:03.04,2100-02-28 01:02:03+05,1600-12-31}'::text[]) v
+SELECT '2100-02-29'::date
+SELECT '0000-01-01'::date
+SELECT '2027-01-31 01:02:03+16'::timestamptz
+SELECT n + n, n - -n, n * n, round(n, 1), n / 3, n::float8 FROM unnest('{9223372036854775807,-922337203685477580.8,-0.05,92233720368547758.07,9007199254740993.0,0.00000000000000000001}'::numeric[]) n
+SELECT n FROM unnest('{10,9.999,-10.01,-10.001,0.00,NaN,-Infinity,10.000001,-9,Infinity}'::numeric[]) n ORDER BY n

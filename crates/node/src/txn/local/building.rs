@@ -5,6 +5,7 @@
 //!
 //! A lone COPY may be of any size. Its file does not show what defaults and indexes will add, so it also spills once
 //! it has turned out not to fit. If the pages that its table already has do not fit either, it moves the table first.
+//! That way sorts nothing, so it also serves a load that has found no room for its sorts.
 
 use std::{pin::pin, sync::Arc};
 
@@ -82,7 +83,9 @@ impl LocalTransactions {
             Err(_) => None,
         };
         error.is_some_and(|error| {
-            error.state == SqlState::OUT_OF_MEMORY || error.message == sql::writes_too_much().message
+            error.state == SqlState::OUT_OF_MEMORY
+                || error.message == sql::writes_too_much().message
+                || sql::is_from_sorting(error)
         }) && is_lone_copy(part)
             && goal == Goal::Commit
             && self.shared.config.tuning.threads_may_block

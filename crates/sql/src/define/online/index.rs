@@ -53,12 +53,7 @@ pub fn open_tree(connection: &Connection, job: u64) -> Result<String> {
     if connection.sqlite().prepare(&format!("SELECT 1 FROM {open}")).is_ok() {
         return Ok(open);
     }
-    let (root, definition): (u32, String) = connection
-        .prepare("SELECT rootpage, sql FROM sqlite_schema WHERE name = ?")?
-        .query_row([stored.trim_matches('"')], |row| row.try_into())
-        .map_err(failure)?;
-    connection.file.lay_table_over(root, &definition.replacen(&stored, &open, 1)).map_err(failure)?;
-    Ok(open)
+    connection.give_second_name(&stored, &open).map(|()| open)
 }
 
 /// Deletes a table's first rows. Returns whether none is left.
