@@ -104,8 +104,9 @@ async fn copy(visitor: &Visitor, inspector: &Inspector, shard: &ShardId, path: &
     };
     let refusal = match visitor.borrow_snapshot(shard).await {
         Ok(Some(loan)) => {
+            let head = loan.snapshot;
             return visitor
-                .holding(loan, async { write(inspector.newest_snapshot(shard).await?).await })
+                .holding(loan, async { write(inspector.snapshot(shard, head).await?).await })
                 .await;
         }
         Ok(None) => None,

@@ -160,7 +160,9 @@ async fn room(budget: &Semaphore, bytes: u64) -> tokio::sync::SemaphorePermit<'_
 fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
     let mut snapshots: Map<ShardId, SnapshotId> = Map::default();
     for Listed { key, .. } in listed.iter().filter(|object| kind(object) == "history") {
-        if let Some((shard, SnapshotName { epoch, count })) = shard_of(key).zip(SnapshotName::from_key(key)) {
+        if let Some((shard, SnapshotName { epoch, count })) =
+            keys::uploader_of(key).zip(SnapshotName::from_key(key))
+        {
             let id = SnapshotId { epoch: Epoch(epoch), count };
             snapshots.entry(shard).and_modify(|newest| *newest = id.max(*newest)).or_insert(id);
         }
@@ -169,13 +171,9 @@ fn newest_snapshots(listed: &[Listed]) -> Map<ShardId, SnapshotId> {
 }
 
 fn shards_with_pages<'a>(listed: impl Iterator<Item = &'a Listed>) -> BTreeSet<ShardId> {
-    let uploader = |key: &str| shard_of(key).filter(|shard| pages::is_upload(&keys::shard(shard), key));
+    let uploader =
+        |key: &str| keys::uploader_of(key).filter(|shard| pages::is_upload(&keys::shard(shard), key));
     listed.filter_map(|object| uploader(&object.key)).collect()
-}
-
-/// The page store's keys have a hash and a kind, and then the shard's own prefix.
-fn shard_of(key: &str) -> Option<ShardId> {
-    keys::shard_of(key.splitn(3, '/').nth(2)?)
 }
 
 struct ObjectChecker {

@@ -143,7 +143,7 @@ impl Handler for Incarnation {
             Notice::Testimony(testimony) => self.court.hear(&testimony),
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
             Notice::Wanted(owner, shard) => self.heir.expect(owner, shard),
-            Notice::StandBy(shard, name, head_bytes) => self.standbys.hear(shard, name, head_bytes),
+            Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
                 self.host.duty(async move { drop(retention.newest().await) });

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use host::Set;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Expiry, Image, PageError, PageStore, Past, Staging,
@@ -19,6 +20,7 @@ use crate::{
     fork::Lenders,
     image::Generation,
     manifest::{self, Era, Manifest, Object, PurgeOwed, Root, SnapshotName, Tail},
+    pack::{Address, Packer, Spot},
     page::PAGE_SIZE,
     publish::Draft,
     purge::Purge,
@@ -32,12 +34,29 @@ pub struct Archive {
     epoch: u64,
     newest: Option<Arc<Snapshot>>,
     has_published: bool,
+    /// Whether no manifest has been sent under the next name. Only then may a pack give that name to one.
+    is_next_name_free: bool,
     staging: Staging,
     /// Earlier snapshots that images may still stand on.
     superseded: Vec<Weak<Snapshot>>,
     first_stamp: Option<Stamp>,
     purge_owed: Option<PurgeOwed>,
     purge: Option<Purge>,
+}
+
+/// All that it takes to open a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub name: SnapshotName,
+    /// If this is less than the length of its manifest's head, opening it takes another round trip.
+    pub bytes: u32,
+    pub spot: Option<Spot>,
+}
+
+impl Head {
+    pub(crate) fn address(&self, prefix: &str) -> Address {
+        Address { key: self.name.key(prefix), spot: self.spot }
+    }
 }
 
 /// A snapshot that is in the bucket.
@@ -80,13 +99,26 @@ pub async fn newest_manifest(bucket: &Bucket, prefix: &str) -> Option<Listed> {
 }
 
 impl PageStore {
-    /// Opens the `newest` snapshot of the shard under `prefix`, for the holder of `epoch`. Returns its image and the
-    /// note it was published with; with none, an empty image and no note. If the size is less than that of the
-    /// manifest's head, it takes another round trip.
+    /// As [`Self::open_at`], for a manifest that a listing has shown.
     pub async fn open(
         self: &Arc<Self>,
         prefix: &str,
         newest: Option<&Listed>,
+        epoch: u64,
+    ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
+        let head = |Listed { key, size, .. }: &Listed| {
+            let name = SnapshotName::from_key(key).expect("that is a manifest's key");
+            Head { name, bytes: *size as u32, spot: None }
+        };
+        self.open_at(prefix, newest.map(head), epoch).await
+    }
+
+    /// Opens the `newest` snapshot of the shard under `prefix`, for the holder of `epoch`. Returns its image and the
+    /// note it was published with; with none, an empty image and no note.
+    pub async fn open_at(
+        self: &Arc<Self>,
+        prefix: &str,
+        newest: Option<Head>,
         epoch: u64,
     ) -> Result<(Archive, Image, Option<Bytes>), PageError> {
         let shelf = self.shelf(prefix, Lenders::default());
@@ -96,24 +128,27 @@ impl PageStore {
             epoch,
             newest: None,
             has_published: false,
+            is_next_name_free: false,
             superseded: Vec::new(),
             first_stamp: None,
             purge_owed: None,
             purge: None,
         };
-        let Some(Listed { key, size, .. }) = newest.cloned() else {
+        let Some(newest) = newest else {
             return Ok((archive, Image::empty(), None));
         };
 
         self.prefetcher.note_opening(self.host.now());
-        let head = self.read_head(&key, size, Urgency::Opening).await?;
+        let address = newest.address(prefix);
+        let head = self.read_head(&address, newest.bytes.into(), Urgency::Opening).await?;
         let head_bytes = head.len();
-        let mut manifest = self.compute(head_bytes, move || Manifest::decode(&key, &head)).await?;
+        let mut manifest = self.compute(head_bytes, move || Manifest::decode(&address.key, &head)).await?;
         let contents = Contents::take(&mut manifest);
         if manifest.root.lenders != archive.shelf.lenders {
             archive.shelf = self.shelf(prefix, manifest.root.lenders.clone());
         }
-        let snapshot = archive.install(&manifest, head_bytes, Generation::next(), &contents);
+        let snapshot =
+            archive.install(&manifest, (head_bytes as u32, newest.spot), Generation::next(), &contents);
         if !contents.root.objects.is_empty() {
             self.prefetcher.enqueue(&archive.shelf);
         }
@@ -127,9 +162,9 @@ impl Archive {
         self.newest.as_ref().map(|snapshot| snapshot.name)
     }
 
-    /// How much of the newest manifest a successor must read.
-    pub fn head_bytes(&self) -> u32 {
-        self.newest.as_ref().map_or(0, |snapshot| snapshot.bytes)
+    /// That of the newest snapshot.
+    pub fn head(&self) -> Option<Head> {
+        self.newest.as_ref().map(|it| Head { name: it.name, bytes: it.bytes, spot: it.spot })
     }
 
     /// That of the shard's first snapshot. No earlier horizon frees anything.
@@ -191,11 +226,11 @@ impl Archive {
     fn install(
         &mut self,
         manifest: &Manifest,
-        head_bytes: usize,
+        head: (u32, Option<Spot>),
         generation: Generation,
         contents: &Contents,
     ) -> Arc<Snapshot> {
-        let snapshot = Snapshot::new(&self.shelf, manifest, head_bytes as u32, generation);
+        let snapshot = Snapshot::new(&self.shelf, manifest, head, generation);
         snapshot.cache(contents);
         *self.shelf.newest.lock() = Arc::downgrade(&snapshot);
         self.superseded.retain(|snapshot| snapshot.strong_count() > 0);
@@ -211,6 +246,17 @@ impl Archive {
     ///
     /// The future may be dropped. Its manifest may then still land, and hold the image given here.
     pub async fn publish(&mut self, image: &Image, past: &Past, note: Bytes) -> Result<Published, PageError> {
+        self.publish_with(None, image, past, note).await
+    }
+
+    /// The same, but its small uploads go to a `packer`.
+    pub async fn publish_with(
+        &mut self,
+        packer: Option<Packer>,
+        image: &Image,
+        past: &Past,
+        note: Bytes,
+    ) -> Result<Published, PageError> {
         let previous = self.newest.clone();
         assert_eq!(
             past.newest.as_ref().map(|it| it.name),
@@ -234,7 +280,7 @@ impl Archive {
         // If this snapshot fails, the next is an ordinary one, which reads less.
         let purge = self.purge.take();
         let Draft { mut root, superseded, purge, .. } =
-            Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp).await?;
+            Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp, packer.as_ref()).await?;
         root.wide |= old_root.as_ref().is_some_and(|old| old.wide);
         let chained = previous.as_ref().zip(old_root.as_ref());
         root.ancestors = chained
@@ -267,7 +313,9 @@ impl Archive {
             root: root.into(),
             pages: pages.iter().map(|page| &page[..]).collect::<Vec<_>>().concat().into(),
         };
-        let (manifest, head_bytes) = self.create(manifest, tail).await;
+        let is_name_free = std::mem::take(&mut self.is_next_name_free);
+        let (manifest, head) = self.create(manifest, tail, packer, is_name_free).await;
+        self.is_next_name_free = true;
 
         // The disk is for the present.
         retired.iter().for_each(|object| shelf.store.forget_on_disk(object.nonce, object.bytes));
@@ -281,7 +329,7 @@ impl Archive {
         self.staging.forget_through(&image);
         self.has_published = true;
         let contents = Contents { root: manifest.root.clone(), pages };
-        let snapshot = self.install(&manifest, head_bytes, image.0.generation, &contents);
+        let snapshot = self.install(&manifest, head, image.0.generation, &contents);
         Ok(Published { snapshot, changes_bytes: past.changes.len(), pruned: Arc::default() })
     }
 
@@ -295,22 +343,31 @@ impl Archive {
     }
 
     /// Takes the first free name. An abandoned manifest was sent to the same one, so it either
-    /// wins and is outranked at once, or loses: it can never land above ours. Returns the length of the head too.
-    async fn create(&self, mut manifest: Manifest, tail: Bytes) -> (Manifest, usize) {
+    /// wins and is outranked at once, or loses: it can never land above ours. Returns the length of the head too, and its spot.
+    async fn create(
+        &self,
+        mut manifest: Manifest,
+        tail: Bytes,
+        mut packer: Option<Packer>,
+        is_name_free: bool,
+    ) -> (Manifest, (u32, Option<Spot>)) {
         let store = &self.shelf.store;
         loop {
             let size = manifest.root.inline.len() * PAGE_SIZE + size_of_val(manifest.root.recent.extents());
             let head;
             (head, manifest) = store.compute(size, move || (manifest.encode(), manifest)).await;
-            let (key, body) = (manifest.name.key(&self.shelf.prefix), [&head[..], &tail].concat());
+            let (key, body) =
+                (manifest.name.key(&self.shelf.prefix), Bytes::from([&head[..], &tail].concat()));
             let (head_bytes, body_bytes) = (head.len(), body.len() as u64);
-            if store.bucket.create(&key, body.into()).await == Created::Ours {
+            let spot = packer.as_ref().filter(|_| is_name_free).and_then(|packer| packer.add(&key, &body));
+            OptionFuture::from(packer.take().map(Packer::finish)).await;
+            if spot.is_some() || store.bucket.create(&key, body).await == Created::Ours {
                 store.count(|totals| {
                     totals.snapshots += 1;
                     totals.bucket_bytes_written += body_bytes;
                 });
                 store.keep_on_disk(manifest::disk_name(&key, head_bytes as u64), 0, head);
-                return (manifest, head_bytes);
+                return (manifest, (head_bytes as u32, spot));
             }
             manifest.name.count += 1;
         }

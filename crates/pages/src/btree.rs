@@ -8,10 +8,10 @@ use crate::{
     spare,
 };
 
-const INDEX_INTERIOR: u8 = 2;
-const TABLE_INTERIOR: u8 = 5;
-const INDEX_LEAF: u8 = 10;
-const TABLE_LEAF: u8 = 13;
+pub const INDEX_INTERIOR: u8 = 2;
+pub const TABLE_INTERIOR: u8 = 5;
+pub const INDEX_LEAF: u8 = 10;
+pub const TABLE_LEAF: u8 = 13;
 /// What an overflow page holds after the number of the next.
 pub const OVERFLOW_BYTES: usize = PAGE_SIZE - 4;
 

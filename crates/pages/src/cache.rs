@@ -6,7 +6,10 @@
 
 use std::{
     collections::hash_map::Entry,
-    sync::{Arc, Weak, atomic::AtomicU64},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64},
+    },
 };
 
 use host::Map;
@@ -19,6 +22,7 @@ use crate::{
     fork::Lenders,
     index::Index,
     manifest::{Object, ObjectNumber, Root},
+    pack::Address,
     page::{PAGE_FOOTPRINT, Page, PageNumber},
     snapshot::Snapshot,
 };
@@ -99,6 +103,8 @@ pub struct Shelf {
     pub fetched: [AtomicU64; 2],
     /// What the prefetcher has set aside on the disk for this shard.
     pub reserved_bytes: AtomicU64,
+    /// Another node owns it, and we only [stand by](crate::Standby).
+    pub is_standby: AtomicBool,
     pub newest: Mutex<Weak<Snapshot>>,
     /// What waiting transactions have fetched, with how many hold it. It is looked at only when the
     /// cache fails, and lets a transaction make progress however small or busy the cache is.
@@ -117,6 +123,7 @@ impl Shelf {
             missed_objects,
             fetched,
             reserved_bytes,
+            is_standby: false.into(),
             newest,
             held,
         }
@@ -129,6 +136,10 @@ impl Shelf {
 
     pub fn key_of(&self, object: &Object) -> String {
         object.key(self.maker(object.number))
+    }
+
+    pub fn address_of(&self, object: &Object) -> Address {
+        Address { key: self.key_of(object), spot: object.spot }
     }
 
     pub fn newest(&self) -> Option<Arc<Snapshot>> {

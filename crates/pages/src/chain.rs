@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PageError, changes::Stamp, manifest::SnapshotName, snapshot::Snapshot};
+use crate::{PageError, changes::Stamp, manifest::SnapshotName, pack::Spot, snapshot::Snapshot};
 
 /// A manifest names up to 16 ancestors at each of the strides 1, 16, 256 and so on. A day of one snapshot every 150 s
 /// then adds 400 bytes to a takeover, and is three GETs deep.
@@ -22,6 +22,9 @@ pub struct Link {
     pub head_bytes: u32,
     pub height: u64,
     pub stamp: Stamp,
+    /// A manifest stores these after its other fields.
+    #[serde(skip)]
+    pub spot: Option<Spot>,
 }
 
 /// What the manifest after `previous` names, given what that one does. Oldest first.
@@ -68,7 +71,7 @@ mod tests {
         let name = SnapshotName { epoch: 0, count: 0 };
         let mut chain = vec![Vec::new()];
         for height in 0..4000 {
-            let link = Link { name, nonce: 0, head_bytes: 0, height, stamp: height };
+            let link = Link { name, nonce: 0, head_bytes: 0, height, stamp: height, spot: None };
             chain.push(ancestors(&chain[height as usize], link));
         }
         assert!(chain.iter().all(|named| named.len() <= 3 * 16));

@@ -38,11 +38,12 @@ pub fn victims(root: &Root, page_count: u32, changed: usize, tuning: &Tuning) ->
     // A small object is merged into a new one at least its size, so a page moves only a few times.
     others.retain(|object| (object.bytes as usize) < tuning.object_bytes / 4);
     others.sort_by_key(|object| u32::MAX - object.live);
-    // Merging the objects of a load would send it all a second time, so the largest of those are spared.
-    let mut staged = 0;
-    others.retain(|object| {
-        staged += usize::from(object.was_staged());
-        !object.was_staged() || staged > tuning.staged_objects
+    // Merging the objects of a load would send it all a second time, so the largest of those are spared. The same goes for a
+    // shard beyond memory, whose frequent snapshots are all of a fair size.
+    let (mut staged, mut fair) = (0..tuning.staged_objects, 0..tuning.fair_objects);
+    others.retain(|object| match object.was_staged() {
+        true => staged.next().is_none(),
+        false => (object.bytes as usize) < tuning.object_bytes / 32 || fair.next().is_none(),
     });
     if others.len() >= tuning.small_objects {
         let mut merged = moved + changed as u64;

@@ -26,7 +26,8 @@ use crate::{
     chain::Stretch,
     changes::Stamp,
     image::Generation,
-    manifest::{self, LANES, Manifest, Root, SnapshotName},
+    manifest::{self, LANES, Manifest, ObjectNumber, Root, SnapshotName},
+    pack::Address,
     pin::{self, Pinned, What, pin_of_receipt},
     snapshot::Snapshot,
     store::Urgency,
@@ -56,6 +57,8 @@ pub struct Base {
 pub struct Garbage {
     /// The manifests come last, so that a shard with only one has nothing left to expire.
     pub keys: Vec<String>,
+    /// Those of the members of packs that were asked about.
+    pub packed: Set<String>,
     /// Whether there will be more for the same base, because something older is still in use.
     pub has_spared: bool,
     /// The pins that may be the reason.
@@ -95,15 +98,30 @@ impl Base {
     /// There is none unless we have published. It spares what forks have [pinned](crate::pin), and the snapshots that
     /// live images stand on. The caller confirms, and then deletes.
     pub async fn garbage(&self) -> Result<Garbage, PageError> {
+        self.garbage_with(&[]).await
+    }
+
+    /// The same rule also judges these keys of members of [packs](crate::pack), which no listing shows.
+    pub async fn garbage_with(&self, packed: &[String]) -> Result<Garbage, PageError> {
         let Some(base) = self.snapshot.as_ref().filter(|_| self.expiry.has_published) else {
             return Ok(Garbage::default());
         };
         let (Shelf { store, prefix, .. }, root) = (&*base.shelf, base.root().await?);
-        let (mut uploads, manifests) =
+        let (mut uploads, mut manifests) =
             futures::join!(base.uploads_below_floor(&root), base.older_manifests());
+        let mut listed = Set::from_iter(uploads.iter().chain(manifests.iter().map(|(_, key)| key)).cloned());
+        for key in packed {
+            match SnapshotName::under(prefix, key) {
+                Some(name) => manifests.extend((name < base.name).then(|| (name, key.clone()))),
+                None if order_of(prefix, key).is_some_and(|it| it < base.floor()) => {
+                    uploads.push(key.clone())
+                }
+                None => {}
+            }
+        }
         // Whatever can be pinned has uploads, so a small database saves the listing. But an earlier epoch's manifest
         // may be off our chain, and have them all in lanes that we have not listed.
-        let is_ours = |(name, _): &(SnapshotName, Listed)| name.epoch == self.expiry.newest.name.epoch;
+        let is_ours = |(name, _): &(SnapshotName, String)| name.epoch == self.expiry.newest.name.epoch;
         let is_small = uploads.is_empty() && manifests.iter().all(is_ours);
         let pinned = if is_small { Vec::new() } else { store.list_pins(prefix).await };
         let needed: Set<_> = owned_by(&root, prefix).collect();
@@ -130,7 +148,7 @@ impl Base {
                 // It may have been lost, and its forks can be read without it.
                 spared.extend(uploads.iter().filter(|key| may_need(*name, prefix, key)).cloned());
                 // Another stays in its place, to show a later owner that there is something to expire.
-                spared.extend(manifests.first().map(|(_, listed)| listed.key.clone()));
+                spared.extend(manifests.first().map(|(_, key)| key.clone()));
             }
         }
         let first_lane = manifest::lane_prefix(prefix, 0);
@@ -141,14 +159,16 @@ impl Base {
         spared.extend(uploads.iter().filter(|key| is_pinned(key)).cloned());
         // With only one manifest, a shard that lost its owner would never be opened to let go of its pin.
         if uploads.iter().any(|key| spared.contains(key) && pin_of_receipt(key).is_some()) {
-            spared.extend(manifests.first().map(|(_, listed)| listed.key.clone()));
+            spared.extend(manifests.first().map(|(_, key)| key.clone()));
         }
-        let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, listed)| listed.key));
-        let (kept, keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key));
+        let candidates = uploads.into_iter().chain(manifests.into_iter().map(|(_, key)| key));
+        let (kept, mut keys): (Vec<_>, _) = candidates.partition(|key| spared.contains(key));
+        let packed = &Set::from_iter(packed.iter().cloned()) & &Set::from_iter(keys.iter().cloned());
+        keys.retain(|key| listed.remove(key));
         let has_spared = !kept.is_empty();
         let spared_for =
             pinned.into_iter().filter(|_| has_spared).map(|it| Pinned::new(prefix, it)).collect();
-        Ok(Garbage { keys, has_spared, spared_for })
+        Ok(Garbage { keys, packed, has_spared, spared_for })
     }
 }
 
@@ -157,10 +177,13 @@ fn owned_by<'a>(root: &'a Root, prefix: &'a str) -> impl Iterator<Item = String>
     root.needs().map(|object| object.key(prefix)).chain(root.pin.iter().map(|pin| pin.receipt(prefix)))
 }
 
+fn order_of(prefix: &str, key: &str) -> Option<(u64, ObjectNumber)> {
+    (0..LANES).find_map(|lane| manifest::upload_order(&manifest::lane_prefix(prefix, lane), key))
+}
+
 /// Whether a manifest that we cannot read may need this upload. Not a pin of the shard on itself, which would keep itself.
 fn may_need(name: SnapshotName, prefix: &str, key: &str) -> bool {
-    let order = (0..LANES).find_map(|lane| manifest::upload_order(&manifest::lane_prefix(prefix, lane), key));
-    order.is_some_and(|(epoch, _)| epoch <= name.epoch)
+    order_of(prefix, key).is_some_and(|(epoch, _)| epoch <= name.epoch)
         && !pin_of_receipt(key).is_some_and(|pin| pin.starts_with(&pin::folder(prefix)))
 }
 
@@ -176,25 +199,30 @@ impl PageStore {
     /// Whether a shard whose only manifest is this one needs an owner, to purge it or to delete an upload that came late.
     /// Caches nothing.
     pub async fn needs_cleaning(self: &Arc<Self>, prefix: &str, only: &Listed) -> Result<bool, PageError> {
-        let head = self.read_head(&only.key, manifest::guess_head(only.size), Urgency::Bulk).await?;
+        let head =
+            self.read_head(&Address::of(&only.key), manifest::guess_head(only.size), Urgency::Bulk).await?;
         let (manifest, shelf) = (Manifest::decode(&only.key, &head)?, self.shelf(prefix, Default::default()));
-        let snapshot = Snapshot::new(&shelf, &manifest, head.len() as u32, Generation::next());
+        let snapshot = Snapshot::new(&shelf, &manifest, (head.len() as u32, None), Generation::next());
         Ok(manifest.root.purge_owed.is_some() || snapshot.has_unneeded_uploads(&manifest.root).await)
     }
 }
 
 impl Snapshot {
+    fn floor(&self) -> (u64, ObjectNumber) {
+        (self.name.epoch, self.era.floor)
+    }
+
     async fn has_unneeded_uploads(&self, root: &Root) -> bool {
         let needed: Set<_> = owned_by(root, &self.shelf.prefix).collect();
         self.uploads_below_floor(root).await.iter().any(|key| !needed.contains(key))
     }
 
-    async fn older_manifests(&self) -> Vec<(SnapshotName, Listed)> {
+    async fn older_manifests(&self) -> Vec<(SnapshotName, String)> {
         let Shelf { store, prefix, .. } = &*self.shelf;
         let listing = store.background().list(&manifest::folder(prefix), Some(&self.key())).await;
         listing
             .into_iter()
-            .filter_map(|listed| Some((SnapshotName::under(prefix, &listed.key)?, listed)))
+            .filter_map(|listed| Some((SnapshotName::under(prefix, &listed.key)?, listed.key)))
             .collect()
     }
 
@@ -209,7 +237,7 @@ impl Snapshot {
     }
 
     async fn list_below_floor(&self, folder: &str) -> Vec<String> {
-        let (bucket, floor) = (self.shelf.store.background(), (self.name.epoch, self.era.floor));
+        let (bucket, floor) = (self.shelf.store.background(), self.floor());
         let (mut below, mut after) = (Vec::new(), None::<String>);
         loop {
             let page = bucket.list_page(folder, after.as_deref(), LISTED_AT_ONCE).await;
@@ -233,7 +261,7 @@ impl Shelf {
     /// `None` if it is gone, as when the pin came too late.
     async fn read_pinned(&self, name: SnapshotName) -> Result<Option<Arc<Root>>, PageError> {
         let key = name.key(&self.prefix);
-        match self.store.read_head(&key, manifest::guess_head(u64::MAX), Urgency::Bulk).await {
+        match self.store.read_head(&Address::of(&key), manifest::guess_head(u64::MAX), Urgency::Bulk).await {
             Err(PageError::Missing(_)) => Ok(None),
             head => Ok(Some(Manifest::decode(&key, &head?)?.root)),
         }

@@ -10,7 +10,9 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
     Image, PageError, Past, Replay, Stamp, frame,
-    manifest::{self, Manifest, Place, Section, SnapshotName, Tail},
+    manifest::{self, Manifest, Place, Root, Section, SnapshotName, Tail},
+    members_in,
+    pack::Address,
     page::{HEADER_SIZE, PageNumber},
     pin_of_receipt,
     snapshot::Snapshot,
@@ -24,8 +26,16 @@ fn batches(page_count: u32) -> impl Iterator<Item = Vec<PageNumber>> {
     (1..=page_count).step_by(BATCH_PAGES as usize).map(batch)
 }
 
-/// Checks a whole manifest, section or page object by itself. `Ok(false)` if the key is not of one.
+/// Checks a whole manifest, section, page object or pack by itself. `Ok(false)` if the key is not of one.
 pub fn check_object(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
+    let Some(members) = members_in(key, body) else { return check_alone(key, body) };
+    for (member, body) in members? {
+        check_alone(&member, &body).map_err(|error| Corrupt::new(key, format!("in it, {error}")))?;
+    }
+    Ok(true)
+}
+
+fn check_alone(key: &str, body: &Bytes) -> Result<bool, Corrupt> {
     if key.split('/').nth(1) == Some("history") && SnapshotName::from_key(key).is_some() {
         return check_manifest(key, body).map(|()| true);
     }
@@ -60,11 +70,8 @@ impl Past {
         let Some(mut later) = self.newest.clone() else { return Ok(()) };
         loop {
             let root = later.root().await?;
-            if let Some(lost) =
-                root.needs().map(|object| later.shelf.key_of(object)).find(|key| !is_stored(key))
-            {
-                return Err(PageError::Missing(lost));
-            } else if later.era.stamp <= horizon || (later.era.height, later.era.tail_bytes) == (0, 0) {
+            root.needs().try_for_each(|object| later.shelf.address_of(object).expect(&is_stored))?;
+            if later.era.stamp <= horizon || (later.era.height, later.era.tail_bytes) == (0, 0) {
                 // A first snapshot that no changes lead to is a backup's, which has no past.
                 return Ok(());
             }
@@ -76,9 +83,9 @@ impl Past {
                 return Err(later.corrupt("its changes do not lead to it".into()));
             }
             // The moments of a fork before its own first snapshot stand on its origin, which a replay only names.
-            if replayed.0.base.as_ref().is_some_and(|base| base.held_by.is_some()) {
-                let lost = replayed.audit().await?.into_iter().find(|key| !is_stored(key));
-                lost.map_or(Ok(()), |key| Err(PageError::Missing(key)))?;
+            if let Some(origin) = replayed.0.base.as_ref().filter(|base| base.held_by.is_some()) {
+                replayed.audit().await?;
+                origin.needs(&*origin.root().await?).try_for_each(|it| it.expect(&is_stored))?;
             }
             let Some(earlier) = earlier else { return Ok(()) };
             later = earlier;
@@ -137,6 +144,12 @@ impl Image {
         {
             snapshot.shelf.store.bucket.get(&key).await.ok_or(PageError::Missing(key))?;
         }
-        Ok(root.needs().map(|object| snapshot.shelf.key_of(object)).chain([snapshot.key()]).collect())
+        Ok(snapshot.needs(&root).map(|it| it.key).collect())
+    }
+}
+
+impl Snapshot {
+    fn needs(&self, root: &Root) -> impl Iterator<Item = Address> {
+        root.needs().map(|object| self.shelf.address_of(object)).chain([self.address()])
     }
 }

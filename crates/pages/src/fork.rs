@@ -22,6 +22,7 @@ use crate::{
     Image, PageError, PageStore,
     image::{Generation, Version},
     manifest::{Era, ObjectNumber, Root, SnapshotName},
+    pack::Spot,
     pin::{Pin, Pinned},
     snapshot::Snapshot,
     spare,
@@ -73,6 +74,7 @@ struct Origin {
     header: Bytes,
     lenders: Lenders,
     pin: Option<Pin>,
+    spot: Option<Spot>,
 }
 
 /// An image in a form that can go to another shard, on another node.
@@ -118,9 +120,9 @@ impl Image {
         if root.objects.is_empty() || self.is_empty() {
             return whole().await;
         }
-        let Snapshot { name, nonce, number, bytes, page_count, .. } = *base;
+        let Snapshot { name, nonce, number, bytes, page_count, spot, .. } = *base;
         let (header, lenders) = (Bytes::copy_from_slice(&base.header), Lenders::after(&base, &root));
-        let origin = Origin { name, nonce, number, bytes, page_count, header, lenders, pin: None };
+        let origin = Origin { name, nonce, number, bytes, page_count, header, lenders, pin: None, spot };
         let (image, bare) = (self.clone(), base.image());
         let delta = base.shelf.store.compute(self.dirty_bytes(), move || image.delta_from(&bare)).await;
         Ok(Fork { origin: Some((origin, Pinned::of(&base))), delta })
@@ -149,7 +151,7 @@ impl PageStore {
     pub fn apply(self: &Arc<Self>, prefix: &str, image: &mut Image, delta: &[u8]) -> Result<(), Corrupt> {
         let (origin, delta) = split(delta);
         let Some(origin) = origin.get(PREFIX_BYTES..) else { return image.apply(delta) };
-        let Origin { name, nonce, number, bytes, page_count, header, lenders, pin } =
+        let Origin { name, nonce, number, bytes, page_count, header, lenders, pin, spot } =
             envelope::unwrap(prefix, origin)?;
         let is_sound = image.is_empty() && lenders.of(number).is_some() && number < u64::MAX / 2;
         let header = header[..].try_into().ok().filter(|_| is_sound);
@@ -161,6 +163,8 @@ impl PageStore {
             nonce,
             number,
             bytes,
+            spot,
+            is_unpacked: Default::default(),
             era: Era::default(),
             page_count,
             header,

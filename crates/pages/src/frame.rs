@@ -20,7 +20,10 @@ use zstd::{
     zstd_safe::MAGICNUMBER,
 };
 
-use crate::page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of};
+use crate::{
+    columns,
+    page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
+};
 
 /// Four pages fit even if they do not compress.
 pub const FRAME_BYTES: usize = FRAME_PREFIX + 4 * record_bytes(PAGE_SIZE);
@@ -56,7 +59,7 @@ thread_local! {
 }
 
 /// A page as stored: compressed, unless that is no smaller. No LZ4 block begins as a Zstandard frame does, since its
-/// first match would then lie before its start.
+/// first match would then lie before its start. A Zstandard frame that is longer than a page holds its [columns].
 #[derive(Clone)]
 pub struct Packed {
     pub number: PageNumber,
@@ -73,7 +76,9 @@ impl Packed {
 
     /// Smaller, and slower. It is for snapshots, which no commit waits for.
     pub fn tightly(number: PageNumber, page: &Page) -> Self {
-        let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(&page[..]));
+        let arranged = columns::arrange(page);
+        let plain = arranged.as_ref().map_or(&page[..], |it| it);
+        let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(plain));
         Self::of(number, page, packed.as_deref().unwrap_or(&page[..]))
     }
 
@@ -87,12 +92,17 @@ impl Packed {
             return Some(copy_of(&self.bytes));
         }
         let mut page = copy_of(&ZEROS[..]);
-        let room = &mut Arc::get_mut(&mut page)?[..];
-        let length = match self.bytes.starts_with(&MAGICNUMBER.to_le_bytes()) {
-            true => DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(&self.bytes, room)).ok()?,
-            false => lz4_flex::block::decompress_into(&self.bytes, room).ok()?,
-        };
-        (length == PAGE_SIZE).then_some(page)
+        let room = Arc::get_mut(&mut page)?;
+        if !self.bytes.starts_with(&MAGICNUMBER.to_le_bytes()) {
+            return (lz4_flex::block::decompress_into(&self.bytes, room).ok()? == PAGE_SIZE).then_some(page);
+        }
+        let mut plain = [0; columns::BYTES];
+        match DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(&self.bytes, &mut plain[..])).ok()? {
+            PAGE_SIZE => room.copy_from_slice(&plain[..PAGE_SIZE]),
+            columns::BYTES => columns::restore(&plain, room)?,
+            _ => return None,
+        }
+        Some(page)
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
     image::Generation,
     manifest::{self, Era, Manifest, Object, Root, SnapshotName},
     newest_manifest,
+    pack::Address,
     publish::Draft,
     snapshot::{Contents, Snapshot},
     store::{Urgency, Wanted},
@@ -46,7 +47,8 @@ impl PageStore {
         let (staging, origin) = (Staging::new(&shelf, epoch), image.0.base.as_deref());
         let origin_root = root_of(origin).await?;
         origin.inspect(|origin| staging.number_above(origin.number));
-        let draft = Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None, stamp);
+        let draft =
+            Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None, stamp, None);
         let (Draft { mut root, .. }, last) = futures::try_join!(draft, self.last_import(prefix, epoch))?;
         root.ancestors.clear();
         root.wide |= last.as_ref().is_some_and(|last| last.wide);
@@ -75,7 +77,7 @@ impl PageStore {
         let Some(key) = epoch.checked_sub(1).map(|last| imported_as(last).key(prefix)) else {
             return Ok(None);
         };
-        let head = self.download(&key, Wanted::Whole(0), Urgency::Bulk).await?;
+        let head = self.download(&Address::of(&key), Wanted::Whole(0), Urgency::Bulk).await?;
         Ok(Some(Manifest::decode(&key, &head)?.root))
     }
 
@@ -93,7 +95,8 @@ impl PageStore {
         let mut wanted = Vec::new();
         for object in root.objects.iter_mut().chain(root.sections.values_mut()) {
             if object.number <= origin.number {
-                let source = origin.shelf.key_of(object);
+                let source = origin.shelf.address_of(object);
+                object.spot = None;
                 object.epoch = kept.get(&object.nonce).copied().unwrap_or(epoch);
                 wanted.extend((object.epoch == epoch).then_some((source, *object)));
             }
@@ -108,20 +111,22 @@ impl PageStore {
         wanted.retain(|(_, object)| !present.contains(&object.key(prefix)));
 
         let from = &origin.shelf.store;
-        let copies =
-            Vec::from_iter(wanted.into_iter().map(|(key, object)| self.copy(from, key, object, prefix)));
+        let copies = Vec::from_iter(
+            wanted.into_iter().map(|(source, object)| self.copy(from, source, object, prefix)),
+        );
         stream::iter(copies).buffer_unordered(COPIES_AT_ONCE).try_collect().await
     }
 
     async fn copy(
         &self,
         from: &PageStore,
-        key: String,
+        source: Address,
         object: Object,
         prefix: &str,
     ) -> Result<(), PageError> {
         let _turn = self.copying.acquire().await;
-        let body = from.download(&key, Wanted::Whole(object.bytes.into()), Urgency::Bulk).await?;
+        let body = from.download(&source, Wanted::Whole(object.bytes.into()), Urgency::Bulk).await?;
+        let key = source.key;
         // Damage must be found while the source can still be mended, and not on the day that the backup is needed.
         let check = move || match check_object(&key, &body)? && body.len() == object.bytes as usize {
             true => Ok(body),
@@ -140,7 +145,7 @@ impl PageStore {
         let mut manifest = Manifest::decode(&key, &body)?;
         let contents = Contents::take(&mut manifest);
         let shelf = self.shelf(prefix, Default::default());
-        let newest = Snapshot::new(&shelf, &manifest, body.len() as u32, Generation::next());
+        let newest = Snapshot::new(&shelf, &manifest, (body.len() as u32, None), Generation::next());
         self.bucket.create(&key, body).await;
         newest.cache(&contents);
         let expiry = Expiry { newest, has_published: true, superseded: Vec::new() };

@@ -16,6 +16,8 @@
 //! Each manifest also names the one before, and ends with the changes between the two. That is how a [`Past`]
 //! gives the image of any earlier moment, until an [`Expiry`] finds that nothing needs it.
 //!
+//! The small objects of several snapshots can be uploaded together, in a [`Pack`].
+//!
 //! Nothing in the bucket is ever overwritten, and the caches are keyed by where a page is stored,
 //! so no cache needs invalidating. Nothing here knows of leases, logs or SQL text.
 
@@ -24,6 +26,7 @@ mod btree;
 mod cache;
 mod chain;
 mod changes;
+mod columns;
 mod compact;
 mod delta;
 mod dirty;
@@ -37,6 +40,7 @@ mod image;
 mod import;
 mod index;
 mod manifest;
+mod pack;
 mod page;
 mod past;
 mod pin;
@@ -54,7 +58,7 @@ mod upload;
 mod vfs;
 mod warm;
 
-pub use archive::{Archive, Published, newest_manifest};
+pub use archive::{Archive, Head, Published, newest_manifest};
 use bucket::envelope::Corrupt;
 pub use changes::Stamp;
 pub use delta::Difference;
@@ -66,6 +70,7 @@ pub use frame::pages_in;
 pub use image::Image;
 pub use import::imported_as;
 pub use manifest::{PurgeOwed, SnapshotName, implies_commit, is_upload, parse_numbers};
+pub use pack::{Member, Pack, PackName, Packer, Spot, members_in};
 pub use page::{PAGE_FOOTPRINT, PAGE_SIZE};
 pub use past::{Past, Replay};
 pub use pin::{Pin, Pinned, pin_of_receipt};

@@ -25,6 +25,7 @@ use crate::{
     fork::Lenders,
     frame::{FRAME_BYTES, Span},
     index::Index,
+    pack::Spot,
     page::{HEADER_SIZE, PAGE_SIZE, PageNumber},
     pin::Pin,
 };
@@ -139,6 +140,9 @@ pub struct Object {
     /// How many of its pages the snapshot uses.
     pub live: u32,
     pub origin: Origin,
+    /// A manifest stores these after its other fields, since earlier ones lack them.
+    #[serde(skip)]
+    pub spot: Option<Spot>,
 }
 
 /// What uploaded an object.
@@ -259,6 +263,17 @@ impl Root {
     pub fn needs(&self) -> impl Iterator<Item = &Object> {
         self.objects.iter().chain(self.sections.values())
     }
+
+    /// Those of all that it names.
+    fn spots(&self) -> Vec<Option<Spot>> {
+        self.needs().map(|it| it.spot).chain(self.ancestors.iter().map(|it| it.spot)).collect()
+    }
+
+    fn set_spots(&mut self, spots: Vec<Option<Spot>>) {
+        let objects = self.objects.iter_mut().chain(self.sections.values_mut()).map(|it| &mut it.spot);
+        let all = objects.chain(self.ancestors.iter_mut().map(|it| &mut it.spot));
+        all.zip(spots).for_each(|(field, spot)| *field = spot);
+    }
 }
 
 /// A snapshot's place in its shard's history.
@@ -295,7 +310,7 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        let wrapped = envelope::wrap_tightly(&(self, self.root.purge_owed));
+        let wrapped = envelope::wrap_tightly(&(self, self.root.purge_owed, self.root.spots()));
         [&((LENGTH_BYTES + wrapped.len()) as u32).to_le_bytes(), &wrapped[..]].concat().into()
     }
 
@@ -303,8 +318,9 @@ impl Manifest {
         if head_bytes(head) != Some(head.len()) {
             return Err(Corrupt::new(key, "its head has the wrong length"));
         }
-        let (mut manifest, purge_owed): (Self, _) = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
+        let (mut manifest, purge_owed, spots): (Self, _, _) = envelope::unwrap(key, &head[LENGTH_BYTES..])?;
         Arc::make_mut(&mut manifest.root).purge_owed = purge_owed;
+        Arc::make_mut(&mut manifest.root).set_spots(spots);
         let (root, era) = (&manifest.root, manifest.era);
         let sound = SnapshotName::from_key(key) == Some(manifest.name)
             && manifest.header.len() == HEADER_SIZE
@@ -330,9 +346,8 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// Few tails are ever read, so they get the faster compression.
     pub fn encode(nonce: u64, changes: Bytes) -> Bytes {
-        if changes.is_empty() { changes } else { envelope::wrap(&Self { nonce, changes }) }
+        if changes.is_empty() { changes } else { envelope::wrap_tightly(&Self { nonce, changes }) }
     }
 
     pub fn decode(key: &str, nonce: u64, bytes: &[u8]) -> Result<Vec<(Stamp, Bytes)>, Corrupt> {

@@ -140,7 +140,7 @@ impl Snapshot {
         }
         let (store, key, nonce, start) = (&self.shelf.store, self.key(), self.nonce, u64::from(self.bytes));
         let tail = Wanted::Range(start..start.saturating_add(self.era.tail_bytes));
-        let tail = store.download(&key, tail, Urgency::Bulk).await?;
+        let tail = store.download(&self.address(), tail, Urgency::Bulk).await?;
         let decoded: Result<_, Corrupt> =
             store.compute(tail.len(), move || Tail::decode(&key, nonce, &tail)).await;
         Ok(decoded?)

@@ -63,6 +63,13 @@ const SLOWEST_FILL: f64 = 1e6;
 /// After a rest, they may run ahead of that pace by this much.
 const FILL_BURST: Duration = Duration::from_secs(20);
 
+/// No more than this is in flight for another node's shard. Nobody waits for those bytes, so they must not stand in a queue
+/// that commits share, and a window that yields only to late pieces lets that grow to a quarter of a second.
+const STANDBY_WINDOW_BYTES: usize = 2 * PIECE_BYTES;
+/// A node is cold while it misses more often than this, and for up to [`COLD_FOR`] afterwards.
+const MISS_EVERY: Duration = Duration::from_millis(100);
+const COLD_FOR: Duration = Duration::from_secs(60);
+
 pub struct Prefetcher {
     /// Bytes in flight are held in memory, so the window grows no further than this.
     widest_window: usize,
@@ -75,6 +82,8 @@ struct State {
     hot: VecDeque<Piece>,
     /// When the bytes of cold objects that we have asked for will have been paid for.
     filled_until: Instant,
+    /// The same for misses, at one in [`MISS_EVERY`].
+    missed_until: Instant,
     is_running: bool,
     /// What has been set aside on the disk for databases that are still open.
     reserved_bytes: u64,
@@ -141,6 +150,11 @@ impl Prefetcher {
         self.state.lock().queued_at.is_some_and(|at| now - at < MEMORY * RATIONING)
     }
 
+    /// Whether our own databases keep waiting for the bucket, as they do after a restart with an empty disk.
+    pub fn is_cold(&self, now: Instant) -> bool {
+        self.state.lock().missed_until > now + COLD_FOR / 10
+    }
+
     /// Queues a database that has just been opened.
     pub fn enqueue(&self, shelf: &Arc<Shelf>) {
         let mut state = self.state.lock();
@@ -150,6 +164,9 @@ impl Prefetcher {
 
     /// A transaction has waited for the bucket to give it a frame of this object.
     pub fn note_miss(&self, shelf: &Arc<Shelf>, object: &Object) {
+        let (now, mut state) = (shelf.store.host.now(), self.state.lock());
+        state.missed_until = (state.missed_until.max(now) + MISS_EVERY).min(now + COLD_FOR);
+        drop(state);
         let worth = {
             let mut missed = shelf.missed_objects.lock();
             if missed.len() >= MOST_MISSED {
@@ -250,7 +267,7 @@ async fn run(store: Arc<PageStore>) {
         }
         let frames = (window / 2).min(PIECE_BYTES).div_ceil(FRAME_BYTES);
         while !is_busy && bytes_in_flight < window && late.load(Relaxed) < MOST_LATE {
-            let Some(piece) = queue.take(&store, frames).await else { break };
+            let Some(piece) = queue.take(&store, frames, bytes_in_flight).await else { break };
             bytes_in_flight += piece.bytes();
             in_flight.push(timed(piece));
         }
@@ -285,7 +302,7 @@ struct Queue {
 
 impl Queue {
     /// Up to so many `frames`, if any are wanted now.
-    async fn take(&mut self, store: &PageStore, frames: usize) -> Option<Piece> {
+    async fn take(&mut self, store: &PageStore, frames: usize, bytes_in_flight: usize) -> Option<Piece> {
         loop {
             // A disk that survived a restart may hold gigabytes, and other tasks must run while we check them.
             tokio::task::consume_budget().await;
@@ -309,6 +326,10 @@ impl Queue {
                 }
                 continue;
             };
+            let is_standby = rest.shelf.upgrade().is_some_and(|shelf| shelf.is_standby.load(Relaxed));
+            if is_standby && bytes_in_flight + PIECE_BYTES / 2 > STANDBY_WINDOW_BYTES {
+                return None;
+            }
             let Some(piece) = rest.split_off(store, frames) else {
                 self.objects.pop_front();
                 continue;
@@ -327,7 +348,15 @@ async fn objects_of(shelf: &Arc<Shelf>) -> Vec<Piece> {
     let Ok(root) = snapshot.root().await else { return Vec::new() };
     let whole = |object| Piece::whole(shelf, object);
     let objects = root.objects.iter().rev();
-    objects.take_while(|object| shelf.store.prefetcher.reserve(shelf, object)).map(whole).collect()
+    // A standby comes here with every snapshot, and there may be millions of frames to look for.
+    let has_end =
+        |it: &Object| shelf.store.retain_on_disk(it, it.bytes.saturating_sub(1) as usize / FRAME_BYTES);
+    let is_wanted = |it: &&Object| !shelf.is_standby.load(Relaxed) || !has_end(it);
+    objects
+        .take_while(|object| shelf.store.prefetcher.reserve(shelf, object))
+        .filter(is_wanted)
+        .map(whole)
+        .collect()
 }
 
 impl Piece {

@@ -17,7 +17,7 @@ use bucket::envelope;
 use futures::{StreamExt, stream};
 
 use crate::{
-    Image, PageError, Staging, btree,
+    Image, Packer, PageError, Staging, btree,
     cache::{Cached, Key, Shelf},
     changes::Stamp,
     compact,
@@ -56,7 +56,7 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    /// Returns once every object that the root names is in the bucket.
+    /// Returns once every object that the root names is in the bucket, or with the `packer`.
     pub async fn write(
         shelf: &'a Arc<Shelf>,
         image: &'a Image,
@@ -64,6 +64,7 @@ impl<'a> Draft<'a> {
         staging: &Staging,
         purge: Option<Purge>,
         stamp: Stamp,
+        packer: Option<&Packer>,
     ) -> Result<Self, PageError> {
         let (tuning, page_count) = (&shelf.store.tuning, image.page_count());
         let changed: Vec<_> =
@@ -88,7 +89,7 @@ impl<'a> Draft<'a> {
             || compact::excess(&draft.root, image.0.stored_pages()) > 0
             || !fits(image, &inline, room).await?
         {
-            let mut uploader = Uploader::new(shelf, staging, wide, draft.root.section_pages);
+            let mut uploader = Uploader::new(shelf, staging, packer, wide, draft.root.section_pages);
             inline = draft.spill(inline, staging.through(image), &mut uploader).await?;
             uploader.finish().await;
         }

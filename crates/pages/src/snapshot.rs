@@ -21,6 +21,7 @@ use crate::{
     image::{Generation, Version},
     index::Index,
     manifest::{self, Era, Manifest, Object, ObjectNumber, Place, Root, Section, SnapshotName},
+    pack::{Address, Spot},
     page::{Header, PAGE_SIZE, Page, PageNumber, copy_of},
     pin::Pin,
     spare,
@@ -47,6 +48,9 @@ pub struct Snapshot {
     pub number: ObjectNumber,
     /// Of its manifest's head.
     pub bytes: u32,
+    pub spot: Option<Spot>,
+    /// Set once we have stored a packed manifest under its own key.
+    pub is_unpacked: OnceLock<()>,
     pub era: Era,
     pub page_count: u32,
     pub header: Header,
@@ -111,7 +115,12 @@ impl Run {
 }
 
 impl Snapshot {
-    pub fn new(shelf: &Arc<Shelf>, manifest: &Manifest, bytes: u32, generation: Generation) -> Arc<Self> {
+    pub fn new(
+        shelf: &Arc<Shelf>,
+        manifest: &Manifest,
+        (bytes, spot): (u32, Option<Spot>),
+        generation: Generation,
+    ) -> Arc<Self> {
         let Manifest { name, nonce, number, era, page_count, .. } = *manifest;
         let header = manifest.header[..].try_into().expect("checked in decoding");
         let (shelf, spare, superseded) = (shelf.clone(), spare::pages(&header), OnceLock::new());
@@ -121,6 +130,8 @@ impl Snapshot {
             nonce,
             number,
             bytes,
+            spot,
+            is_unpacked: OnceLock::new(),
             era,
             page_count,
             header,
@@ -147,7 +158,7 @@ impl Snapshot {
 
     pub fn link(&self) -> Link {
         let Era { height, stamp, .. } = self.era;
-        Link { name: self.name, nonce: self.nonce, head_bytes: self.bytes, height, stamp }
+        Link { name: self.name, nonce: self.nonce, head_bytes: self.bytes, height, stamp, spot: self.spot }
     }
 
     /// Opens a snapshot that this one descends from, or this one. Unless a fork came between them, a number
@@ -161,7 +172,7 @@ impl Snapshot {
             true => self.shelf.clone(),
             false => self.shelf.store.shelf(&self.shelf.prefix, manifest.root.lenders.clone()),
         };
-        let ancestor = Self::new(&shelf, manifest, link.head_bytes, Generation::next());
+        let ancestor = Self::new(&shelf, manifest, (link.head_bytes, link.spot), Generation::next());
         if ancestor.link() != link {
             return Err(ancestor.corrupt("it is not what a later manifest says".into()));
         }
@@ -178,6 +189,10 @@ impl Snapshot {
 
     pub fn key(&self) -> String {
         self.name.key(self.shelf.maker(self.number))
+    }
+
+    pub fn address(&self) -> Address {
+        Address { key: self.key(), spot: self.spot }
     }
 
     /// Whether it is another shard's, and here only as the start of a [fork](crate::fork).
@@ -282,8 +297,8 @@ impl Snapshot {
         if let Some(index) = self.cached_section(section.number) {
             return Ok(index);
         }
-        let (key, nonce) = (self.shelf.key_of(section), section.nonce);
-        let request = Request { key, nonce, range: 0..section.bytes.into(), urgency: Urgency::Demand };
+        let (address, nonce) = (self.shelf.address_of(section), section.nonce);
+        let request = Request { address, nonce, range: 0..section.bytes.into(), urgency: Urgency::Demand };
         let decode = move |key: &str, bytes: &Bytes| match envelope::unwrap::<Section>(key, bytes)? {
             section if section.nonce == nonce => Ok(section.index),
             _ => Err(Corrupt::new(key, "it is another object").into()),
@@ -445,11 +460,11 @@ impl Snapshot {
         range: Range<u64>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let (key, nonce) = (self.shelf.key_of(object), object.nonce);
+        let (address, nonce) = (self.shelf.address_of(object), object.nonce);
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack_span(nonce, bytes.clone()).map_err(|problem| Corrupt::new(key, problem).into())
         };
-        self.shelf.store.read(Request { key, nonce, range, urgency }, decode).await
+        self.shelf.store.read(Request { address, nonce, range, urgency }, decode).await
     }
 }
 
@@ -457,10 +472,10 @@ impl Shelf {
     async fn follow(
         &self,
         key: String,
-        Link { nonce, head_bytes, .. }: Link,
+        Link { nonce, head_bytes, spot, .. }: Link,
     ) -> Result<Arc<(Manifest, Contents)>, PageError> {
         let request = Request {
-            key: key.clone(),
+            address: Address { key: key.clone(), spot },
             nonce: manifest::disk_name(&key, head_bytes.into()),
             range: 0..head_bytes.into(),
             urgency: Urgency::Demand,
@@ -484,8 +499,8 @@ impl Shelf {
         frames: Range<usize>,
         urgency: Urgency,
     ) -> Result<Arc<Vec<Packed>>, PageError> {
-        let (key, nonce, first) = (self.key_of(object), object.nonce, frames.start);
-        let request = Request { key, nonce, range: object.range_of(frames), urgency };
+        let (address, nonce, first) = (self.address_of(object), object.nonce, frames.start);
+        let request = Request { address, nonce, range: object.range_of(frames), urgency };
         let decode = move |key: &str, bytes: &Bytes| {
             frame::unpack(nonce, first, bytes).map_err(|problem| Corrupt::new(key, problem).into())
         };

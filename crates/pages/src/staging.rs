@@ -131,7 +131,8 @@ impl Staging {
         let mut uploads = self.uploads.lock();
         let (epoch, number, nonce) = (self.epoch, uploads.take_number(), self.shelf.store.host.random());
         let origin = Origin::FirstTransaction;
-        let object = Object { number, epoch, nonce, lane: 0, bytes: 0, pages: 0, live: 0, origin };
+        let object =
+            Object { number, epoch, nonce, lane: 0, bytes: 0, pages: 0, live: 0, origin, spot: None };
         uploads.staged.push(Staged { generation: Generation::next(), object, pages: Arc::default() });
         Pin { epoch, number, nonce, on }
     }
@@ -200,7 +201,7 @@ impl Staging {
         let object = {
             let mut uploads = self.uploads.lock();
             let (number, epoch) = (uploads.take_number(), self.epoch);
-            let object = Object { number, epoch, nonce, lane, bytes, pages, live: 0, origin };
+            let object = Object { number, epoch, nonce, lane, bytes, pages, live: 0, origin, spot: None };
             uploads.staged.push(Staged { generation, object, pages: Arc::default() });
             object
         };
@@ -345,7 +346,9 @@ impl PageStore {
     ) -> Result<Vec<(PageNumber, Page)>, PageError> {
         let fetch = async |object: Object| {
             let key = object.key(prefix);
-            let body = self.download(&key, Wanted::Whole(object.bytes.into()), urgency).await?;
+            let body = self
+                .download(&crate::pack::Address::of(&key), Wanted::Whole(object.bytes.into()), urgency)
+                .await?;
             let inflate = move || {
                 let packed =
                     frame::unpack(object.nonce, 0, &body).map_err(|problem| Corrupt::new(&key, problem))?;

@@ -2,16 +2,16 @@
 //!
 //! The disk is keyed by objects' nonces, so whoever opens the shard here later finds them. Nothing depends on any of this.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use host::Set;
 
 use crate::{
-    PageStore,
+    Head, PageStore,
     image::Generation,
-    manifest::{self, Manifest, Object, Root, SnapshotName},
+    manifest::{self, Manifest, Object, Root},
     snapshot::{Contents, Snapshot},
     store::{Request, Urgency},
 };
@@ -28,15 +28,18 @@ pub struct Standby {
 
 impl PageStore {
     /// Goes on from the `earlier` snapshot of the same shard. `None` if this one cannot be read, or the disk has no room.
+    /// No shard is taken on while our own are cold.
     pub async fn stand_by(
         self: &Arc<Self>,
         prefix: &str,
-        (name, head_bytes): (SnapshotName, u32),
+        head: Head,
         earlier: Option<Standby>,
     ) -> Option<Standby> {
-        let (key, room) = (name.key(prefix), self.disk_capacity()? / 10 * TENTHS_OF_THE_DISK);
-        let head = self.read_head(&key, head_bytes.into(), Urgency::Ahead).await.ok()?;
-        let mut manifest = self.compute(head.len(), move || Manifest::decode(&key, &head)).await.ok()?;
+        (earlier.is_some() || !self.prefetcher.is_cold(self.host.now())).then_some(())?;
+        let (address, room) = (head.address(prefix), self.disk_capacity()? / 10 * TENTHS_OF_THE_DISK);
+        let bytes = self.read_head(&address, head.bytes.into(), Urgency::Ahead).await.ok()?;
+        let mut manifest =
+            self.compute(bytes.len(), move || Manifest::decode(&address.key, &bytes)).await.ok()?;
         let (contents, root) = (Contents::take(&mut manifest), manifest.root.clone());
         if let Some(Standby { snapshot, root: before }) = earlier {
             let needed = Set::from_iter(root.needs().map(|object| object.nonce));
@@ -49,15 +52,16 @@ impl PageStore {
             return None;
         }
         let shelf = self.shelf(prefix, root.lenders.clone());
-        let snapshot = Snapshot::new(&shelf, &manifest, head_bytes, Generation::next());
+        shelf.is_standby.store(true, Relaxed);
+        let snapshot = Snapshot::new(&shelf, &manifest, (head.bytes, head.spot), Generation::next());
         snapshot.cache(&contents);
         *shelf.newest.lock() = Arc::downgrade(&snapshot);
         self.prefetcher.enqueue(&shelf);
 
         // Whoever reads one of these from the disk checks it.
         let fetch = async |section: Object| {
-            let (key, range) = (shelf.key_of(&section), 0..section.bytes.into());
-            let request = Request { key, nonce: section.nonce, range, urgency: Urgency::Ahead };
+            let (address, range) = (shelf.address_of(&section), 0..section.bytes.into());
+            let request = Request { address, nonce: section.nonce, range, urgency: Urgency::Ahead };
             let _ = self.read(request, |_: &str, _: &Bytes| Ok(())).await;
         };
         let lacking =

@@ -24,12 +24,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce, oneshot};
 
 use crate::{
-    PageError, Tuning,
+    PageError, Stamp, Tuning,
     cache::{self, Memory, Shelf},
     disk::Disk,
     fork::Lenders,
     frame::FRAME_BYTES,
     manifest::{self, Object},
+    pack::Address,
     page::PAGE_FOOTPRINT,
     prefetch::Prefetcher,
 };
@@ -98,15 +99,27 @@ pub(crate) enum Urgency {
     Ahead,
 }
 
+#[derive(Clone)]
 pub(crate) enum Wanted {
     Range(Range<u64>),
     /// With the size that we expect.
     Whole(u64),
 }
 
+impl Wanted {
+    /// The same bytes, of a member that begins at `offset`.
+    fn beyond(&self, offset: u64) -> Self {
+        let Range { start, end } = match self {
+            Self::Range(range) => range.clone(),
+            Self::Whole(bytes) => 0..*bytes,
+        };
+        Self::Range(start.saturating_add(offset)..end.saturating_add(offset))
+    }
+}
+
 /// Whole frames or a span of a page object, or all of any other object.
 pub(crate) struct Request {
-    pub key: String,
+    pub address: Address,
     pub nonce: u64,
     pub range: Range<u64>,
     pub urgency: Urgency,
@@ -141,10 +154,11 @@ pub struct PageStore {
     computers: Arc<Semaphore>,
     /// Bytes that compactions have read and not yet stored again, as permits, and how many there are in all.
     pub(crate) compacting: (Semaphore, usize),
-    /// Objects that are on their way from another bucket.
+    /// Objects that are on their way from another bucket, or out of a pack.
     pub(crate) copying: Semaphore,
     flights: Mutex<Flights>,
     shelves: AtomicU64,
+    dissolved_through: AtomicU64,
     totals: Mutex<CacheStats>,
 }
 
@@ -189,6 +203,7 @@ impl PageStore {
             copying: Semaphore::new(COPIED_OBJECTS),
             flights: Mutex::default(),
             shelves: AtomicU64::new(0),
+            dissolved_through: AtomicU64::new(0),
             totals: Mutex::default(),
             host,
             bucket: bucket.for_class(Class::Bulk),
@@ -216,6 +231,11 @@ impl PageStore {
     /// Whether transactions are queueing for the link, so that any fetch that can wait should.
     pub fn is_rationed(&self) -> bool {
         self.prefetcher.is_rationed(self.host.now())
+    }
+
+    /// Packs up to this stamp have probably been dissolved. A wrong guess costs a reader one request.
+    pub fn expect_dissolved(&self, through: Stamp) {
+        self.dissolved_through.store(through, Relaxed);
     }
 
     pub(crate) fn may_compact(&self) -> bool {
@@ -267,7 +287,7 @@ impl PageStore {
         decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + Sync + 'static,
     ) -> Result<Arc<T>, PageError> {
         let name = (request.nonce, request.range.clone(), request.urgency == Urgency::Ahead);
-        let (key, mut ours, store) = (request.key.clone(), false, self.clone());
+        let (key, mut ours, store) = (request.address.key.clone(), false, self.clone());
         let flight = Arc::clone(self.flights.lock().entry(name.clone()).or_insert_with(|| {
             ours = true;
             Arc::default()
@@ -286,10 +306,10 @@ impl PageStore {
 
     async fn read_alone<T: Send + 'static>(
         &self,
-        Request { key, nonce, range, urgency }: Request,
+        Request { address, nonce, range, urgency }: Request,
         decode: impl Fn(&str, &Bytes) -> Result<T, PageError> + Clone + Send + 'static,
     ) -> Result<T, PageError> {
-        let length = range.end - range.start;
+        let (key, length) = (address.key.clone(), range.end - range.start);
         // A span never starts its frame, and the disk holds only whole ones.
         let is_span = !range.start.is_multiple_of(FRAME_BYTES as u64);
         if let Some(disk) = self.disk.clone().filter(|disk| !is_span && disk.has(nonce, &range)) {
@@ -300,7 +320,7 @@ impl PageStore {
                 return Ok(decoded);
             }
         }
-        let bytes = self.download(&key, Wanted::Range(range.clone()), urgency).await?;
+        let bytes = self.download(&address, Wanted::Range(range.clone()), urgency).await?;
         let checked = bytes.clone();
         let decoded = self.compute(bytes.len(), move || match decode(&key, &checked) {
             Ok(_) if checked.len() as u64 != length => Err(Corrupt::new(&key, "it is too short").into()),
@@ -332,14 +352,14 @@ impl PageStore {
     /// Reads the head of a manifest, which is `expected` to be no longer than this.
     pub(crate) async fn read_head(
         &self,
-        key: &str,
+        address: &Address,
         expected: u64,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
-        let mut start = self.read_start(key, expected.max(CHECKED_BYTES), urgency).await?;
+        let mut start = self.read_start(address, expected.max(CHECKED_BYTES), urgency).await?;
         let length = manifest::head_bytes(&start).unwrap_or_default();
         if length > start.len() {
-            start = self.read_start(key, length as u64, urgency).await?;
+            start = self.read_start(address, length as u64, urgency).await?;
         }
         start.truncate(length);
         Ok(start)
@@ -347,10 +367,10 @@ impl PageStore {
 
     /// Reads the first `length` bytes of a manifest. If the disk has a head of that length, it is used provided that the
     /// bucket's begins with the same checksum. That costs the same round trip, but only a few bytes.
-    async fn read_start(&self, key: &str, length: u64, urgency: Urgency) -> Result<Bytes, PageError> {
-        let name = manifest::disk_name(key, length);
+    async fn read_start(&self, address: &Address, length: u64, urgency: Urgency) -> Result<Bytes, PageError> {
+        let name = manifest::disk_name(&address.key, length);
         if let Some(disk) = self.disk.clone().filter(|disk| disk.has(name, &(0..length))) {
-            let checked = self.download(key, Wanted::Range(0..CHECKED_BYTES), urgency);
+            let checked = self.download(address, Wanted::Range(0..CHECKED_BYTES), urgency);
             let (copy, checked) =
                 futures::join!(self.try_disk(move || disk.read(name, &(0..length))), checked);
             let checked = checked?;
@@ -363,9 +383,9 @@ impl PageStore {
             }
             self.forget_on_disk(name, length as u32);
         }
-        let start = self.download(key, Wanted::Range(0..length), urgency).await?;
+        let start = self.download(address, Wanted::Range(0..length), urgency).await?;
         if let Some(head) = manifest::head_bytes(&start).filter(|head| (1..=start.len()).contains(head)) {
-            self.keep_on_disk(manifest::disk_name(key, head as u64), 0, start.slice(..head));
+            self.keep_on_disk(manifest::disk_name(&address.key, head as u64), 0, start.slice(..head));
         }
         Ok(start)
     }
@@ -399,7 +419,7 @@ impl PageStore {
 
     pub(crate) async fn download(
         &self,
-        key: &str,
+        address: &Address,
         wanted: Wanted,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
@@ -411,12 +431,26 @@ impl PageStore {
             Urgency::Bulk | Urgency::Scattered | Urgency::Guess => self.bucket.for_class(Class::Bulk),
             Urgency::Ahead => self.background(),
         };
-        let began = self.host.now();
-        let found = match wanted {
-            Wanted::Range(range) => bucket.get_range(key, range).await,
-            Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
+        // A member moves from its pack to its own key, so that is always the last place to look.
+        let dissolved_through = self.dissolved_through.load(Relaxed);
+        let mut places = [None, address.spot, None].into_iter().skip(match address.spot {
+            Some(spot) => usize::from(spot.pack.stamp > dissolved_through),
+            None => 2,
+        });
+        let (bytes, began) = loop {
+            let began = self.host.now();
+            let (key, wanted) = match places.next().ok_or_else(|| address.missing())? {
+                Some(spot) => (&spot.pack.key(), wanted.beyond(spot.offset.into())),
+                None => (&address.key, wanted.clone()),
+            };
+            let found = match wanted {
+                Wanted::Range(range) => bucket.get_range(key, range).await,
+                Wanted::Whole(expected_bytes) => bucket.get_sized(key, expected_bytes).await,
+            };
+            if let Some(bytes) = found {
+                break (bytes, began);
+            }
         };
-        let bytes = found.ok_or_else(|| PageError::Missing(key.to_owned()))?;
         if matches!(urgency, Urgency::Opening | Urgency::Demand | Urgency::Again)
             && bytes.len() <= SMALL_READ_BYTES
         {

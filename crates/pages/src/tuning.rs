@@ -11,10 +11,14 @@ pub struct Tuning {
     pub inline_bytes: usize,
     /// A page object is closed at about this many compressed bytes.
     pub object_bytes: usize,
+    /// A larger upload is never put in a [pack](crate::Pack). It would outlast that, and be sent twice.
+    pub packed_bytes: usize,
     /// A frame is closed at this many pages, if it is not full first.
     pub frame_pages: usize,
     /// Small objects are merged when there are more than this.
     pub small_objects: usize,
+    /// How many more are left unmerged, if each is worth a request of its own.
+    pub fair_objects: usize,
     /// A delta of this many bytes goes round the log. That costs it a PUT and a round trip more.
     pub staged_bytes: usize,
     /// How many small objects of such transactions are left unmerged, at 30 bytes of manifest each.
@@ -38,8 +42,10 @@ impl Default for Tuning {
             warm_bytes: 12 << 10,
             inline_bytes: 16 << 10,
             object_bytes: 8 << 20,
+            packed_bytes: 256 << 10,
             frame_pages: 1024,
             small_objects: 8,
+            fair_objects: 256,
             staged_bytes: 64 << 10,
             staged_objects: 4096,
             section_pages: 8 << 10,
@@ -58,8 +64,10 @@ impl Tuning {
             warm_bytes: 600,
             inline_bytes: 300,
             object_bytes: 2 << 10,
+            packed_bytes: 20 << 10,
             frame_pages: 2,
             small_objects: 2,
+            fair_objects: 0,
             staged_bytes: 512,
             staged_objects: 2,
             section_pages: 4,

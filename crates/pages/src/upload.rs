@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::{SemaphorePermit, oneshot};
 
 use crate::{
-    Staging, btree,
+    Packer, Staging, btree,
     cache::{Cached, Key, Shelf},
     frame::{self, Packed, Span},
     index::Extent,
@@ -22,6 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub struct Uploader<'a> {
     shelf: &'a Arc<Shelf>,
     staging: &'a Staging,
+    packer: Option<&'a Packer>,
     wide: bool,
     section_pages: u32,
     /// Pages for the next object, each with its content if that should stay in the cache.
@@ -35,12 +36,19 @@ pub struct Uploader<'a> {
 }
 
 impl<'a> Uploader<'a> {
-    pub fn new(shelf: &'a Arc<Shelf>, staging: &'a Staging, wide: bool, section_pages: u32) -> Self {
+    pub fn new(
+        shelf: &'a Arc<Shelf>,
+        staging: &'a Staging,
+        packer: Option<&'a Packer>,
+        wide: bool,
+        section_pages: u32,
+    ) -> Self {
         let (waiting, in_flight, objects, extents) = Default::default();
         let (waiting_bytes, most_in_flight, _room) = (0, PARALLEL_UPLOADS, None);
         Self {
             shelf,
             staging,
+            packer,
             wide,
             section_pages,
             waiting,
@@ -120,11 +128,23 @@ impl<'a> Uploader<'a> {
     async fn send(&mut self, number: ObjectNumber, nonce: u64, body: Bytes) -> Object {
         self.drain_to(self.most_in_flight - 1).await;
         let (epoch, lane, bytes) = (self.staging.epoch, manifest::lane(nonce, self.wide), body.len() as u32);
-        let object =
-            Object { number, epoch, nonce, lane, bytes, pages: 0, live: 0, origin: Origin::Snapshot };
+        let object = Object {
+            number,
+            epoch,
+            nonce,
+            lane,
+            bytes,
+            pages: 0,
+            live: 0,
+            origin: Origin::Snapshot,
+            spot: None,
+        };
         let (key, store) = (object.key(&self.shelf.prefix), self.shelf.store.clone());
         store.count(|totals| totals.bucket_bytes_written += body.len() as u64);
         store.keep_on_disk(nonce, 0, body.clone());
+        if let spot @ Some(_) = self.packer.and_then(|packer| packer.add(&key, &body)) {
+            return Object { spot, ..object };
+        }
         let (mut done, stored) = oneshot::channel();
         self.in_flight.push_back(stored);
         self.shelf.store.host.spawn(async move {
@@ -137,7 +157,7 @@ impl<'a> Uploader<'a> {
         object
     }
 
-    /// Waits until everything sent is in the bucket.
+    /// Waits until everything sent is in the bucket, but for what went into a pack.
     pub async fn finish(mut self) {
         self.drain_to(0).await;
     }

@@ -141,7 +141,7 @@ async fn hot_objects_are_fetched_at_once_and_the_others_slowly() {
     assert_eq!(node.stats().misses, misses);
     world.host.sleep(Duration::from_secs(120)).await;
     assert!(
-        fetched < 30 << 20 && node.stats().bucket_bytes_read > 36 << 20,
+        fetched < 26 << 20 && node.stats().bucket_bytes_read > 29 << 20,
         "{fetched}, and {:?}",
         node.stats()
     );
@@ -539,7 +539,7 @@ async fn a_node_that_has_stood_by_fetches_next_to_nothing_and_one_without_room_d
     for _ in 0..2 {
         owner.write("DELETE FROM t WHERE id % 50 = (SELECT count(*) FROM t) % 7").await;
         owner.publish().await;
-        let newest = (owner.archive.newest().unwrap(), owner.archive.head_bytes());
+        let newest = owner.archive.head().unwrap();
         standby = roomy.stand_by(PREFIX, newest, standby).await;
         assert!(cramped.stand_by(PREFIX, newest, None).await.is_none());
         world.host.sleep(Duration::from_secs(30)).await;
@@ -547,4 +547,25 @@ async fn a_node_that_has_stood_by_fetches_next_to_nothing_and_one_without_room_d
     let before = roomy.stats().bucket_bytes_read;
     assert_eq!(world.open(&roomy, 2).await.unwrap().ask("PRAGMA integrity_check").await.unwrap(), "ok");
     assert_eq!(roomy.stats().bucket_bytes_read - before, 16, "only the manifest's checksum is fetched");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_stands_by_only_once_its_own_databases_have_stopped_missing() {
+    let (world, folder) = (World::new(1, Tuning::default()), tempfile::tempdir().unwrap());
+    let node = world
+        .node_with(CacheConfig { memory_bytes: 64 * MIB, disk: Some((folder.path().into(), Some(1 << 30))) });
+    let head = world.load(64 * MIB, 100_000).await.archive.head().unwrap();
+    let look_up = async |id: u32| {
+        world
+            .open(&node, 2)
+            .await
+            .unwrap()
+            .ask(&format!("SELECT k FROM t WHERE id = {}", id * 500))
+            .await
+            .unwrap()
+    };
+    futures::future::join_all((1..200).map(look_up)).await;
+    assert!(node.stand_by(PREFIX, head, None).await.is_none());
+    world.host.sleep(Duration::from_secs(60)).await;
+    assert!(node.stand_by(PREFIX, head, None).await.is_some());
 }

@@ -68,7 +68,8 @@ async fn a_takeover_reads_no_history_and_one_that_guesses_short_reads_again() {
     let world = World::new(1, Tuning::default());
     let mut diarist = Diarist::begin(&world, 20_000).await;
     diarist.publish().await;
-    let (manifest, head) = (world.manifests(PREFIX).remove(0), u64::from(diarist.owner.archive.head_bytes()));
+    let (manifest, head) =
+        (world.manifests(PREFIX).remove(0), u64::from(diarist.owner.archive.head().unwrap().bytes));
     assert!(manifest.size > 10 * head);
     for (size, gets, bytes) in [(head, 1, head), (100, 2, 100 + head)] {
         let (node, listed) = (world.node(1 << 20), Listed { size, ..manifest.clone() });
@@ -110,7 +111,7 @@ async fn the_stored_bytes_are_what_expiry_frees() {
     diarist.owner.collect().await;
     diarist.past.note_expiry(&base);
     // The newest manifest's changes go only with the manifest.
-    let tail = world.manifests(PREFIX)[0].size - u64::from(diarist.owner.archive.head_bytes());
+    let tail = world.manifests(PREFIX)[0].size - u64::from(diarist.owner.archive.head().unwrap().bytes);
     assert_eq!((before.0 - stored() + tail, diarist.past.stored_bytes()), (before.1, 0));
 }
 

@@ -238,9 +238,9 @@ impl Audit {
             .map(|it| (it.position, it.sealed_index.is_some()))
             .unwrap_or_default();
         let found = trace.positions.range(start..).map(|(position, _)| *position).filter(|_| !is_final);
-        for next in
-            found.map(|it| Position(it.0.saturating_add(1))).filter(|&next| trace.stored.contains(next))
-        {
+        let first = trace.newest_point.as_ref().filter(|_| !is_final).map(|point| point.position);
+        let expected = first.into_iter().chain(found.map(|it| Position(it.0.saturating_add(1))));
+        for next in expected.filter(|&next| trace.stored.contains(next)) {
             need(keys::position(owner, next), "a later batch says that it was stored");
         }
         if let Some(point) = &trace.newest_point {
@@ -366,7 +366,10 @@ fn lease_key(group: GroupId, epoch: Epoch) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::commit::log::{List, encode, encode_seal};
+    use crate::{
+        commit::log::{List, encode, encode_seal},
+        wal::entry::{Batch, LogObject},
+    };
 
     const TERM: Term = Term { sequencer: IncarnationId(1), number: 0 };
 
@@ -386,6 +389,40 @@ mod tests {
         }
         audit.prepares.extend(noted.iter().map(|&(serial, decision)| (txn(serial), Some(decision))));
         audit.gaps(&Map::default()).into_iter().map(|corrupt| corrupt.key).collect()
+    }
+
+    /// No recovery misses such a position, since its batch is in the next one too.
+    #[test]
+    fn a_lost_batch_is_named_though_the_next_has_carried_it() {
+        let writer = IncarnationId(1);
+        let batch = |number| {
+            let (position, stored) = (Position(number), Stored::new(Position(number - 1), [].into_iter()));
+            let (entries, decisions, has_read_lease, clock, terms, partners, previous) = Default::default();
+            let batch = Batch {
+                writer,
+                position,
+                entries,
+                decisions,
+                has_read_lease,
+                clock,
+                stored,
+                terms,
+                partners,
+                previous,
+            };
+            envelope::wrap(&LogObject::Batch(batch.into()))
+        };
+        let point = TruncationPoint { number: 1, position: Position(5), ..TruncationPoint::default() };
+        for lost in [None, Some(5), Some(6), Some(7)] {
+            let (mut audit, key) = (Audit::default(), |number| keys::position(writer, Position(number)));
+            assert_eq!(audit.show(&keys::truncation_point(writer, 1), &envelope::wrap(&point)), Ok(true));
+            for number in (5..10).filter(|&number| Some(number) != lost) {
+                let parcel = Parcel::encode(batch(number), vec![batch(number - 1)]);
+                assert_eq!(audit.show(&key(number), &parcel), Ok(true));
+            }
+            let blamed = Vec::from_iter(audit.gaps(&Map::default()).into_iter().map(|it| it.key));
+            assert_eq!(blamed, Vec::from_iter(lost.map(key)));
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@
 //! <hash>/db/..., <hash>/witness/...     the leases that each shard had in formats 9 to 11
 //! <hash>/history/<hash>/db/<shard>/image/...   snapshots, newest first (written by the page store)
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
+//! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
 //! <hash>/log/<incarnation>/<position>   batches and seals
 //! <hash>/truncation/<incarnation>/<number>   truncation points
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
@@ -146,6 +147,11 @@ pub(crate) fn retention_number(key: &str) -> Option<u64> {
     (retention(number) == key).then_some(number)
 }
 
+/// The page store's keys have a hash and a kind, and then the shard's own prefix.
+pub fn uploader_of(key: &str) -> Option<ShardId> {
+    shard_of(key.splitn(3, '/').nth(2)?)
+}
+
 pub fn audit_lines(wall_micros: i64, random: u64) -> String {
     format!("audit/{wall_micros:016}-{random:016x}")
 }
@@ -229,7 +235,7 @@ pub fn group(group: GroupId) -> String {
 }
 
 /// The newest sorts first, and a witness before the object that it is a copy of.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct DirectoryKey {
     pub group: GroupId,
     pub epoch: Epoch,

@@ -14,6 +14,11 @@ use parking_lot::Mutex;
 
 use crate::{Verb, trap::Event};
 
+/// What ails manifests also ails the packs that hold them.
+fn is_about(key: &str, about: &str) -> bool {
+    key.contains(about) || (about == "/image/" && key.contains("/pack/"))
+}
+
 /// Which requests are impaired. The default is all of them.
 #[derive(Clone, Debug, Default)]
 pub struct Requests {
@@ -127,7 +132,10 @@ impl Impairment {
             && reads.is_none_or(|reads| reads == (event.verb < Verb::Put))
             && bytes >= least_bytes
             && first.is_none_or(|first| self.hits.load(Relaxed) < first)
-            && event.keys.iter().any(|key| key.contains(about) && sixth.is_none_or(|it| it == sixth_of(key)));
+            && event
+                .keys
+                .iter()
+                .any(|key| is_about(key, about) && sixth.is_none_or(|it| it == sixth_of(key)));
         self.hits.fetch_add(usize::from(is_met), Relaxed);
         is_met
     }

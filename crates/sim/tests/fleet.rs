@@ -7,7 +7,7 @@ use std::cell::Cell;
 
 use futures::{future::join_all, join};
 use one_node::{SECOND, ask, on_one_node, restart, with_tuning};
-use sim::{Cluster, SimulatedBucket, Verb, back_up, neighbours_of, restore};
+use sim::{Cluster, Point, SimulatedBucket, Verb, back_up, leases_of, neighbours_of, restore};
 
 const BALANCE: &str = "SELECT cents FROM shop.balance";
 const WITHDRAW: &str = "UPDATE shop.balance SET cents = cents - 30";
@@ -180,5 +180,29 @@ fn databases_that_are_created_together_share_their_readings_of_the_retention() {
         let before = requests(cluster, Verb::List, "");
         create(cluster, &Vec::from_iter(neighbours_of("shop").take(60))).await;
         assert!(requests(cluster, Verb::List, "") - before < 20);
+    });
+}
+
+#[test]
+fn a_list_claims_no_idle_group_and_sees_what_its_next_holder_does() {
+    on_one_node(SECOND, async |cluster| {
+        let names = Vec::from_iter(neighbours_of("shop").take(3));
+        create(cluster, &names).await;
+        cluster.sleep(20 * SECOND).await;
+        restart(cluster).await;
+        let (list, leases) = ("SELECT count(*) FROM pg_database", || cluster.bucket.keys(&leases_of("shop")));
+        let before = leases();
+        assert_eq!((&*ask(cluster, list).await, leases()), ("6", before));
+
+        // Between the two censuses, one transaction drops a database there and in a group that is held.
+        assert_eq!(ask(cluster, "TABLE mill.balance").await, "100");
+        let folder = &leases_of("mill")[..9];
+        let late = cluster.traps.stall(Point::before(Verb::List, folder));
+        let meanwhile = async move {
+            cluster.sleep(SECOND).await;
+            run(cluster, "DROP SCHEMA shop CASCADE; DROP SCHEMA mill CASCADE").await;
+            drop(late);
+        };
+        assert_eq!(join!(ask(cluster, list), meanwhile).0, "4");
     });
 }

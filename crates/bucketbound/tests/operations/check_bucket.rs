@@ -1,16 +1,15 @@
 //! `check-bucket` passes a sound bucket, and names each way in which one is not.
 
-#[path = "../../../lab/tests/proxy/mod.rs"]
-mod proxy;
-
 use anyhow::Result;
 use bytes::Bytes;
 use hyper::Request;
 use lab::cluster::Cluster;
-use proxy::{Answer, Proxied, answer, error};
 use serde_json::Value;
 
-use crate::support::*;
+use crate::{
+    proxy::{Answer, Proxied, answer, error},
+    support::*,
+};
 
 #[tokio::test]
 async fn a_sound_bucket_passes_with_a_forecast_and_is_left_empty() -> Result<()> {

@@ -33,6 +33,16 @@ pub async fn complaint(cluster: &Cluster, words: &[&str]) -> Result<String> {
     Ok(String::from_utf8(stderr)?)
 }
 
+pub fn bucket_of(cluster: &Cluster) -> Result<bucket::Bucket> {
+    Ok(bucket::Bucket::new(host::Host::real(), std::sync::Arc::new(cluster.store()?)))
+}
+
+/// Those that contain `part`, in order.
+pub async fn stored_keys(cluster: &Cluster, part: &str) -> Result<Vec<String>> {
+    let keys = bucket_of(cluster)?.list("", None).await.into_iter().map(|it| it.key);
+    Ok(keys.filter(|key| key.contains(part) && !key.contains("/probe/")).collect())
+}
+
 pub fn log_of(cluster: &Cluster, node: usize) -> Result<String> {
     Ok(std::fs::read_to_string(&cluster.node(node).launch.log)?)
 }

@@ -117,7 +117,8 @@ impl Fleet {
         );
         let requests = census_since(cluster, &before).await?;
         let of = |kind| requests.get(kind).copied().unwrap_or_default();
-        let count = of("lease").put + of("lease").list + of("image").list + of("pages").list;
+        let count =
+            of("lease").put + of("lease").list + of("image").list + of("pages").list + of("pack").list;
         findings.bar("PUTs and LISTs for that, apart from logs and snapshots", count as f64, "", 16_000.0);
         Ok(())
     }

@@ -67,6 +67,9 @@ impl Uploads {
         }
         let uploaded = each(requests.values().map(|stats| stats.bytes_received).sum());
         findings.bar(name("uploaded for a transaction"), uploaded, "KB", 7.0);
+        let puts = ["image", "pages", "pack"].map(|kind| requests.get(kind).map_or(0, |stats| stats.put));
+        let puts = puts.iter().sum::<u64>() as f64 / self.duration.as_secs_f64();
+        findings.note(name("PUTs for snapshots"), puts, "a second");
         findings.note(name("worst p99"), stage.worst_p99_ms(), "ms");
         let time = stage.machine.server_cpu_us;
         time.inspect(|&time| findings.note(name("processor time for a transaction"), time, "us"));

@@ -54,20 +54,28 @@ impl Proxied {
     ) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let server = Server::start(Args::new(dir.path(), Latency::millis(0, 0))).await.unwrap();
-        let (bucket, meddle, client) = (server.url(), Arc::new(meddle), reqwest::Client::new());
-        let url = serve(move |mut request| {
-            let own = meddle(&mut request);
-            let (head, body) = request.into_parts();
-            let forwarded = client.request(head.method, format!("{bucket}{}", head.uri));
-            async move {
-                if let Some(own) = own {
-                    return own;
-                }
-                let reply = Response::from(forwarded.headers(head.headers).body(body).send().await.unwrap());
-                let (head, body) = reply.into_parts();
-                Response::from_parts(head, Full::new(body.collect().await.unwrap().to_bytes()))
-            }
-        });
-        Self { url: url.await, _server: server, _dir: dir }
+        Self { url: before(server.url(), meddle).await, _server: server, _dir: dir }
     }
+}
+
+/// The same proxy, before a `bucket` that is running already. Returns its URL.
+pub async fn before(
+    bucket: String,
+    meddle: impl Fn(&mut Request<Bytes>) -> Option<Answer> + Send + Sync + 'static,
+) -> String {
+    let (meddle, client) = (Arc::new(meddle), reqwest::Client::new());
+    serve(move |mut request| {
+        let own = meddle(&mut request);
+        let (head, body) = request.into_parts();
+        let forwarded = client.request(head.method, format!("{bucket}{}", head.uri));
+        async move {
+            if let Some(own) = own {
+                return own;
+            }
+            let reply = Response::from(forwarded.headers(head.headers).body(body).send().await.unwrap());
+            let (head, body) = reply.into_parts();
+            Response::from_parts(head, Full::new(body.collect().await.unwrap().to_bytes()))
+        }
+    })
+    .await
 }

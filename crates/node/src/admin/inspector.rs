@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucket::{Bucket, Store, envelope::Corrupt};
 use host::{Host, Map, TICK};
-use pages::{Archive, CacheConfig, Image, PageError, PageStore};
+use pages::{CacheConfig, Head, Image, PageError, PageStore};
 use parking_lot::Mutex;
 use protocol::{
     Clock, Damage, Decisions, Directory, Epoch, GroupId, IncarnationId, LogRecovery, Position, Rebuild,
@@ -161,18 +161,17 @@ impl Inspector {
         horizon: Timestamp,
         is_stored: impl Fn(&str) -> bool,
     ) -> Result<(), PageError> {
-        self.open_newest(shard).await?.0.past().audit(horizon.0, is_stored).await
+        let (prefix, record) = (keys::shard(shard), self.record_of(shard).await.unwrap_or_default());
+        let listed = pages::newest_manifest(&self.bucket, &prefix).await;
+        let (archive, ..) = match Snapshotted::head(shard, &record).filter(|head| head.spot.is_some()) {
+            None => self.pages.open(&prefix, listed.as_ref(), u64::MAX).await?,
+            packed => self.pages.open_at(&prefix, packed, u64::MAX).await?,
+        };
+        archive.past().audit(horizon.0, is_stored).await
     }
 
-    /// The newest snapshot, without what logs add to it.
-    pub async fn newest_snapshot(&self, shard: &ShardId) -> Result<Image, PageError> {
-        Ok(self.open_newest(shard).await?.1)
-    }
-
-    async fn open_newest(&self, shard: &ShardId) -> Result<(Archive, Image), PageError> {
-        let prefix = keys::shard(shard);
-        let newest = pages::newest_manifest(&self.bucket, &prefix).await;
-        let (archive, image, _) = self.pages.open(&prefix, newest.as_ref(), u64::MAX).await?;
-        Ok((archive, image))
+    /// A snapshot, without what logs add to it.
+    pub async fn snapshot(&self, shard: &ShardId, head: Head) -> Result<Image, PageError> {
+        Ok(self.pages.open_at(&keys::shard(shard), Some(head), u64::MAX).await?.1)
     }
 }

@@ -38,6 +38,7 @@ pub struct Visitor {
 
 /// An owner's word that it will spare the objects of a snapshot, for as long as it is the owner.
 pub struct Loan {
+    pub snapshot: pages::Head,
     shard: ShardId,
     owner: Node,
     pin: Token,
@@ -113,13 +114,18 @@ impl Visitor {
                 }
                 Err(refusal) => return Err(refusal),
                 Ok(_) if self.bucket.list(&log, after.as_deref()).await == before => return Ok(None),
-                Ok(_) => {
-                    let loan =
-                        Loan { shard: shard.clone(), owner: owner.clone(), pin: Token(self.host.random()) };
+                Ok(Reply::Published(head)) => {
+                    let loan = Loan {
+                        snapshot: *head,
+                        shard: shard.clone(),
+                        owner: owner.clone(),
+                        pin: Token(self.host.random()),
+                    };
                     // Without the pin, the snapshot may still last long enough.
                     let _ = self.pin(&loan, Footing::Tip).await;
                     return Ok(Some(loan));
                 }
+                Ok(reply) => return Err(Refusal::unexpected(reply)),
             }
         }
         Err(Cause::Moving.into())
@@ -147,7 +153,7 @@ impl Visitor {
     }
 
     /// To the owner this is an interactive transaction that has yet to run a statement.
-    async fn pin(&self, Loan { shard, owner, pin }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
+    async fn pin(&self, Loan { shard, owner, pin, .. }: &Loan, footing: Footing) -> Result<Reply, Refusal> {
         let part = Arc::new(Part::new(shard.clone()));
         let reveal = Reveal { early_counts: true, when_settled: false };
         self.ask(owner, shard, Task::Step { part, pin: *pin, footing, reveal }, false).await

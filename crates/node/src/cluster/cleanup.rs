@@ -130,7 +130,7 @@ impl Cleanup {
         shard: ShardId,
         epoch: Epoch,
     ) -> Option<(ShardId, Epoch)> {
-        if let Some(Reply::Done) = reply {
+        if let Some(Reply::Published(_)) = reply {
             reply = self.ask_for_snapshot(&shard).await;
         }
         match reply {

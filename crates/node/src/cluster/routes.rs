@@ -8,11 +8,10 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use bucket::Bucket;
 use front::{Cancel, no_room};
 use host::{Host, Instant, Map, Set};
 use parking_lot::RwLock;
-use protocol::{GroupId, IncarnationId, Members, ShardId, keys};
+use protocol::{GroupId, IncarnationId, Members, ShardId};
 
 use super::judge::FRESH;
 use crate::{
@@ -62,8 +61,8 @@ pub struct Router {
     /// Those whom the judge is about to replace, with the shards of which we have told their heirs.
     suspects: RwLock<Map<IncarnationId, Set<ShardId>>>,
     has_suspects: AtomicBool,
-    /// The folders in which every group has a directory. They always will have.
-    full_folders: RwLock<Map<String, Vec<GroupId>>>,
+    /// The folders in which every group had a holder at our last [census](crate::gateway::census). They need no listing.
+    pub full_folders: RwLock<Map<String, Vec<GroupId>>>,
 }
 
 impl Router {
@@ -110,18 +109,6 @@ impl Router {
             Some(holder) => hints.insert(group, Hint { holder, checked_at: self.host.now() }),
             None => hints.remove(&group),
         };
-    }
-
-    /// As [`protocol::groups_in`], but a large fleet needs no request.
-    pub async fn groups_in(&self, bucket: &Bucket, folder: String) -> Vec<GroupId> {
-        if let Some(groups) = self.full_folders.read().get(&folder) {
-            return groups.clone();
-        }
-        let groups = protocol::groups_in(bucket, folder.clone()).await;
-        if groups.len() == keys::GROUPS_IN_A_FOLDER {
-            self.full_folders.write().insert(folder, groups.clone());
-        }
-        groups
     }
 
     pub fn set_heat(&self, shard: &ShardId, heat: Heat) {

@@ -12,11 +12,14 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use host::TICK;
-use protocol::{GroupId, ShardId, keys};
+use protocol::{
+    GroupId, ShardId,
+    keys::{self, DirectoryKey},
+};
 
 use super::client::{Client, why_canceled};
 use crate::rpc::{
-    message::{Existence, Listed, Reply, Survey, Task},
+    message::{Edition, Existence, Listed, Reply, Survey, Task},
     refusal::{Cause, Refusal},
 };
 
@@ -27,28 +30,44 @@ const MOVES_WITHIN: Duration = Duration::from_secs(8);
 /// The same for any other trouble.
 const PASSES_WITHIN: Duration = Duration::from_secs(1);
 
-/// Each entry was true at a moment of its own. It leaves out the shards that have never held a database.
-/// Each group's are in order, so that a million are compared without a search.
+/// What a group's owner said. The names are in order, so that a million are compared without a search.
+type Return = (Listed, Option<Edition>);
+
+/// Each entry was true at a moment of its own.
 #[derive(Default)]
-pub struct Census(BTreeMap<GroupId, Listed>);
+pub struct Census(BTreeMap<GroupId, Return>);
 
 impl Census {
     pub fn count(&self) -> usize {
-        self.0.values().map(Vec::len).sum()
+        self.0.values().map(|(names, _)| names.len()).sum()
     }
 
-    /// Those of our shards of which `other` does not say the same.
-    pub fn unlike<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a ShardId> {
-        self.0.iter().filter(|(group, ours)| other.0.get(group) != Some(ours)).flat_map(|(group, ours)| {
-            let theirs = other.0.get(group).map_or(&[][..], Vec::as_slice);
-            let find = |shard| theirs.binary_search_by_key(&shard, |it| &it.0).ok().map(|at| theirs[at].1);
-            ours.iter().filter(move |(shard, it)| find(shard) != Some(*it)).map(|(shard, _)| shard)
-        })
+    /// Takes in a census that was taken `since` this one. Returns the shards of which the two do not say the same.
+    pub fn update(&mut self, mut since: Self) -> BTreeSet<ShardId> {
+        let mut changed = BTreeSet::new();
+        self.0.keys().for_each(|&group| _ = since.0.entry(group).or_default());
+        for (group, new) in since.0 {
+            let old = self.0.entry(group).or_default();
+            if new.1.is_none() || new.1 != old.1 {
+                changed.extend(unlike(&old.0, &new.0).chain(unlike(&new.0, &old.0)).cloned());
+                *old = new;
+            }
+        }
+        changed
     }
 
     pub fn into_listed(self) -> Listed {
-        self.0.into_values().flatten().collect()
+        self.0.into_values().flat_map(|(names, _)| names).collect()
     }
+}
+
+fn unlike<'a>(ours: &'a Listed, theirs: &'a Listed) -> impl Iterator<Item = &'a ShardId> {
+    let mut theirs = theirs.iter().peekable();
+    let differs = move |ours: &&(ShardId, Existence)| {
+        while theirs.next_if(|it| it.0 < ours.0).is_some() {}
+        theirs.peek() != Some(ours)
+    };
+    ours.iter().filter(|it| it.1 != Existence::default()).filter(differs).map(|(shard, _)| shard)
 }
 
 impl Client {
@@ -61,10 +80,12 @@ impl Client {
         }
     }
 
-    /// Asks these shards, or with `None` all. One that cannot be read counts as existing.
+    /// Asks these shards, or with `None` all. One that cannot be read counts as existing. Groups that have not changed
+    /// `since` an earlier census leave out their names.
     pub(super) async fn census(
         &self,
         among: Option<&BTreeSet<ShardId>>,
+        since: Option<&Census>,
         new_names_wait: Duration,
         cancel: &Cancel,
     ) -> Result<Census, Refusal> {
@@ -76,41 +97,72 @@ impl Client {
                 found => found.map(|found| (shard, found)),
             }
         };
-        let mut found = match among.cloned() {
-            Some(among) => {
-                stream::iter(among).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?
-            }
-            None => self.list_all(Survey::Present { new_names_wait }, cancel).await?,
+        let Some(among) = among.cloned() else {
+            let known = |group| since?.0.get(&group)?.1;
+            return self
+                .list_all(
+                    |group, listed| Survey::Present { new_names_wait, known: known(group), listed },
+                    cancel,
+                )
+                .await;
         };
-        found.retain(|(_, existence)| *existence != Existence::default());
+        let mut found: Listed =
+            stream::iter(among).map(ask).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await?;
+        found.sort_by(|a, b| a.0.cmp(&b.0));
         let mut census = Census::default();
-        found.into_iter().for_each(|it| census.0.entry(it.0.group()).or_default().push(it));
-        census.0.values_mut().for_each(|listed| listed.sort_by(|a, b| a.0.cmp(&b.0)));
+        found.into_iter().for_each(|it| census.0.entry(it.0.group()).or_default().0.push(it));
         Ok(census)
     }
 
     /// Every name, and whether it holds a database.
-    pub(super) async fn list_all(&self, survey: Survey, cancel: &Cancel) -> Result<Listed, Refusal> {
+    pub(super) async fn list_all(
+        &self,
+        survey: impl Fn(GroupId, Option<(DirectoryKey, u64)>) -> Survey,
+        cancel: &Cancel,
+    ) -> Result<Census, Refusal> {
         let incarnation = self.node.current();
-        let list_folder = async |folder| {
-            let groups = incarnation.router.groups_in(&incarnation.bucket, folder);
-            let groups = incarnation.health.within_deadline(groups).await?;
-            let lists = groups.into_iter().map(|group| self.list_group(group, survey, cancel));
-            FuturesUnordered::from_iter(lists).try_concat().await
+        let list_folder = async |folder: String| {
+            let full = incarnation.router.full_folders.read().get(&folder).cloned();
+            let groups: Vec<_> = match full {
+                Some(groups) => groups.into_iter().map(|group| (group, None)).collect(),
+                None => {
+                    let listed = protocol::groups_in(&incarnation.bucket, folder.clone());
+                    let listed = incarnation.health.within_deadline(listed).await?;
+                    listed.into_iter().map(|(group, newest)| (group, Some(newest))).collect()
+                }
+            };
+            let lists = groups
+                .into_iter()
+                .map(|(group, listed)| self.list_group(group, survey(group, listed), cancel));
+            let lists: Vec<_> = FuturesUnordered::from_iter(lists).try_collect().await?;
+            let held = lists.iter().filter(|(_, (_, edition))| matches!(edition, Some(Edition::Held(..))));
+            if held.clone().count() == keys::GROUPS_IN_A_FOLDER {
+                incarnation
+                    .router
+                    .full_folders
+                    .write()
+                    .insert(folder, held.map(|(group, _)| *group).collect());
+            }
+            Ok::<_, Refusal>(lists)
         };
         let listed = FuturesUnordered::from_iter(keys::group_folders().map(list_folder)).try_concat();
         tokio::select! {
             biased;
             _ = cancel.wait() => Err(why_canceled(cancel)),
-            listed = listed => listed,
+            listed = listed => Ok(Census(BTreeMap::from_iter(listed?))),
         }
     }
 
-    async fn list_group(&self, group: GroupId, survey: Survey, cancel: &Cancel) -> Result<Listed, Refusal> {
+    async fn list_group(
+        &self,
+        group: GroupId,
+        survey: Survey,
+        cancel: &Cancel,
+    ) -> Result<(GroupId, Return), Refusal> {
         let (host, mut first_refused) = (&self.node.shared.host, None);
         loop {
             let cause = match self.node.current().router.ask_for_catalog(group, survey, cancel).await {
-                Ok(Reply::Catalog(found)) => return Ok(found.into_inner()),
+                Ok(Reply::Catalog(found, edition)) => return Ok((group, (found.into_inner(), edition))),
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
                 Err(Refusal::Retry(cause, _)) => cause,
                 Err(refusal) => return Err(refusal),

@@ -103,7 +103,8 @@ impl Client {
             None => {
                 self.fix_names(moment, cancel).await?;
                 let always = ShardId(ALWAYS_THERE.into());
-                let mut found = existing(self.list_all(Survey::At(moment), cancel).await?);
+                let mut found =
+                    existing(self.list_all(|_, _| Survey::At(moment), cancel).await?.into_listed());
                 found.remove(&always);
                 return Ok(found.into_iter().chain([always]).collect());
             }

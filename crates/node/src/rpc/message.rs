@@ -330,8 +330,8 @@ pub enum Notice {
     Wanted(IncarnationId, ShardId),
     /// A hint to read the retention record again, so that a shorter retention frees its history soon.
     RetentionChanged,
-    /// You would succeed us, and this is the newest snapshot, with the size of its head.
-    StandBy(ShardId, pages::SnapshotName, u32),
+    /// You would succeed us, and this is the newest snapshot.
+    StandBy(ShardId, Box<pages::Head>),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.
@@ -348,11 +348,24 @@ pub struct Existence {
 /// When a list of databases is to be true.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Survey {
-    /// The node then adds no name for so long, which lets the next list agree with this one.
     Present {
+        /// The node then adds no name for so long, which lets the next list agree with this one.
         new_names_wait: Duration,
+        /// If this is still the group's, the reply has no names.
+        known: Option<Edition>,
+        /// Its newest directory and the size of that, if it has been listed for this survey.
+        listed: Option<(protocol::keys::DirectoryKey, u64)>,
     },
     At(Timestamp),
+}
+
+/// While a group has the same, none of its databases has been created or dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edition {
+    /// With a count of its holder's.
+    Held(Epoch, u64),
+    /// It is as this epoch will begin.
+    Unclaimed(Epoch),
 }
 
 pub type Listed = Vec<(ShardId, Existence)>;
@@ -392,7 +405,7 @@ pub enum Reply {
     Anchored(Proven<Results>, Vec<(Token, Anchor)>),
     Described(Proven<Result<Description, SqlError>>),
     Exists(Proven<Existence>),
-    Catalog(Proven<Listed>),
+    Catalog(Proven<Listed>, Option<Edition>),
     Forked(Proven<Box<Forked>>),
     /// `None` if the backup has that version. The moment is that of its last change.
     BackedUp(Proven<Option<Box<Forked>>>),
@@ -433,6 +446,7 @@ pub enum Reply {
     Sealed(Term),
     Report(DecisionReport),
     Snapshot(Epoch),
+    Published(Box<pages::Head>),
     /// With the retention.
     Moment(Timestamp, Duration),
     LogRecovered {

@@ -8,6 +8,7 @@ use host::{Host, Instant, Map};
 use parking_lot::{Mutex, RwLock};
 use protocol::{
     Arrival, Clock, Directory, Epoch, GroupId, IncarnationId, Lease, Log, Members, ShardId, Succession,
+    keys::DirectoryKey,
 };
 
 use super::{filing::Filer, group::Group};
@@ -138,6 +139,32 @@ impl Groups {
             }
         };
         stream::iter(groups).for_each_concurrent(READS_AHEAD, read).await;
+    }
+
+    /// The lease that would follow the directory that a listing has shown. `None` if its holder may be alive, or anything
+    /// is amiss. It takes one request, where a claim takes five.
+    pub async fn foresee(&self, (key, size): (DirectoryKey, u64), bucket: &Bucket) -> Option<Directory> {
+        let (attempts, name) = (self.attempts_at(key.group), key.to_string());
+        let kept = attempts.try_lock().ok()?.read_ahead.clone().filter(|it| it.key(key.is_witness) == name);
+        let found = match kept {
+            Some(found) => found,
+            None => Directory::decode(&name, &bucket.get_sized(&name, size).await?).ok()?,
+        };
+        (found.lease.holder != self.me).then_some(())?;
+        let next = self.succeed(found.clone(), Purpose::List, bucket).await.ok()??;
+        let mut attempts = attempts.try_lock().ok()?;
+        (self.get(key.group).is_none() && Some(found.epoch) > attempts.last_held).then_some(())?;
+        attempts.read_ahead = Some(found);
+        Some(next)
+    }
+
+    /// In the directories that we hold, or have read ahead.
+    pub fn count_names(&self) -> usize {
+        let held: usize = self.held().iter().map(|it| it.state.lock().directory.records.len()).sum();
+        let attempts = self.attempts.lock();
+        let read =
+            attempts.values().filter_map(|it| Some(it.try_lock().ok()?.read_ahead.as_ref()?.records.len()));
+        held + read.sum::<usize>()
     }
 
     /// See [`Survey::Present`](crate::rpc::message::Survey::Present).

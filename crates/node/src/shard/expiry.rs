@@ -4,16 +4,20 @@
 //! So one with nothing to expire costs no request, but for a rare look for what has [landed late](gap_before_look). The horizon moves only when that frees
 //! something, and it is a round or a quarter of an hour behind.
 
+mod packs;
+
 use std::{sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class};
 use front::Cancel;
-use futures::{StreamExt, stream};
-use host::{Host, Instant};
-use pages::{Garbage, PageError, Pinned};
+use futures::{FutureExt, StreamExt, stream};
+use host::{Host, Instant, Set};
+use pages::{Garbage, Head, PageError, Pinned, SnapshotName};
 use protocol::{Chores, Durability, Log, Policy, ShardId, Timestamp, keys};
 
-use super::{group::Group, open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard};
+use super::{
+    group::Group, open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard, storage::Snapshotted,
+};
 use crate::{
     cluster::routes::Router,
     rpc::message::Task,
@@ -89,6 +93,9 @@ impl Expirer {
         let mut refresh_at = Instant::default();
         // A node that restarts often must not always begin with the same shards.
         for turn in self.host.random() / 2.. {
+            self.shared
+                .pages
+                .expect_dissolved(self.packs_due_by(retention.known().horizon).minus(self.round()).0);
             self.host.sleep(step).await;
             let mut shards = self.shards.all();
             shards.iter().for_each(|shard| self.purger.start_if_due(shard));
@@ -96,26 +103,35 @@ impl Expirer {
                 refresh_at = self.host.now() + REFRESH_EVERY;
                 let _ = retention.newest().await;
             }
-            let round = (retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND);
+            let round = self.round();
             let slices = (round.div_duration_f64(step) as u64).max(1);
             let is_in_slice = |group: &Group| u64::from(group.id.0) % slices == turn % slices;
             shards.retain(|shard| is_in_slice(&shard.group));
             let mut groups = self.shards.groups.held();
-            groups.retain(|group| is_in_slice(group) && self.host.now() - group.arrived_at > REST);
-            let mut closed = Vec::from_iter(groups.iter().flat_map(|group| self.closed_with_chores(group)));
+            groups.retain(|group| is_in_slice(group));
+            let held_for = |group: &Group| self.host.now() - group.arrived_at;
+            let rested = groups.iter().filter(|group| held_for(group) > REST);
+            let mut closed = Vec::from_iter(rested.flat_map(|group| self.closed_with_chores(group)));
+            groups.retain(|group| held_for(group) > self.shared.config.tuning.clean_up_after);
 
             let open = shards.iter().filter_map(|shard| shard.state.lock().expires.at);
-            let awaited = Vec::from_iter(open.chain(closed.iter().filter_map(|it| it.chores?.horizon)));
+            let mut awaited = Vec::from_iter(open.chain(closed.iter().filter_map(|it| it.chores?.horizon)));
+            awaited.extend(groups.iter().filter_map(|group| self.horizon_for_packs(group)));
             let (horizon, now) = (self.horizon_for(&awaited, round).await, self.host.now());
+            self.dissolve_due_packs(groups, horizon).await;
             shards.retain(|shard| shard.state.lock().expires.take_if_due(horizon, now));
             stream::iter(shards)
-                .for_each_concurrent(SHARDS_AT_ONCE, |shard| self.visit(shard, horizon))
+                .for_each_concurrent(SHARDS_AT_ONCE, |shard| self.visit(shard, horizon, &[]).map(drop))
                 .await;
             closed.retain(|it| self.is_due(it.chores, horizon));
             stream::iter(closed)
                 .for_each_concurrent(SHARDS_AT_ONCE, |closed| self.visit_closed(closed, horizon))
                 .await;
         }
+    }
+
+    fn round(&self) -> Duration {
+        (self.shared.retention.known().period / ROUNDS_IN_A_RETENTION).min(LONGEST_ROUND)
     }
 
     fn is_due(&self, chores: Option<Chores>, horizon: Timestamp) -> bool {
@@ -137,13 +153,14 @@ impl Expirer {
     /// A look mostly finds nothing, so the shard is not opened for it.
     async fn visit_closed(&self, ClosedShard { group, id, chores }: ClosedShard, horizon: Timestamp) {
         let Chores { horizon: awaited, looks, .. } = chores.unwrap_or_default();
-        if awaited.is_some() || self.has_history(&id).await {
+        let newest = group.state.lock().directory.records.get(&id).and_then(|it| Snapshotted::head(&id, it));
+        if awaited.is_some() || self.has_history(&id, newest).await {
             if let Ok(shard) =
                 self.shards.open(&id, false, false, Some(crate::rpc::place::LOCK_PATIENCE)).await
             {
                 self.purger.start_if_due(&shard);
                 shard.state.lock().expires.take_if_due(horizon, self.host.now());
-                self.visit(shard, horizon).await;
+                self.visit(shard, horizon, &[]).await;
             }
             return;
         }
@@ -157,8 +174,12 @@ impl Expirer {
         self.shards.groups.filer.file_later(&group);
     }
 
-    async fn has_history(&self, id: &ShardId) -> bool {
-        match &self.bucket.list_page(&keys::snapshots(id), None, 2).await[..] {
+    async fn has_history(&self, id: &ShardId, newest: Option<Head>) -> bool {
+        let listed = self.bucket.list_page(&keys::snapshots(id), None, 2).await;
+        let first = listed.first().and_then(|it| SnapshotName::from_key(&it.key));
+        match &listed[..] {
+            // It is only in its pack, and may owe a purge.
+            _ if newest.is_some_and(|it| it.spot.is_some() && first != Some(it.name)) => true,
             [] => false,
             [only] => self.shared.pages.needs_cleaning(&keys::shard(id), only).await.unwrap_or(false),
             _ => true,
@@ -179,8 +200,10 @@ impl Expirer {
         })
     }
 
-    async fn visit(&self, shard: Arc<Shard>, horizon: Timestamp) {
-        let is_done = match self.expire(&shard, horizon).await {
+    /// Returns those of the `packed` keys that are known to be garbage.
+    async fn visit(&self, shard: Arc<Shard>, horizon: Timestamp, packed: &[String]) -> Set<String> {
+        let mut unneeded = Set::default();
+        let is_done = match self.expire(&shard, horizon, packed, &mut unneeded).await {
             Ok(is_done) => is_done,
             Err(error) => {
                 // An earlier or a later owner may have gone by a later horizon.
@@ -193,8 +216,7 @@ impl Expirer {
         };
         let (period, mut state) = (self.shared.retention.known().period, shard.state.lock());
         let gap = if is_done { gap_before_look(period, state.expires.finished) } else { LOOK_AGAIN };
-        state.expires.retry_at = Some(self.host.now() + gap);
-        state.expires.finished = state.expires.finished.saturating_add(is_done.into());
+        state.expires.look_again(self.host.now() + gap, is_done);
         let is_tidy = is_done && state.expires.at.is_none();
         drop(state);
         let filer = &self.shards.groups.filer;
@@ -202,10 +224,17 @@ impl Expirer {
         if is_tidy {
             filer.file_later(&shard.group);
         }
+        unneeded
     }
 
     /// Returns whether nothing is left that is older than the horizon's snapshot.
-    async fn expire(&self, shard: &Arc<Shard>, horizon: Timestamp) -> Result<bool, PageError> {
+    async fn expire(
+        &self,
+        shard: &Arc<Shard>,
+        horizon: Timestamp,
+        packed: &[String],
+        unneeded: &mut Set<String>,
+    ) -> Result<bool, PageError> {
         let Some(expiry) = shard.archive.lock().await.expiry() else { return Ok(true) };
         let is_inherited = expiry.is_inherited();
         let base = expiry.base(horizon.0).await?;
@@ -217,11 +246,12 @@ impl Expirer {
         // A successor may start from any snapshot that is not older than the one that our log names.
         self.shards.groups.filer.compactor.has_named(&shard.id).await;
         let vouches = || shard.state.lock().expires.vouches;
-        let (before, garbage) = (vouches(), base.garbage().await?);
+        let (before, mut garbage) = (vouches(), base.garbage_with(packed).await?);
         // Its listing of the pins may have missed that one.
         if vouches() != before {
             return Ok(false);
         }
+        *unneeded = std::mem::take(&mut garbage.packed);
         let (has_spared, spared_for) = (garbage.has_spared, garbage.spared_for.clone());
         let is_done = self.collect(garbage).await && !has_spared;
         shard.state.lock().past().note_expiry(&base);

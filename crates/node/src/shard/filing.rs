@@ -2,13 +2,19 @@
 //!
 //! A new name is filed at once. A new snapshot can wait, since our truncation points name it until then.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bucket::{Bucket, Class};
 use host::Host;
 use protocol::{Chores, Compactor, Directory, Holding, Record, ShardId, Summary};
 
-use super::{group::Group, state::Shard};
+use super::{
+    group::{Group, has_packs},
+    state::Shard,
+};
 use crate::shared::{Context, Shared};
 
 /// How long a snapshot waits to be filed, in times that a change waits for a snapshot. That is ten minutes, so a
@@ -37,6 +43,7 @@ impl Filer {
             if !state.directory.records.contains_key(shard) {
                 state.directory.records.insert(shard.clone(), Record::default());
                 state.unfiled_names.insert(shard.clone());
+                group.is_shared.store(has_packs(&state.directory), Relaxed);
             } else if !state.unfiled_names.contains(shard) {
                 return;
             }

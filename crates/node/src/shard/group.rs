@@ -1,11 +1,18 @@
 //! One group in its owner's memory.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+};
 
 use host::{Instant, Map, Set};
+use pages::Pack;
 use parking_lot::Mutex;
 use protocol::{Directory, Epoch, GroupId, Lease, ShardId};
 use tokio::sync::SetOnce;
+
+use super::expires::Expires;
+use crate::rpc::message::Edition;
 
 pub struct Group {
     pub id: GroupId,
@@ -16,6 +23,9 @@ pub struct Group {
     pub is_won: SetOnce<bool>,
     /// Set once the lease has a witness. Until then nobody may hear of a write, since losing the lease would undo it.
     pub witnessed: Arc<SetOnce<()>>,
+    /// Whether it [has enough names](has_packs).
+    pub is_shared: AtomicBool,
+    editions: AtomicU64,
     pub state: Mutex<GroupState>,
     /// The newest revision that is stored. The lock is held while the next is written.
     pub filed: tokio::sync::Mutex<u32>,
@@ -28,6 +38,8 @@ pub struct GroupState {
     pub unfiled_names: Set<ShardId>,
     pub is_filing_due: bool,
     pub closed: Map<ShardId, Closed>,
+    pub newest_pack: Weak<Pack>,
+    pub packs_expire: Expires,
     /// It is being handed over, or has been. No shard is opened meanwhile, and nothing is said of those that are closed.
     pub is_leaving: bool,
     /// The next lease has been made from the directory. A later revision of ours would outnumber that lease's.
@@ -42,7 +54,21 @@ pub struct Closed {
     pub changes_of_existence: u64,
 }
 
+/// Whether a group's snapshots may share [packs](super::checkpoints). Those cost listings, which a small fleet is spared.
+pub fn has_packs(directory: &Directory) -> bool {
+    directory.records.len() > 2
+}
+
 impl Group {
+    pub fn edition(&self) -> Edition {
+        Edition::Held(self.epoch, self.editions.load(SeqCst))
+    }
+
+    /// For a caller that is creating or dropping a database, and has that shard's state locked.
+    pub fn end_edition(&self) {
+        self.editions.fetch_add(1, SeqCst);
+    }
+
     /// The directory as it ends.
     pub fn pass_on(&self) -> Directory {
         let mut state = self.state.lock();
@@ -51,6 +77,9 @@ impl Group {
     }
 
     pub fn new(directory: Directory, now: Instant) -> Self {
+        let is_shared = has_packs(&directory);
+        // An earlier holder may have left some.
+        let packs_expire = Expires { retry_at: is_shared.then_some(now), ..Expires::default() };
         Self {
             id: directory.group,
             epoch: directory.epoch,
@@ -58,12 +87,16 @@ impl Group {
             arrived_at: now,
             is_won: SetOnce::new(),
             witnessed: Arc::default(),
+            is_shared: is_shared.into(),
+            editions: AtomicU64::new(0),
             filed: directory.revision.into(),
             state: Mutex::new(GroupState {
                 directory,
                 unfiled_names: Set::default(),
                 is_filing_due: false,
                 closed: Map::default(),
+                newest_pack: Weak::new(),
+                packs_expire,
                 is_leaving: false,
                 has_passed_on: false,
             }),

@@ -5,8 +5,10 @@
 
 pub mod backpressure;
 pub mod bequests;
+mod checkpoints;
 pub mod claims;
 pub mod closing;
+mod expires;
 pub mod expiry;
 pub mod filing;
 pub mod group;

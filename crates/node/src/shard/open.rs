@@ -19,9 +19,10 @@ use tokio::sync::{Notify, SetOnce};
 use super::{
     bequests::Bequests,
     claims::{ATTEMPTS, Groups, NotClaimed, Purpose},
+    expires::Expires,
     group::Group,
     snapshots::Snapshotter,
-    state::{Expires, Shard, database_in},
+    state::{Shard, database_in},
     storage::Snapshotted,
 };
 use crate::{
@@ -136,8 +137,7 @@ impl Shards {
 
     /// About what the open shards and the names of all take, beside their pages.
     pub fn memory_bytes(&self) -> usize {
-        let names: usize = self.groups.held().iter().map(|it| it.state.lock().directory.records.len()).sum();
-        names * NAME_BYTES + self.slots.read().len() * OPEN_SHARD_BYTES
+        self.groups.count_names() * NAME_BYTES + self.slots.read().len() * OPEN_SHARD_BYTES
     }
 
     /// Returns once more than so many are open.

@@ -15,12 +15,13 @@ use std::{
 
 use bucket::envelope;
 use host::{Host, Instant, TICK};
-use pages::Archive;
+use pages::{Archive, Head};
 use parking_lot::Mutex;
-use protocol::{Durability, Holding, Log, ShardId, SnapshotId, Summary, Timestamp};
+use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp};
 use tokio::sync::{Notify, Semaphore};
 
 use super::{
+    checkpoints,
     filing::Filer,
     run::Runner,
     state::{Shard, State, Tenure},
@@ -154,6 +155,8 @@ impl Snapshotter {
         } else if state.is_loaded && state.dirty_bytes >= SMALLEST_LOAD {
             // A successor would fetch the whole of a bulk load, and a snapshot has only to name it.
             backlog.schedule(shard, state, now + self.host.jitter(tuning.snapshot_after / 10));
+        } else if state.snapshot_due.is_none() && checkpoints::takes_part(&self.shared, &shard.group, state) {
+            backlog.schedule(shard, state, checkpoints::next(&self.shared, &shard.group));
         } else if state.snapshot_due.is_none() {
             backlog.schedule(shard, state, now + self.host.jitter(tuning.snapshot_after));
         }
@@ -239,7 +242,7 @@ impl Snapshotter {
         kept_bytes > most
     }
 
-    /// Replies `Done` if it has made one. Unless `fresh`, it replies `Snapshot` if there was one, once a successor would find it.
+    /// Replies `Published` if it has made one. Unless `fresh`, it replies `Snapshot` if there was one, once a successor would find it.
     pub async fn snapshot_on_request(
         self: &Arc<Self>,
         shard: &Arc<Shard>,
@@ -261,17 +264,12 @@ impl Snapshotter {
             self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now() + LOOK_AGAIN);
             return Err(Cause::Overloaded.into());
         }
-        self.snapshot(shard, false).await?;
-        Ok(Reply::Done)
+        Ok(Reply::Published(self.snapshot(shard, false).await?.into()))
     }
 
     /// Publishes the settled version, unless our newest snapshot holds it.
     /// A `scheduled` call stands for the shard's place in the backlog.
-    pub async fn snapshot(
-        self: &Arc<Self>,
-        shard: &Arc<Shard>,
-        scheduled: bool,
-    ) -> Result<SnapshotId, Refusal> {
+    pub async fn snapshot(self: &Arc<Self>, shard: &Arc<Shard>, scheduled: bool) -> Result<Head, Refusal> {
         let mut archive = shard.archive.lock().await;
         let published = self.publish(shard, &mut archive).await;
 
@@ -292,7 +290,7 @@ impl Snapshotter {
         published
     }
 
-    async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<SnapshotId, Refusal> {
+    async fn publish(&self, shard: &Shard, archive: &mut Archive) -> Result<Head, Refusal> {
         let released = shard.state.lock().history.advance_fully();
         drop(released);
         let (settled, through, news) = {
@@ -315,7 +313,7 @@ impl Snapshotter {
         let Some(mut past) = news else {
             // What holds the memory has yet to settle, so do not come straight back.
             self.host.sleep(SETTLING).await;
-            return Ok(Snapshotted::id(archive.newest().expect("this epoch has a snapshot")));
+            return Ok(archive.head().expect("this epoch has a snapshot"));
         };
         // The snapshot may hold a payment of which only our log can tell its other side, if the decision is lost.
         let last_commit = shard.state.lock().history.last_commit();
@@ -325,26 +323,34 @@ impl Snapshotter {
             return Err(Cause::Fenced.into());
         }
         let follows_drop = settled.state.is_empty() || shard.state.lock().awaits_snapshot_of_drop();
+        let may_pack =
+            !follows_drop && checkpoints::takes_part(&self.shared, &shard.group, &shard.state.lock());
         loop {
-            let published =
-                match archive.publish(&settled.state, &past, envelope::wrap(&settled.version)).await {
-                    Ok(published) => published,
-                    Err(error) => return Err(self.runner.blame(shard, error).await),
-                };
+            let packer = may_pack.then(|| checkpoints::packer(&self.shared, &shard.group));
+            let published = match archive
+                .publish_with(packer, &settled.state, &past, envelope::wrap(&settled.version))
+                .await
+            {
+                Ok(published) => published,
+                Err(error) => return Err(self.runner.blame(shard, error).await),
+            };
             // Where a database has been dropped, we end with a second manifest that says nothing new. The newest never
             // expires, so it must not hold the last rows. And having two shows that there is something to expire.
             let is_final = !(follows_drop && published.has_news());
-            let id = Snapshotted::id(published.name());
+            let head = archive.head().expect("it has just published");
             past.rebase(&published);
             if is_final {
                 let holding = Holding {
                     epoch: shard.epoch,
-                    snapshot: Some(id),
-                    snapshot_bytes: archive.head_bytes(),
+                    snapshot: Some(Snapshotted::id(head.name)),
+                    snapshot_bytes: head.bytes,
                     covered: through,
                 };
-                let summary =
-                    Summary { exists: !settled.state.is_empty(), changed_at: Timestamp(past.stamp()) };
+                let summary = Summary {
+                    exists: !settled.state.is_empty(),
+                    changed_at: Timestamp(past.stamp()),
+                    packed: head.spot.map(|spot| (Timestamp(spot.pack.stamp), spot.offset)),
+                };
                 self.filer.note_snapshot(&shard.group, &shard.id, holding, summary);
             }
             // Without the shard's lock, which a slow write may hold for a minute.
@@ -356,10 +362,10 @@ impl Snapshotter {
             state.published = Some(published);
             self.backlog.account(&mut state);
             if is_final {
-                state.covered = Some(through);
+                (state.covered, state.snapshotted_at) = (Some(through), Some(self.host.now()));
                 drop(state);
                 self.filer.note_chores_of(shard);
-                return Ok(id);
+                return Ok(head);
             }
         }
     }

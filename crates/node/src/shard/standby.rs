@@ -6,11 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use host::{Host, Instant, Map};
-use pages::{SnapshotName, Standby};
+use pages::{Head, Standby};
 use parking_lot::Mutex;
 use protocol::{IncarnationId, Members, ShardId, keys};
 
-use super::{open::Shards, state::Shard};
+use super::{open::Shards, state::Shard, storage::Snapshotted};
 use crate::{
     rpc::{message::Notice, peers::Peers},
     shared::{Context, Shared},
@@ -27,7 +27,7 @@ const LEAST_RATE: f32 = 5.0;
 
 #[derive(Default)]
 struct Followed {
-    name: Option<SnapshotName>,
+    head: Option<Head>,
     standby: Option<Standby>,
     heard_at: Instant,
 }
@@ -74,21 +74,20 @@ impl Standbys {
             .then_some(())?;
         drop(state);
         let successor = self.members.roster().home_of(shard.group.id, |node| node != self.me)?;
-        let record = shard.group.state.lock().directory.records.get(&shard.id)?.clone();
-        let name = record.snapshot.map(|id| SnapshotName { epoch: id.epoch.0, count: id.count })?;
-        self.peers.tell(successor, Notice::StandBy(shard.id.clone(), name, record.snapshot_bytes));
+        let head = Snapshotted::head(&shard.id, shard.group.state.lock().directory.records.get(&shard.id)?)?;
+        self.peers.tell(successor, Notice::StandBy(shard.id.clone(), head.into()));
         Some(())
     }
 
-    pub fn hear(&self, shard: ShardId, name: SnapshotName, head_bytes: u32) {
+    pub fn hear(&self, shard: ShardId, head: Head) {
         let followed = self.followed.lock().entry(shard.clone()).or_default().clone();
         let Ok(mut followed) = followed.try_lock_owned() else { return };
         followed.heard_at = self.host.now();
-        if followed.name.replace(name) != Some(name) {
+        if followed.head.replace(head) != Some(head) {
             let pages = self.shared.pages.clone();
             self.host.duty(async move {
                 let earlier = followed.standby.take();
-                followed.standby = pages.stand_by(&keys::shard(&shard), (name, head_bytes), earlier).await;
+                followed.standby = pages.stand_by(&keys::shard(&shard), head, earlier).await;
             });
         }
     }

@@ -11,9 +11,10 @@ use std::{
 use host::{Host, Instant};
 use pages::{Archive, Difference, Image, Past, Published, PurgeOwed, Staging};
 use parking_lot::Mutex;
-use protocol::{Chores, Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
+use protocol::{Epoch, History, Outcome, ShardId, Timestamp, Tip, Version};
 
 use super::{
+    expires::Expires,
     group::{Closed, Group},
     habit::Habit,
     lock::{Guard, Lock},
@@ -105,6 +106,7 @@ pub struct State {
     pub staged: Option<Version>,
     pub unlogged_uploads: UnloggedUploads,
     pub snapshot_due: Option<Instant>,
+    pub snapshotted_at: Option<Instant>,
     /// Why its last snapshot failed, if it could not read an object.
     pub damage: Option<Refusal>,
     /// Our newest snapshot, until the next append, whose writer may have begun before it was published.
@@ -137,42 +139,6 @@ impl State {
     pub fn past(&mut self) -> &mut Past {
         self.history.take_settled().iter().for_each(|(stamp, logged)| self.past.push(stamp.0, logged));
         &mut self.past
-    }
-}
-
-/// When some of a shard's history may next be deleted.
-#[derive(Default)]
-pub struct Expires {
-    /// Once the horizon has reached this.
-    pub at: Option<Timestamp>,
-    /// Or at this time, since the last expiry could not finish, or a repeated PUT may have landed after it.
-    pub retry_at: Option<Instant>,
-    /// How many expiries in a row have finished since the horizon last made one due.
-    pub finished: u32,
-    /// How many pins we have [vouched](crate::txn::lending::Lending::vouch) for.
-    pub vouches: u64,
-}
-
-impl Expires {
-    /// `now` is the present on both clocks.
-    pub fn from_chores(Chores { horizon, look_at, looks }: Chores, now: (Instant, Timestamp)) -> Self {
-        let retry_at = look_at.map(|at| now.0 + at.since(now.1));
-        Self { at: horizon, retry_at, finished: looks, vouches: 0 }
-    }
-
-    pub fn to_chores(&self, now: (Instant, Timestamp)) -> Chores {
-        let look_at = self.retry_at.map(|at| now.1.plus(at - now.0));
-        Chores { horizon: self.at, look_at, looks: self.finished }
-    }
-
-    pub fn expect_at(&mut self, horizon: Timestamp) {
-        self.at = Some(self.at.map_or(horizon, |earlier| earlier.min(horizon)));
-    }
-
-    /// If it is due, the caller must say when it is next.
-    pub fn take_if_due(&mut self, horizon: Timestamp, now: Instant) -> bool {
-        let is_reached = self.at.take_if(|at| *at <= horizon).inspect(|_| self.finished = 0).is_some();
-        is_reached | self.retry_at.take_if(|at| *at <= now).is_some()
     }
 }
 
@@ -218,6 +184,7 @@ impl Shard {
             staged: None,
             unlogged_uploads: UnloggedUploads::default(),
             snapshot_due: None,
+            snapshotted_at: None,
             damage: None,
             published: None,
         };

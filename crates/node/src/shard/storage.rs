@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bucket::{Bucket, Listed, envelope};
 use bytes::Bytes;
-use pages::{Archive, Image, PageError, PageStore, SnapshotName};
-use protocol::{Damage, Epoch, Opened, ShardId, SnapshotId, Snapshots, Version, keys};
+use pages::{Archive, Head, Image, PackName, PageError, PageStore, SnapshotName, Spot};
+use protocol::{Damage, Epoch, Opened, Record, ShardId, SnapshotId, Snapshots, Version, keys};
 
 /// The page store's snapshots, as recovery sees them. Each is published with its version as its note.
 pub struct Snapshotted<'a>(pub &'a Arc<PageStore>);
@@ -14,14 +14,19 @@ impl Snapshotted<'_> {
     pub fn id(name: SnapshotName) -> SnapshotId {
         SnapshotId { epoch: Epoch(name.epoch), count: name.count }
     }
+
+    pub fn head(shard: &ShardId, record: &Record) -> Option<Head> {
+        let SnapshotId { epoch: Epoch(epoch), count } = record.snapshot?;
+        let spot = record.summary.and_then(|it| it.packed).map(|(stamp, offset)| Spot {
+            pack: PackName { group: shard.group().0, stamp: stamp.0, epoch },
+            offset,
+        });
+        Some(Head { name: SnapshotName { epoch, count }, bytes: record.snapshot_bytes, spot })
+    }
 }
 
 impl Snapshots for Snapshotted<'_> {
     type State = (Archive, Image);
-
-    fn key(&self, shard: &ShardId, id: SnapshotId) -> String {
-        SnapshotName { epoch: id.epoch.0, count: id.count }.key(&keys::shard(shard))
-    }
 
     async fn newest(&self, bucket: &Bucket, shard: &ShardId) -> Option<(SnapshotId, u32)> {
         let Listed { key, size, .. } = pages::newest_manifest(bucket, &keys::shard(shard)).await?;
@@ -31,11 +36,12 @@ impl Snapshots for Snapshotted<'_> {
     async fn open(
         &self,
         shard: &ShardId,
-        snapshot: Option<&Listed>,
+        record: &Record,
         epoch: Epoch,
     ) -> Result<Opened<Self::State>, Damage> {
         let prefix = keys::shard(shard);
-        let (archive, image, note) = self.0.open(&prefix, snapshot, epoch.0).await.map_err(trouble)?;
+        let (archive, image, note) =
+            self.0.open_at(&prefix, Self::head(shard, record), epoch.0).await.map_err(trouble)?;
         let version = note.map_or(Ok(Version::default()), |note| envelope::unwrap(&prefix, &note))?;
         Ok(Opened { state: (archive, image), version })
     }

@@ -78,7 +78,7 @@ impl UnownedGroups {
             let pace = self.host.sleep(walk / count as u32);
             let groups = protocol::groups_in(&self.bucket, folder.clone());
             let (groups, (), ()) = tokio::join!(biased; groups, self.sweep_logs(&folder), pace);
-            let ours = groups.into_iter().filter(|&group| self.shards.expect_route(group, false).is_ok());
+            let ours = groups.into_keys().filter(|&group| self.shards.expect_route(group, false).is_ok());
             is_complete &= !join_all(ours.map(|group| self.claim(group))).await.contains(&false);
         }
         is_complete

@@ -102,6 +102,7 @@ impl Writer {
         if changes_existence {
             state.damage = None;
             state.changes_of_existence += 1;
+            shard.group.end_edition();
             state.existence_changed_at = state.history.tip().stamp;
         }
         if drops {

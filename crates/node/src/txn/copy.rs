@@ -49,7 +49,9 @@ struct Closed(Arc<Shard>);
 
 impl Closed {
     fn new(shard: &Arc<Shard>) -> Self {
-        shard.state.lock().awaits_copy = true;
+        let mut state = shard.state.lock();
+        state.awaits_copy = true;
+        shard.group.end_edition();
         Self(shard.clone())
     }
 }

@@ -158,7 +158,14 @@ impl Lending {
             self.runner.run_unlocked(shard, &recalled.image, &preparation, Goal::Rollback, effort).await?;
         let image = ran.image.ok_or_else(|| ran.results.error.expect("a run without an image has failed"))?;
         let image = copying.finish(image, &part.terms.limits)?;
-        Ok(Reply::Forked(proof.covers(self.fork(&image, moment, part, effort).await?)))
+        let forked = self.fork(&image, moment, part, effort).await?;
+        if forked.fork.needs().is_some() {
+            self.health
+                .within_deadline(image.unpack_manifest())
+                .await?
+                .map_err(|error| effort.lose(error))?;
+        }
+        Ok(Reply::Forked(proof.covers(forked)))
     }
 
     async fn fork_for_backup(

@@ -8,7 +8,7 @@
 //! be claimed again, and all that was committed in it undone. So a lease's witness is stored after the lease, and before a
 //! write is acknowledged. Where the two differ, the witness counts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bucket::{
     Bucket, Created, KEYS_PER_REQUEST,
@@ -71,7 +71,7 @@ impl Directory {
         DirectoryKey { group: self.group, epoch: self.epoch, number, is_witness }.to_string()
     }
 
-    pub(crate) fn decode(key: &str, body: &[u8]) -> Result<Self, Corrupt> {
+    pub fn decode(key: &str, body: &[u8]) -> Result<Self, Corrupt> {
         let directory: Self = envelope::unwrap(key, body)?;
         let fits =
             [true, false].iter().any(|&it| directory.key(it) == key) && directory.revision < u32::MAX / 2;
@@ -141,14 +141,16 @@ impl Directory {
     }
 }
 
-/// The groups under one of the [`keys::group_folders`] that have a directory.
-pub async fn groups_in(bucket: &Bucket, folder: String) -> Vec<GroupId> {
-    let (mut groups, mut after) = (BTreeSet::new(), None);
+/// The groups under one of the [`keys::group_folders`] that have a directory, each with the key and size of its newest.
+pub async fn groups_in(bucket: &Bucket, folder: String) -> BTreeMap<GroupId, (DirectoryKey, u64)> {
+    let (mut groups, mut after) = (BTreeMap::new(), None);
     let group_of = |key: &str| Some(DirectoryKey::parse(key)?.group);
     loop {
         let page = bucket.list_page(&folder, after.as_deref(), KEYS_PER_REQUEST).await;
-        groups.extend(page.iter().filter_map(|it| group_of(&it.key)));
-        let Some(last) = page.get(KEYS_PER_REQUEST - 1) else { return Vec::from_iter(groups) };
+        for (key, size) in page.iter().filter_map(|it| Some((DirectoryKey::parse(&it.key)?, it.size))) {
+            groups.entry(key.group).or_insert((key, size));
+        }
+        let Some(last) = page.get(KEYS_PER_REQUEST - 1) else { return groups };
         // Past every lease of the last group, however many it has.
         after = Some(group_of(&last.key).map_or_else(|| last.key.clone(), |last| keys::group(last) + "~"));
     }
@@ -156,5 +158,9 @@ pub async fn groups_in(bucket: &Bucket, folder: String) -> Vec<GroupId> {
 
 /// Every group that has a directory.
 pub async fn all_groups(bucket: &Bucket) -> Vec<GroupId> {
-    join_all(keys::group_folders().map(|folder| groups_in(bucket, folder))).await.concat()
+    join_all(keys::group_folders().map(|folder| groups_in(bucket, folder)))
+        .await
+        .into_iter()
+        .flat_map(BTreeMap::into_keys)
+        .collect()
 }

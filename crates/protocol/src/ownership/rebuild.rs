@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use bucket::{Bucket, Listed};
+use bucket::Bucket;
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 
@@ -32,8 +32,6 @@ pub struct Opened<S> {
 pub trait Snapshots: Sync {
     type State: Send;
 
-    fn key(&self, shard: &ShardId, id: SnapshotId) -> String;
-
     /// Lists the shard's newest snapshot, with how much of it to read.
     fn newest(
         &self,
@@ -41,11 +39,11 @@ pub trait Snapshots: Sync {
         shard: &ShardId,
     ) -> impl Future<Output = Option<(SnapshotId, u32)>> + Send;
 
-    /// Opens a snapshot, for the holder of `epoch`.
+    /// Opens a record's snapshot, for the holder of `epoch`.
     fn open(
         &self,
         shard: &ShardId,
-        snapshot: Option<&Listed>,
+        record: &Record,
         epoch: Epoch,
     ) -> impl Future<Output = Result<Opened<Self::State>, Damage>> + Send;
 
@@ -186,13 +184,8 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         if record.snapshot.is_some_and(SnapshotId::is_bound) {
             return Err(Damage::Missing(keys::snapshots(self.shard)));
         }
-        let listed = record.snapshot.map(|id| Listed {
-            key: self.snapshots.key(self.shard, id),
-            size: record.snapshot_bytes.into(),
-            ..Listed::default()
-        });
         let reads = Vec::from_iter(logs.iter().map(|(epoch, log)| self.entries(log, *epoch, record.covered)));
-        let open = self.snapshots.open(self.shard, listed.as_ref(), self.epoch);
+        let open = self.snapshots.open(self.shard, record, self.epoch);
         match head_start.filter(|it| (it.snapshot, it.epoch) == (record.snapshot, self.epoch)) {
             Some(HeadStart { opened, .. }) => Ok((opened, try_join_all(reads).await?)),
             None => try_join(open, try_join_all(reads)).await,
@@ -236,8 +229,10 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
 
     /// It has always been there, or a reader of the past would be told that there was no such shard.
     async fn stand_in(&self) -> Option<Rebuilt<S::State>> {
-        let (snapshot, delta) =
-            (self.snapshots.open(self.shard, None, self.epoch).await.ok()?, self.snapshots.stand_in());
+        let (snapshot, delta) = (
+            self.snapshots.open(self.shard, &Record::default(), self.epoch).await.ok()?,
+            self.snapshots.stand_in(),
+        );
         let changes = vec![Recovered { stamp: Timestamp(1), logged: delta.clone(), delta }];
         Some(Rebuilt { snapshot, changes, version: Version { epoch: self.epoch, counter: 0 } })
     }

@@ -37,12 +37,14 @@ pub struct Holding {
     pub covered: Version,
 }
 
-/// What a snapshot holds, for those who need not open it.
+/// What a snapshot holds, for those who need not open it, and where it lies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub exists: bool,
     /// The stamp of its last change.
     pub changed_at: Timestamp,
+    /// If its manifest was uploaded in one of its group's packs: the stamp of that, and the offset.
+    pub packed: Option<(Timestamp, u32)>,
 }
 
 pub(crate) type Holdings = BTreeMap<ShardId, Holding>;

@@ -37,6 +37,7 @@ mod markers;
 mod moments;
 mod notifications;
 mod observers;
+mod packs;
 mod panics;
 mod payments;
 mod pins;
@@ -223,6 +224,8 @@ pub const STORIES: &[Story] = &stories![
     closings::storm_of_closed_copies in closings::prepare,
     closings::storm_of_the_closed_past in closings::prepare,
     closings::twins_come_and_go_and_are_closed in closings::prepare,
+    packs::storm_of_packs in packs::prepare,
+    packs::storm_of_packs_and_copies in packs::prepare,
     groups::storm_of_neighbours in groups::crowd_a_group,
     groups::a_deposed_owner_is_asked_for_a_new_name in trio,
     handovers::a_handover_is_slow_to_land in loner_and_spare,

@@ -68,7 +68,7 @@ impl Source {
 
     async fn names_in(&self, group: GroupId, moment: Timestamp) -> Result<Vec<Name>, BackupError> {
         match self.insist(|resolve| Request::Catalog { group, survey: Survey::At(moment), resolve }).await? {
-            Reply::Catalog(found) => {
+            Reply::Catalog(found, _) => {
                 Ok(found.into_inner().into_iter().map(|(name, it)| (name, it.changed_at)).collect())
             }
             _ => Err(BackupError::Source(format!("the owner of group {group} did not list it"))),

@@ -112,7 +112,11 @@ impl Record {
         protocol::Record {
             snapshot: Some(SnapshotId { epoch, count: pages::imported_as(epoch.0).count }),
             snapshot_bytes: MANIFEST_BYTES,
-            summary: self.present.contains(shard).then_some(Summary { exists: true, changed_at }),
+            summary: self.present.contains(shard).then_some(Summary {
+                exists: true,
+                changed_at,
+                packed: None,
+            }),
             ..Default::default()
         }
     }

@@ -28,6 +28,8 @@ use crate::{
 
 /// Each takes its shard's lock.
 const MOST_PROBES: usize = 64;
+/// More than this between two censuses are taken for a stream that will go on.
+const FEW_CHANGES: usize = 4;
 /// Only databases that are dropped one after another, without a pause, can spoil so many.
 const ATTEMPTS: usize = 8;
 
@@ -38,11 +40,11 @@ type Names = BTreeSet<ShardId>;
 pub struct Listing {
     /// The names that it asked about. `None` for all.
     among: Option<Names>,
-    found: Names,
+    found: Arc<Names>,
 }
 
-fn within(found: &Names, among: Option<&Names>) -> Names {
-    among.map_or_else(|| found.clone(), |among| found & among)
+fn within(found: &Arc<Names>, among: Option<&Names>) -> Arc<Names> {
+    among.map_or_else(|| found.clone(), |among| Arc::new(&**found & among))
 }
 
 impl Interactive {
@@ -56,12 +58,12 @@ impl Interactive {
         let always = ShardId(ALWAYS_THERE.into());
         let mut among: Option<Names> = among.map(|names| names.into_iter().map(ShardId).collect());
         let is_asked = among.as_mut().is_none_or(|among| among.remove(&always));
-        let mut found = match &among {
-            Some(among) if among.is_empty() => Names::new(),
+        let found = match &among {
+            Some(among) if among.is_empty() => Arc::default(),
             Some(all) if all.len() <= MOST_PROBES && all.iter().all(|shard| self.is_pinned(shard)) => {
-                self.probe_each(among.as_ref(), cancel).await?
+                self.probe_each(among.as_ref(), cancel).await?.into()
             }
-            _ if self.has_written() => self.probe_each(among.as_ref(), cancel).await?,
+            _ if self.has_written() => self.probe_each(among.as_ref(), cancel).await?.into(),
             _ => {
                 let earlier =
                     self.listing.as_ref().map_or(Some(Names::new()), |listing| listing.among.clone());
@@ -69,8 +71,8 @@ impl Interactive {
                 within(&self.list_again(all_asked, beside, cancel).await?, among.as_ref())
             }
         };
-        found.remove(&always);
-        Ok(found.iter().chain(is_asked.then_some(&always)).map(|name| name.0.to_string()).collect())
+        let others = found.iter().filter(|name| **name != always);
+        Ok(others.chain(is_asked.then_some(&always)).map(|name| name.0.to_string()).collect())
     }
 
     /// Keeps what the client has been told true, through statements that are about to run on `shard`.
@@ -89,7 +91,7 @@ impl Interactive {
             return self.list_again(among, shard, cancel).await.map(drop);
         }
         self.is_outdated = true;
-        if self.probe_each(among.as_ref(), cancel).await? != found {
+        if self.probe_each(among.as_ref(), cancel).await? != *found {
             return Err(Cause::Conflict.into());
         }
         (self.listing, self.is_outdated) = (None, false);
@@ -125,22 +127,23 @@ impl Interactive {
         among: Option<Names>,
         beside: &ShardId,
         cancel: &Cancel,
-    ) -> Result<Names, Refusal> {
+    ) -> Result<Arc<Names>, Refusal> {
         let (host, mut new_names_wait) = (self.client.node.shared.host.clone(), Duration::ZERO);
-        let mut before = self.client.census(among.as_ref(), new_names_wait, cancel).await?;
+        let mut census = self.client.census(among.as_ref(), None, new_names_wait, cancel).await?;
         let mut probed = Names::new();
         // Until the list has been checked where the pins are, not even ROLLBACK TO may let it read on.
         self.is_outdated = self.listing.is_some();
         for attempt in 0..ATTEMPTS {
             let began = host.now();
             let there = self.probe_jointly(&probed, beside, cancel).await?;
-            let after = self.client.census(among.as_ref(), new_names_wait, cancel).await?;
-            let mut changed: Names = before.unlike(&after).chain(after.unlike(&before)).cloned().collect();
+            let after = self.client.census(among.as_ref(), Some(&census), new_names_wait, cancel).await?;
+            let (count_before, mut changed) = (census.count(), census.update(after));
             changed.retain(|shard| !probed.contains(shard));
             if changed.is_empty() {
-                let mut found = existing(after.into_listed());
+                let mut found = existing(census.into_listed());
                 probed.iter().for_each(|shard| _ = found.remove(shard));
                 found.extend(there);
+                let found = Arc::new(found);
                 if self.listing.as_ref().is_some_and(|told| within(&found, told.among.as_ref()) != told.found)
                 {
                     break;
@@ -149,13 +152,12 @@ impl Interactive {
                 return Ok(found);
             }
             let can_probe = probed.len() + changed.len() <= MOST_PROBES;
-            if (attempt > 0 || !can_probe) && after.count() > before.count() {
+            if (attempt > 0 || changed.len() > FEW_CHANGES) && census.count() > count_before {
                 new_names_wait = 2 * (host.now() - began);
             }
             if can_probe {
                 probed.extend(changed);
             }
-            before = after;
         }
         Err(Cause::Conflict.into())
     }
