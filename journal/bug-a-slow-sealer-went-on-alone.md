@@ -13,4 +13,4 @@ Its one prepare stayed in doubt meanwhile, and held up a database that most paym
 | Have the first sealer tell its peers | A new message to trust, and it does not help across a cut |
 | **Look for the term's final copy every 2.5 s, and if it is there, start a second sealing beside the first** | That one only lists and reads. It uses the same code, so no rule of the protocol changes |
 
-None of the 400 seeds fails now.
+None of the 400 seeds fails now. [The second option has since replaced it](reading-while-judging.md#the-changes).
