@@ -47,6 +47,8 @@ At 60,000 the others' p99 was over 250 ms for 1 s, where it had been for 4. On 2
 
 **The cost** is about twice as many refusals, each under a millisecond. A killed node's databases now get many, where nearly all requests had waited. So does a node that is cut from the bucket for over half a second.
 
+**Two deliberate mistakes became hidden.** The shared seal hid `no-final-copy`, and the listing that we saved hid `empty-is-nothing`. Each has a new story beside its old one.
+
 **Not tried.** A shorter wait than 1.5 s would give the margin that is still lacking, but busy hosts would then replace more healthy nodes. Heirs could read every database that the log names, and not only those that are asked for, but with a million most would not be wanted.
 
 ## A tenth of requests get 503

@@ -509,6 +509,16 @@ fn a_lost_last_decision_halves_no_payment_whose_sequencer_is_paused() {
 /// anything. In some of the tries a third node then recovers the log, and finds only the copy that the voter made.
 #[test]
 fn a_lost_last_decision_halves_no_payment_that_a_sealer_has_read() {
+    lose_a_decision_that_a_sealer_has_read(false);
+}
+
+/// Or the voter would tell the third node what it had found.
+#[test]
+fn a_lost_last_decision_halves_no_payment_though_its_sealer_is_cut_off() {
+    lose_a_decision_that_a_sealer_has_read(true);
+}
+
+fn lose_a_decision_that_a_sealer_has_read(is_cut_off: bool) {
     for delay in 0..40 {
         on_the_first_of(3, 3600 * SECOND, async |cluster| {
             cluster.sleep(delay * SECOND).await;
@@ -523,11 +533,14 @@ fn a_lost_last_decision_halves_no_payment_that_a_sealer_has_read() {
             let sealing = stall(Verb::List, "/decision/", 2);
             cluster.kill(sequencer);
             drop((compaction, stored));
-            cluster.sleep(SECOND).await;
+            cluster.sleep(SECOND / 20).await;
+            cluster.wires.set_cut(voter, 2, is_cut_off);
+            cluster.sleep(SECOND - SECOND / 20).await;
             cluster.bucket.lose(&decision);
             cluster.pause(voter);
             drop(sealing);
             cluster.sleep(2 * SECOND).await;
+            cluster.wires.set_cut(voter, 2, false);
             cluster.wake(voter);
             drop(silence);
             cluster.join(sequencer).await;

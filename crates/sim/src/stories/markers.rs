@@ -5,7 +5,7 @@ use futures::future::join_all;
 use lab::{bucket::Capacity, history::Action};
 
 use super::Step;
-use crate::{Cluster, Halt, Setup, cluster::list, millis, secs};
+use crate::{Cluster, Halt, Point, Setup, Verb, cluster::list, millis, secs};
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -67,5 +67,16 @@ pub async fn signposts_point_past_the_end(cluster: &Cluster) -> Step {
         content.insert(protocol::keys::signpost(folder), envelope::wrap(&5000_u64));
     }
     cluster.bucket.restore(&content);
+    Ok(())
+}
+
+/// A listing from a signpost begins later than the plain one beside it. These are answered in bursts, so either may win.
+pub async fn listings_from_wrong_signposts_are_answered_first(cluster: &Cluster) -> Step {
+    signposts_point_past_the_end(cluster).await?;
+    cluster.machines().for_each(|node| cluster.start(node));
+    for _ in 0..20 {
+        let _held = cluster.traps.stall(Point::before(Verb::List, "/truncation/"));
+        cluster.sleep(millis(300)).await;
+    }
     Ok(())
 }

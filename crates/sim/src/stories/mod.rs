@@ -152,6 +152,7 @@ pub const STORIES: &[Story] = &stories![
     carrying::a_carrier_is_answered_late in trio,
     carrying::a_lone_write_is_hedged_on_a_new_key in watched_trio,
     markers::signposts_point_past_the_end in trio,
+    markers::listings_from_wrong_signposts_are_answered_first in trio,
     strays::strangers_leave_keys_in_every_folder in trio,
     crowding::a_busy_nodes_link_is_cut_to_a_trickle in gray::alone_with_room_for_megabytes,
     crowding::a_node_joins_while_snapshots_are_late in crowding::loner_with_eager_snapshots,
