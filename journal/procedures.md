@@ -12,8 +12,6 @@ Each `EXECUTE` is sent as the client's own statement, so rights, the order of lo
 At first a node kept its copy for up to two seconds (628841c2). The independent check then made a payment through a procedure whose DROP had been acknowledged, which breaks strict serializability.
 So every call reads the definitions, and the copy only saves compiling them. The figures below are from before that. Checking the digest beside the transaction, or having a definition wait out a lease, would save the round trip, and neither has been tried.
 
-**`SECURITY DEFINER` gives no rights.** There are no rights on functions, so `REVOKE EXECUTE` could keep nobody from calling one.
-
 ## Measured
 
 One dev build on a busy shared machine: three nodes, a bucket of 20 to 80 ms, and `pgbench` with simple queries. The mix has month-end's shares of reads, invoices and payments, but only 50 merchants, evenly used.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use syntax::{Name, Object};
 use values::{Result, SqlError, Type, Typmod, fail};
 
-use crate::{Deferral, FIRST_ID, Id, Namespace, PUBLIC_ID, format};
+use crate::{Deferral, FIRST_ID, Id, Namespace, PUBLIC_ID, format, policy::Policy};
 
 /// Every change of schema copies, encodes and hashes the catalog, and nothing can stop those half-way.
 pub const MAX_CATALOG_BYTES: usize = 16 << 20;
@@ -23,6 +23,9 @@ pub struct Catalog {
     pub comments: Vec<(Part, String)>,
     /// Apart from the others, because a key's constraint shares its index's oid.
     pub constraint_comments: Vec<(Id, String)>,
+    /// Whether owners or grants are stored beside it.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub has_rights: bool,
     /// The labels that the open transaction has added to enums. No committed catalog has any, so they are
     /// encoded after the rest, and only if there are some.
     #[serde(skip)]
@@ -60,9 +63,14 @@ pub struct Table {
     /// By name, which is the order in which they fire.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub triggers: Vec<crate::trigger::Trigger>,
-    /// There are no policies, so only a role that may change definitions may use it.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub has_row_security: bool,
+    /// Its policies bind its owner too.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub forces_row_security: bool,
+    /// By name.
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub policies: Vec<Policy<View>>,
     #[serde(deserialize_with = "format::since::<7, _, _>")]
     pub partitioning: crate::bounds::Partitioning,
     /// The columns in which ANALYZE found only a few values.
@@ -345,6 +353,7 @@ impl Catalog {
     pub fn is_blank(&self) -> bool {
         self.relations().next().is_none()
             && self.defined.is_empty()
+            && !self.has_rights
             && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
     }
 
@@ -417,6 +426,23 @@ impl Catalog {
     /// Of the views, materialized or not.
     pub fn queries(&self) -> impl Iterator<Item = &View> {
         self.views.iter().chain(self.tables.iter().filter_map(|table| table.query.as_deref()))
+    }
+
+    pub fn policies(&self) -> impl Iterator<Item = (&Table, &Policy<View>)> {
+        self.tables.iter().flat_map(|table| table.policies.iter().map(move |policy| (table, policy)))
+    }
+
+    /// Those of the views, and those that hold the conditions of policies.
+    pub fn all_queries(&self) -> impl Iterator<Item = &View> {
+        self.queries().chain(self.policies().flat_map(|(_, policy)| policy.conditions()))
+    }
+
+    pub fn all_queries_mut(&mut self) -> impl Iterator<Item = &mut View> {
+        self.views.iter_mut().chain(self.tables.iter_mut().flat_map(|table| {
+            let conditions =
+                table.policies.iter_mut().flat_map(|it| it.using.iter_mut().chain(&mut it.check));
+            table.query.as_deref_mut().into_iter().chain(conditions)
+        }))
     }
 
     pub fn find_id(&self, id: Id) -> Option<Relation<'_>> {
@@ -537,6 +563,12 @@ impl View {
         self.stand_in
             .as_deref()
             .filter(|table| table.triggers.iter().any(|it| it.is_instead && it.events.contains(&event)))
+    }
+
+    /// For `security_barrier` and `security_invoker`.
+    pub fn is_set(&self, option: &str) -> bool {
+        let mut values = self.parameters.iter().filter_map(|it| it.strip_prefix(option)?.strip_prefix('='));
+        values.any(|value| Type::Bool.parse_text(value, &Default::default()).is_ok_and(|it| it.bool()))
     }
 
     /// `local` or `cascaded`.

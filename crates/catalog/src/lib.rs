@@ -15,6 +15,7 @@ mod format;
 pub mod namespace;
 pub mod objects;
 pub mod partition;
+pub mod policy;
 pub mod polymorphic;
 pub mod postgres;
 pub mod routine;

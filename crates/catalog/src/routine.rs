@@ -17,8 +17,8 @@ pub struct Function {
     pub is_strict: bool,
     /// Its own `search_path`.
     pub path: Option<Vec<Id>>,
-    /// These four are only shown.
     pub is_security_definer: bool,
+    /// These three are only shown.
     pub parallel: char,
     pub cost: Option<f32>,
     pub rows: Option<f32>,

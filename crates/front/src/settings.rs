@@ -11,7 +11,7 @@ use values::{Result, SqlError, SqlState, Zone, fail, quote_identifier};
 use crate::{
     Reads,
     limits::{Amounts, Limit},
-    roles::ADMINISTRATOR,
+    roles::{ADMINISTRATOR, Wish},
     tally::{Tally, Weight},
     wire::Replies,
 };
@@ -50,7 +50,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("is_superuser", "off", Kind::Fixed),
     ("server_encoding", "UTF8", Kind::Fixed),
     ("server_version", "15.0 (Bucketbound)", Kind::Fixed),
-    ("session_authorization", "", Kind::Only(&[])),
+    ("session_authorization", "", Kind::Special),
     ("standard_conforming_strings", "on", Kind::Only(ON)),
     ("TimeZone", "UTC", Kind::Special),
     ("array_nulls", "on", Kind::Only(ON)),
@@ -96,7 +96,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("plan_cache_mode", "auto", Kind::Free),
     ("quote_all_identifiers", "off", Kind::Only(OFF)),
     ("role", "none", Kind::Special),
-    ("row_security", "on", Kind::Free),
+    ("row_security", "on", Kind::Special),
     ("search_path", "\"$user\", public", Kind::Special),
     ("server_version_num", "150000", Kind::Fixed),
     ("session_replication_role", "origin", Kind::Special),
@@ -219,6 +219,8 @@ pub struct Settings {
     pub database: Option<Arc<str>>,
     /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
     pub limits: Amounts,
+    /// Whom it wants to act as, once it has said.
+    pub wish: Option<Arc<Wish>>,
     pub read_only: bool,
     pub reads: Reads,
     /// The moment that statements read, in microseconds since 1970.
@@ -247,6 +249,7 @@ impl Settings {
             channels: None,
             database: None,
             limits: Amounts::default(),
+            wish: None,
             read_only: false,
             tracks_statements: false,
             lock_timeout: None,
@@ -426,8 +429,26 @@ impl Settings {
                 }
                 value.to_ascii_lowercase()
             }
-            "role" if value == "none" || value == self.get("session_authorization")? => value.into(),
-            "intervalstyle" | "role" => {
+            "role" | "session_authorization" if value.len() > values::MAX_NAME_BYTES => {
+                return Err(invalid(name, value));
+            }
+            "role" => {
+                let (authorization, role) =
+                    (self.get("session_authorization")?, (value != "none").then(|| value.into()));
+                self.wish = Some(Arc::new(Wish { authorization, role }));
+                value.into()
+            }
+            "session_authorization" => {
+                Arc::make_mut(self.for_statements.get_or_insert_default()).user = value.into();
+                Arc::make_mut(&mut self.values).insert(name, value.into());
+                self.set("role", &["none".into()]).map(|()| value.into())?
+            }
+            "row_security" => {
+                let filters = boolean(name, value)?;
+                Arc::make_mut(self.for_statements.get_or_insert_default()).wants_every_row = !filters;
+                on_or_off(filters).into()
+            }
+            "intervalstyle" => {
                 let hint = format!("It stays at \"{}\".", self.get(name)?);
                 return Err(SqlError::unsupported(format_args!("{} = {value}", spelling(name)), hint));
             }

@@ -7,11 +7,12 @@
 //! | `scan` | Turns a client's text into a template, its arguments and the database that it names |
 //! | `parse`, `bind` | Read a template with [`syntax`] and type it against a [`catalog`], giving a `plan` |
 //! | `run`, `define` | Carry out a plan, or change the catalog, on a `sqlite` connection |
+//! | `permit` | Compares what a plan demands with the `rights` of its role, at every run |
 //! | `stored` | Interprets the functions that a plan calls, whose own statements come this way in turn |
 //! | `engine`, `seats`, `worker`, `transaction` | Run statements on an image, with plans and connections kept by `schema` |
 //!
 //! Beside that path, `database` creates and drops databases, `sequence` draws values that a replay can
-//! draw again, `advisory` keeps advisory locks,
+//! draw again, `advisory` keeps advisory locks, `rights` says who may do what,
 //! `system` makes up `pg_catalog`, and [`mod@file`] checks and exports a database on disk.
 //!
 //! All of it pays the thread's [`account`], which the engine opens for each run under its `limits`.
@@ -39,6 +40,7 @@ mod permit;
 mod plan;
 mod privileges;
 mod program;
+mod rights;
 mod run;
 pub mod scan;
 mod schema;
@@ -74,6 +76,7 @@ pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use notify::{Notification, Notifications};
 pub use owed::Owed;
 pub use privileges::Privileges;
+pub use rights::{Actor, Group, Principal};
 pub use schema::schema_fingerprint;
 pub use sequence::{CurrentValues, Drawn, Hearing, Shortage};
 pub use staging::Staging;

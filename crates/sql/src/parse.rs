@@ -67,3 +67,12 @@ pub fn is_one_query(text: &str) -> Result<bool> {
         && !lexer.next_statement(tokens)?
         && matches!(statement(text)?, Tree::Parsed(it) if matches!(*it, ast::Statement::Query(_)) && !it.has(writes)))
 }
+
+/// A policy's condition is stored as this query, and so follows renames as a view does.
+pub fn rows_that_meet(table: &catalog::Name, condition: &ast::Expr) -> Result<Box<ast::Query>> {
+    let mut query = syntax::query(&format!("SELECT 1 FROM {}", table.quoted()))?;
+    if let ast::SetExpr::Select(select) = &mut *query.body {
+        select.selection = Some(condition.clone());
+    }
+    Ok(query)
+}

@@ -1,96 +1,173 @@
-//! Whether a statement may run its plan, given its role's [`Privileges`].
+//! Whether a role may run a plan. Every plan passes here each time that it runs, in stored code too.
 
-use values::Result;
+use std::sync::Arc;
+
+use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Command, Privileges,
-    catalog::Catalog,
-    locks::{Mode, Wanted},
-    plan::{Plan, Step, Then, Work, WriteKind},
+    Privileges,
+    catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
+    locks::Mode,
+    plan::Plan,
+    rights::{Allowed, Authority, Demands, Kind, Need, Rights, denied},
+    sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
 
-/// As in PostgreSQL, what a foreign key does in turn needs no privilege.
-pub fn check_privileges(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
-    if held.is_all() {
-        return Ok(());
+pub const DENIED: &str = "permission denied for";
+
+/// The rights as the image has them now, if it has any. They are the second row of the catalog's table.
+pub fn load(connection: &Connection, catalog: &Catalog) -> Result<Option<Arc<Rights>>> {
+    if !catalog.has_rights {
+        return Ok(None);
     }
-    check_locks(plan, held)?;
-    check_row_security(plan, held, catalog)?;
-    if !plan.writes {
-        return Ok(());
-    } else if plan.only_notifies {
-        return if held == Privileges::SELECT {
-            held.require(Privileges::INSERT, format_args!("NOTIFY"))
-        } else {
-            Ok(())
+    let query = format!("SELECT catalog FROM {CATALOG} WHERE id = 2");
+    let stored: Vec<u8> = connection.prepare(&query)?.query_row((), |row| row.get(0)).map_err(failure)?;
+    let last = &mut connection.context().last_rights;
+    if last.as_ref().is_none_or(|(bytes, _)| *bytes != stored) {
+        account::spend(stored.len() / 4)?;
+        let Ok(rights) = postcard::from_bytes(&stored) else {
+            fail!(CORRUPT, "the database's rights are damaged")
         };
-    } else if plan.sets_sequence {
-        held.require(Privileges::UPDATE, format_args!("setval"))?;
+        *last = Some((stored, Arc::new(rights)));
     }
-    match &plan.work {
-        Work::Steps(members, last) => {
-            let steps = members.iter().map(|member| &member.step).chain([last]);
-            let mut writes = steps
-                .filter_map(|it| if let Step::Write(write) = it { Some(write) } else { None })
-                .peekable();
-            if writes.peek().is_none() && !held.contains(Privileges::UPDATE) {
-                held.require(Privileges::INSERT, format_args!("nextval"))?;
-            }
-            writes.try_for_each(|write| {
-                held.require(
-                    needed_for(&write.kind),
-                    format_args!("table {}", catalog.table(write.table.id).name),
-                )
-            })
-        }
-        Work::Explain(explained) => check_privileges(&explained.plan, held, catalog),
-        _ if plan.command == Command::Truncate => {
-            held.require(Privileges::TRUNCATE, format_args!("TRUNCATE"))
-        }
-        _ => held.require(Privileges::CREATE, format_args!("changing definitions")),
-    }
+    Ok(last.as_ref().map(|(_, rights)| rights.clone()))
 }
 
-/// Whoever may change definitions stands for a table's owner. With no policies, PostgreSQL would show any other role no rows.
-fn check_row_security(plan: &Plan, held: Privileges, catalog: &Catalog) -> Result<()> {
-    match plan.secured.filter(|_| !held.contains(Privileges::CREATE)) {
-        Some(table) => Err(values::SqlError::unsupported(
-            format_args!(
-                "using \"{}\", which has row security, without its owner's rights",
-                catalog.table(table).name
-            ),
-            "GRANT CREATE ON DATABASE, or DISABLE ROW LEVEL SECURITY.",
-        )),
-        None => Ok(()),
+pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
+    const MAX_BYTES: usize = MAX_CATALOG_BYTES / 16;
+    let encoded = postcard::to_stdvec(&rights).expect("plain data serializes");
+    if encoded.len() > MAX_BYTES {
+        fail!(LIMIT_EXCEEDED, "a database's grants may take {} MiB", MAX_BYTES >> 20);
     }
+    connection.context().rights = Some(Arc::new(rights));
+    connection.execute(&format!("REPLACE INTO {CATALOG} VALUES (2, ?)"), [&encoded])
 }
 
-/// A lock keeps writers waiting, so as in PostgreSQL it takes the right to change rows.
-fn check_locks(plan: &Plan, held: Privileges) -> Result<()> {
-    // A role that may only read takes no locks. It may say FOR UPDATE, but must not seem to have claimed a row.
-    if plan.probes_locks || plan.locks_rows && held != Privileges::SELECT {
-        held.require(Privileges::UPDATE, format_args!("locking rows"))?;
-    }
-    let is_strong = |lock: &Wanted| lock.mode > Mode::RowExclusive;
-    if plan.table_locks.iter().any(is_strong) && !held.intersects(Privileges::DELETE | Privileges::TRUNCATE) {
-        held.require(Privileges::UPDATE, format_args!("locking tables"))?;
+/// Sees that the context has the rights. A statement whose role has every privilege seldom needs them.
+pub fn prepare(connection: &Connection) -> Result<()> {
+    let context = connection.context();
+    if context.rights.is_none() && context.catalog.has_rights {
+        let catalog = context.catalog.clone();
+        drop(context);
+        let rights = load(connection, &catalog)?;
+        connection.context().rights = rights;
     }
     Ok(())
 }
 
-fn needed_for(kind: &WriteKind) -> Privileges {
-    match kind {
-        WriteKind::Insert(_, Some(conflict)) if conflict.update.is_some() => {
-            Privileges::INSERT | Privileges::UPDATE
+/// Does `work` as the owner of an object.
+pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    prepare(connection)?;
+    let owner = connection.context().authority().through(Some(object)).actor.clone();
+    let caller = std::mem::replace(&mut connection.context().actor, owner);
+    let done = work();
+    connection.context().actor = caller;
+    done
+}
+
+impl Demands {
+    /// Whether [`check`] has nothing to do for a role that has these privileges.
+    pub fn are_met_by(&self, held: Privileges) -> bool {
+        held.is_all()
+            && self.row_rules.is_empty()
+            && !self.shows_rights
+            && self.needs.iter().all(|need| need.through.is_none())
+    }
+}
+
+/// Definitions are judged as they are carried out. As in PostgreSQL, what a foreign key does in turn needs no privilege.
+pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result<()> {
+    prepare(connection)?;
+    let context = connection.context();
+    let authority = context.authority();
+    // A role that may only read takes no locks, so it may say FOR UPDATE.
+    let reads_all = !writes && authority.actor.privileges == Privileges::SELECT;
+    let is_met =
+        |need: &Need| reads_all && (need.kind, need.through) == (Kind::Table, None) || authority.meets(need);
+    if let Some(need) = demands.needs.iter().find(|need| !is_met(need)) {
+        return Err(denied(&context.catalog, DENIED, need.object));
+    }
+    match demands.row_rules.iter().find(|rule| rule.policies.is_some()) {
+        Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(
+            INSUFFICIENT_PRIVILEGE,
+            "query would be affected by row-level security policy for table \"{}\"",
+            context.catalog.table(rule.table).name
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// A role that may only read a database neither changes nor locks anything in it, whatever has been granted there, and
+/// whoever owns the functions that it calls.
+pub fn check_reader(plan: &Plan, held: Privileges) -> Result<()> {
+    let locks = || plan.probes_locks || plan.table_locks.iter().any(|lock| lock.mode > Mode::RowExclusive);
+    if held == Privileges::SELECT && (plan.writes || locks()) {
+        let message = "permission denied: this role may only read the database";
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_hint("It takes GRANT CONNECT ON DATABASE, or any other privilege besides SELECT."));
+    }
+    Ok(())
+}
+
+/// Takes the values out of a constraint's error, unless the role may read all of the tables that they are from.
+pub fn censor(mut error: SqlError, catalog: &Catalog, authority: Option<Authority>) -> SqlError {
+    let Some(details) = error.details.as_mut().filter(|_| error.state.0.starts_with(b"23")) else {
+        return error;
+    };
+    let named = || catalog.tables.iter().filter(|table| details.table.as_ref() == Some(&table.name));
+    let keys =
+        named().flat_map(|it| &it.foreign_keys).filter(|key| details.constraint.as_ref() == Some(&key.name));
+    let is_open = |table: &catalog::Table| match authority {
+        Some(own) => {
+            own.held(table.id, Kind::Table).contains(Allowed::SELECT) && own.policies(table).is_none()
         }
-        WriteKind::Insert(..) => Privileges::INSERT,
-        WriteKind::Update(..) => Privileges::UPDATE,
-        WriteKind::Delete(..) => Privileges::DELETE,
-        WriteKind::Merge(.., clauses) => Privileges::from_iter(clauses.iter().map(|when| match when.then {
-            Then::Insert(_) => Privileges::INSERT,
-            Then::Update(..) => Privileges::UPDATE,
-            Then::Delete => Privileges::DELETE,
-            Then::Nothing => Privileges::empty(),
-        })),
+        None => !catalog.has_rights && !table.has_row_security,
+    };
+    let tables = named().chain(keys.map(|key| catalog.table(key.parent)));
+    if !tables.flat_map(|table| catalog.upwards(table)).all(is_open) {
+        details.detail = None;
+    }
+    error
+}
+
+impl Context {
+    pub fn rights(&self) -> &Rights {
+        self.rights.as_deref().unwrap_or(Rights::NONE)
+    }
+
+    pub fn authority(&self) -> Authority<'_> {
+        Authority { actor: &self.actor, rights: self.rights() }
+    }
+
+    pub fn censor(&self, error: SqlError) -> SqlError {
+        censor(error, &self.catalog, Some(self.authority()))
+    }
+
+    /// For the functions that are told of a sequence only as they run. Any one of the privileges will do.
+    pub fn check_sequence_rights(&self, id: Id, any: Allowed) -> Result<()> {
+        match self.actor.privileges.is_all() || self.authority().held(id, Kind::Sequence).intersects(any) {
+            true => Ok(()),
+            false => Err(denied(&self.catalog, DENIED, id)),
+        }
+    }
+
+    /// For SQL that was written for no role in particular, such as that of a check whose function reads a table.
+    pub fn check_sees_whole(&self, object: Id, through: Option<Id>) -> Result<()> {
+        let authority = self.authority().through(through);
+        match self.catalog.find_id(object) {
+            _ if !authority.held(object, Kind::Table).contains(Allowed::SELECT) => {
+                Err(denied(&self.catalog, DENIED, object))
+            }
+            Some(Relation::Table(table)) if authority.policies(table).is_some() => {
+                Err(SqlError::unsupported(
+                    format_args!(
+                        "reading \"{}\" under row security, from a function in a constraint,",
+                        table.name
+                    ),
+                    "Write the function in PL/pgSQL, or make it SECURITY DEFINER.",
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! What the typed pass makes of a template: SQLite statements, and what to do with their rows.
 //!
 //! A plan depends on the catalog, the search path, the template and the arguments' types, and on the values of
-//! those that it has [pinned](Pin). It depends on nothing else: not the database's name, the session, or the data.
+//! those that it has [pinned](Pin), and on which policies bind its role. It depends on nothing else: not the database's name, the session, or the data.
 
 use std::sync::Arc;
 
@@ -57,8 +57,7 @@ pub struct Plan {
     pub takes_oid: bool,
     pub hidden_catalogs: HiddenCatalogs,
     pub reads_catalogs: bool,
-    /// A table with row security that it reads or writes, if there is one.
-    pub secured: Option<Id>,
+    pub demands: crate::rights::Demands,
     /// The tables that it reads, and those of them that it may still be reading when it calls stored code.
     pub reads: Vec<Id>,
     pub reads_among_calls: Arc<[Id]>,
@@ -273,6 +272,8 @@ pub struct Write {
     pub returning: Option<Vec<Scalar>>,
     /// The views WITH CHECK OPTION that must show each row written, and their conditions over it.
     pub shown_by: Vec<(String, Scalar)>,
+    /// If row security binds it.
+    pub row_checks: Option<Box<RowChecks>>,
     /// Whether each row may be written as soon as it is known, because nothing here reads the table.
     pub streams: bool,
     /// It is an upsert that reads each earlier member of its WITH that writes its table, and so meets the keys that those leave.
@@ -280,6 +281,21 @@ pub struct Write {
     /// A DELETE that SQLite can do by itself, because nothing has to see its rows.
     pub at_once: Option<Sql>,
     pub in_place: Option<InPlace>,
+}
+
+#[derive(Default)]
+pub struct RowChecks {
+    /// Over new rows.
+    pub inserted: Vec<RowCheck>,
+    pub updated: Vec<RowCheck>,
+    /// Over the old rows that an upsert or a MERGE has come to.
+    pub to_update: Vec<RowCheck>,
+    pub to_delete: Vec<RowCheck>,
+}
+
+pub struct RowCheck {
+    pub condition: Scalar,
+    pub message: String,
 }
 
 /// An UPDATE as one SQLite statement, which asks us for each row's new values as it comes to the row.

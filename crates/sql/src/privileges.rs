@@ -1,4 +1,4 @@
-//! What a role may do in a database.
+//! What a role may do in all of a database.
 //!
 //! A statement's words do not tell: a query may hold a DELETE, and an INSERT may update. So each statement carries
 //! its role's privileges, and they are compared with its plan every time that it runs.
@@ -23,6 +23,9 @@ bitflags::bitflags! {
 }
 
 impl Privileges {
+    /// To use all that is granted inside the database. It is no part of ALL, which needs no such grants.
+    pub const CONNECT: Self = Self(64);
+
     /// In lower case.
     pub fn names(self) -> impl Iterator<Item = (String, Self)> {
         self.iter_names().map(|(name, one)| (name.to_ascii_lowercase(), one))

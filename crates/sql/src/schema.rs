@@ -39,6 +39,7 @@ pub struct Schema {
     pub has_partial_indexes: bool,
     has_functions: bool,
     pub has_stored_code: bool,
+    pub has_row_security: bool,
     pub programs: Programs,
     writers: Mutex<Map<Id, Arc<Writer>>>,
     /// What all the writers and programs of one worker take.
@@ -69,6 +70,7 @@ impl Schema {
                 .iter()
                 .flat_map(|object| object.as_function())
                 .any(|it| it.is_interpreted()),
+            has_row_security: catalog.tables.iter().any(|table| table.has_row_security),
             programs: Programs::default(),
             catalog: Arc::new(catalog),
             digest,

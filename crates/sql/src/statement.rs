@@ -71,6 +71,8 @@ pub struct Statement {
     pub confined_to: Option<DatabaseId>,
     /// What its sender may do there.
     pub privileges: Privileges,
+    /// Its sender, unless that is `postgres`.
+    pub role: Option<Arc<crate::Principal>>,
     /// Inside a READ ONLY transaction, where a write is error 25006.
     pub read_only: bool,
     /// Its transaction has written as a replica, or turned triggers off or on, and so may have stored orphans.
@@ -157,7 +159,12 @@ pub enum IfWrites {
 /// The session's settings that answers depend on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
+    /// `session_user`.
     pub user: String,
+    /// What the session has found of each name that the statement may use for a role.
+    pub named_roles: Vec<(String, Option<crate::Actor>)>,
+    /// `row_security` is off, so a statement fails if a policy would bind it.
+    pub wants_every_row: bool,
     pub time_zone: String,
     /// The time zone in which the statement was prepared, if that was another.
     pub prepared_in: Option<(String, values::DateOrder)>,
@@ -219,6 +226,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             user: "postgres".into(),
+            named_roles: Vec::new(),
+            wants_every_row: false,
             time_zone: "UTC".into(),
             prepared_in: None,
             date_order: Default::default(),
@@ -277,6 +286,7 @@ impl Statement {
             naming: Naming::default(),
             confined_to: None,
             privileges: Privileges::all(),
+            role: None,
             read_only: false,
             follows_unchecked_write: false,
             lists_rows: false,
@@ -309,7 +319,7 @@ impl Statement {
         }
         let default: &[_] = if self.naming.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] };
         let names = given.map_or(default.to_vec(), |given| given.iter().map(String::as_str).collect());
-        let user = settings.map_or("postgres", |settings| &settings.user);
+        let user = self.role.as_ref().map_or("postgres", |role| &role.name);
         let temporary = catalog.temporary_schema(settings.and_then(|it| it.temporary));
         let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
         let find = |name| match name {
@@ -322,6 +332,10 @@ impl Statement {
             path.extend((!path.contains(&id)).then_some(id));
         }
         path.into()
+    }
+
+    pub(crate) fn actor(&self) -> crate::Actor {
+        crate::Actor { role: self.role.clone(), privileges: self.privileges }
     }
 
     pub fn rollback_to(savepoint: u32) -> Self {
@@ -427,6 +441,7 @@ impl Statement {
             follows_unchecked_write,
             settings,
             naming,
+            role: self.role.clone(),
             now: self.now,
             elapsed: self.elapsed,
             seed: self.seed,

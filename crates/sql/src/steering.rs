@@ -80,10 +80,12 @@ impl Statement {
         }
     }
 
-    /// Asks for the procedures that may have errands, with their overloads.
+    /// Asks for the procedures that may have errands, with their overloads, if the role may call them.
     pub fn list_procedures() -> Self {
         const LIST: &str = "SELECT proname, pg_get_functiondef(oid) FROM pg_proc \
-            WHERE proname IN (SELECT proname FROM pg_proc WHERE prokind = 'p' AND prosrc ILIKE '%execute%') ORDER BY proname, oid";
+            WHERE proname IN (SELECT proname FROM pg_proc WHERE prokind = 'p' AND prosrc ILIKE '%execute%' \
+            GROUP BY proname HAVING bool_and(has_function_privilege(oid, 'execute'))) \
+            AND has_function_privilege(oid, 'execute') ORDER BY proname, oid";
         let naming = Naming { sees_schemas: true, ..Naming::default() };
         Self { naming, ..Self::new(LIST.into(), Arguments::default(), Effect::Read) }
     }

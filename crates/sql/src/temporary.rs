@@ -41,6 +41,7 @@ pub fn clearings(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<
                 naming: Naming { sees_schemas: true, ..Naming::default() },
                 // The session that clears them away need not be one that could have made them.
                 privileges: Privileges::all(),
+                role: None,
                 ..beside.clone()
             });
         };

@@ -8,10 +8,9 @@ use values::{Env, Phase, Result, SqlError, SqlState, Value, Zone, fail};
 
 use crate::{
     Answer, Column, Command, Description, Format, Formats, Progress, Reached, Source, Statement, Stop,
-    advisory,
-    catalog::Catalog,
-    define, naming, oids,
+    advisory, define, naming, oids, permit,
     plan::{HiddenCatalogs, Plan, Step, Work},
+    rights::{Authority, Rights},
     run::{self, Runner},
     schema::{self, Schema},
     sequence::{Counters, Drawn},
@@ -47,8 +46,13 @@ impl<'a> Transaction<'a> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
+        let (actor, rights) = match self.schema.has_row_security {
+            true => (statement.actor(), permit::load(self.connection, &self.schema.catalog)?),
+            false => Default::default(),
+        };
+        let authority = Authority { actor: &actor, rights: rights.as_deref().unwrap_or(Rights::NONE) };
         self.caches
-            .plan(&self.schema, own.as_ref().unwrap_or(statement))
+            .plan(&self.schema, own.as_ref().unwrap_or(statement), authority)
             .map_err(|it| it.in_phase(Phase::Parse))
     }
 
@@ -82,6 +86,10 @@ impl<'a> Transaction<'a> {
         let plan = &cached.plan;
         check_types(plan, statement)?;
         self.check_arguments(&cached, statement)?;
+        // Before its rows are sent, and perhaps set aside in the database.
+        if plan.copied.is_some() {
+            permit::check(self.connection, &plan.demands, true)?;
+        }
         let columns = plan.columns.clone().or_else(|| plan.copied.clone());
         let loads_in_order = match &plan.work {
             Work::Steps(_, Step::Write(write)) if plan.copied.is_some() && write.table.router.is_none() => {
@@ -141,7 +149,13 @@ impl<'a> Transaction<'a> {
         progress.inspect(|progress| progress.begin(None));
         self.connection.stop_if_doomed()?;
         if last && (self.schema.has_deferrable_keys || self.schema.has_unvalidated_keys) {
-            let checked = run::check_deferred(self.connection, &self.schema, None);
+            // COMMIT alone does not say whose it is.
+            let sees_all = statements
+                .last()
+                .is_some_and(|it| it.role.is_none() && it.naming.reached != Reached::Directly);
+            let authority = sees_all.then_some(Authority::ADMINISTRATOR);
+            let checked = run::check_deferred(self.connection, &self.schema, None)
+                .map_err(|error| permit::censor(error, &self.schema.catalog, authority));
             self.connection.check_order().and(checked)?;
         }
         if last && !self.schema.catalog.new_labels.is_empty() {
@@ -205,8 +219,11 @@ impl<'a> Transaction<'a> {
         } else if plan.writes && statement.read_only {
             self.check_arguments(&cached, statement)?;
         }
-        check(plan, statement, &self.schema.catalog)?;
+        check(plan, statement)?;
         let arguments = self.begin(&cached, statement)?;
+        if !plan.demands.are_met_by(statement.privileges) {
+            permit::check(self.connection, &plan.demands, plan.writes)?;
+        }
         if let Work::Steps(_, Step::Write(write)) = &plan.work
             && plan.copied.is_some()
         {
@@ -222,7 +239,8 @@ impl<'a> Transaction<'a> {
             self.work_with_stored_code(runner, plan, statement)
         } else {
             self.work(runner, plan, statement)
-        }?;
+        }
+        .map_err(|error| self.connection.context().censor(error))?;
         complete(&mut answer, plan, statement)?;
         answer.read = self.connection.context().counters.read.take();
         if plan.writes || (may_interpret && statement.may_write()) {
@@ -356,6 +374,7 @@ impl<'a> Transaction<'a> {
             statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
         context.settings.clone_from(&statement.settings);
         context.naming.clone_from(&statement.naming);
+        (context.actor, context.rights) = (statement.actor(), None);
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);
         context.roles.clone_from(&statement.roles);
@@ -464,7 +483,7 @@ fn check_types(plan: &Plan, statement: &Statement) -> Result<()> {
 }
 
 /// What binds the statements of stored code as it does the client's own.
-pub fn check_is_allowed(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
+pub fn check_is_allowed(plan: &Plan, statement: &Statement) -> Result<()> {
     if plan.locks_rows && !plan.writes && statement.read_only {
         let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
         return Err(SqlError::new(SqlState::READ_ONLY_TRANSACTION, message).in_phase(Phase::Bind));
@@ -484,12 +503,12 @@ pub fn check_is_allowed(plan: &Plan, statement: &Statement, catalog: &Catalog) -
     if plan.writes && plan.takes_oid {
         statement.naming.check_oid()?;
     }
-    crate::permit::check_privileges(plan, statement.privileges, catalog)
+    permit::check_reader(plan, statement.privileges)
 }
 
-fn check(plan: &Plan, statement: &Statement, catalog: &Catalog) -> Result<()> {
+fn check(plan: &Plan, statement: &Statement) -> Result<()> {
     check_types(plan, statement)?;
-    check_is_allowed(plan, statement, catalog)?;
+    check_is_allowed(plan, statement)?;
     if plan.sets_sequence && !statement.sets_sequence() {
         return Err(SqlError::unsupported("this spelling of setval", "Write its name without quotes."));
     }

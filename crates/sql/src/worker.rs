@@ -24,6 +24,7 @@ use crate::{
     namespace::Path,
     parse::{self, Tree},
     plan::Plan,
+    rights::Authority,
     schema::{self, FingerprintKey, Schema, schema_fingerprint},
     sqlite::{Connection, context::Shelf},
     transaction::Transaction,
@@ -278,7 +279,12 @@ impl Caches {
         Ok(schema)
     }
 
-    pub fn plan(&mut self, schema: &Schema, statement: &Statement) -> Result<Arc<Cached>> {
+    pub fn plan(
+        &mut self,
+        schema: &Schema,
+        statement: &Statement,
+        authority: Authority,
+    ) -> Result<Arc<Cached>> {
         let template = &statement.template;
         account::spend_on(template.len() + statement.arguments.size_in_bytes())?;
         let mut hasher = FxHasher::default();
@@ -293,11 +299,15 @@ impl Caches {
         };
         let fits = |cached: &Cached| {
             pinned(&cached.plan, statement).eq(cached.plan.pinned.iter().map(|pin| pin.made_for.as_deref()))
+                && authority.fits(&cached.plan.demands, &schema.catalog)
         };
         match self.plans.get(&hasher.finish()).filter(is_ours) {
             Some(cached) if fits(&cached) => return Ok(cached),
-            // That plan is for other values of some literals. Ours is filed under our values as well.
-            Some(other) => pinned(&other.plan, statement).for_each(|value| value.hash(&mut hasher)),
+            // That plan is for other values of some literals, or for other policies. Ours is filed under ours as well.
+            Some(other) => {
+                pinned(&other.plan, statement).for_each(|value| value.hash(&mut hasher));
+                authority.rules_for(&other.plan.demands, &schema.catalog).for_each(|it| it.hash(&mut hasher));
+            }
             None => {}
         }
         let key = hasher.finish();
@@ -307,8 +317,9 @@ impl Caches {
 
         account::spend(template.len() * STEPS_PER_TEMPLATE_BYTE)?;
         let (tree, tree_bytes) = self.tree(template)?;
-        let (plan, plan_bytes) =
-            account::measure(|| bind::plan(schema, &path, &tree, &planned(statement).collect::<Vec<_>>()));
+        let (plan, plan_bytes) = account::measure(|| {
+            bind::plan(schema, authority, &path, &tree, &planned(statement).collect::<Vec<_>>())
+        });
         let (plan, signature) = (plan?, signature(statement).collect());
         // What was made after a refusal may be incomplete, and must not be kept.
         account::spend(0)?;

@@ -30,6 +30,11 @@ pub enum Command {
     Do,
     Call,
     Notify,
+    Grant,
+    Revoke,
+    AlterDefaultPrivileges,
+    ReassignOwned,
+    DropOwned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,7 @@ pub enum Object {
     Extension,
     Procedure,
     Trigger,
+    Policy,
 }
 
 impl Object {
@@ -65,6 +71,7 @@ impl Object {
             Self::Extension => "EXTENSION",
             Self::Procedure => "PROCEDURE",
             Self::Trigger => "TRIGGER",
+            Self::Policy => "POLICY",
         }
     }
 }
@@ -89,6 +96,11 @@ impl Command {
             Self::SetConstraints => f.write_str("SET CONSTRAINTS"),
             Self::Comment => f.write_str("COMMENT"),
             Self::Do => f.write_str("DO"),
+            Self::Grant => f.write_str("GRANT"),
+            Self::Revoke => f.write_str("REVOKE"),
+            Self::AlterDefaultPrivileges => f.write_str("ALTER DEFAULT PRIVILEGES"),
+            Self::ReassignOwned => f.write_str("REASSIGN OWNED"),
+            Self::DropOwned => f.write_str("DROP OWNED"),
             Self::Call => f.write_str("CALL"),
             Self::Notify => f.write_str("NOTIFY"),
             Self::Show => f.write_str("SHOW"),

@@ -120,6 +120,8 @@ pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         }
         if starts_with(&tokens[at..], "INTERVAL ( _ ) '") {
             return refuse("a precision on an interval literal");
+        } else if starts_with(&tokens[at..], "BETWEEN SYMMETRIC") {
+            return refuse("BETWEEN SYMMETRIC");
         }
         let has_sets = |at: usize| {
             ["ROLLUP (", "CUBE (", "GROUPING SETS"].iter().any(|it| starts_with(&tokens[at..], it))

@@ -41,6 +41,7 @@ impl SqlState {
     pub const INVALID_LIMIT: Self = Self(*b"2201W");
     pub const INVALID_OFFSET: Self = Self(*b"2201X");
     pub const INVALID_ENCODING: Self = Self(*b"22021");
+    pub const INVALID_GRANT: Self = Self(*b"0LP01");
     pub const INVALID_PARAMETER: Self = Self(*b"22023");
     pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
     pub const ARRAY_SUBSCRIPT_ERROR: Self = Self(*b"2202E");

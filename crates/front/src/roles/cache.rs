@@ -85,7 +85,7 @@ struct Held {
 /// Keeps a role in the cache, and fresh, until it is dropped.
 pub struct Hold<'a> {
     pub(super) roles: &'a Roles,
-    name: Arc<str>,
+    pub(super) name: Arc<str>,
 }
 
 /// How far the cache has followed the roles.
@@ -123,7 +123,7 @@ impl Roles {
         let (State { held, wanted, .. }, name) = (&mut *self.state.lock(), Arc::<str>::from(name));
         let unknown = || {
             wanted.insert(name.clone());
-            Held { holds: 0, role: Arc::new(Role { name: name.clone(), ..Role::default() }) }
+            Held { holds: 0, role: Arc::new(Role::unknown(name.clone())) }
         };
         held.entry(name.clone()).or_insert_with(unknown).holds += 1;
         Hold { roles: self, name }
@@ -283,6 +283,12 @@ impl Roles {
     ) -> Result<()> {
         let (changes, mut roles) = store::read(backend, progress.generation, wanted).await?;
         let mut changed = changes.roles;
+        if !changed.is_empty() {
+            let groups = BTreeSet::from_iter(changed.iter().cloned());
+            let is_member =
+                |it: &&Held| it.role.principal.groups.iter().any(|group| groups.contains(&*group.name));
+            changed.extend(self.state.lock().held.values().filter(is_member).map(|it| it.role.name.clone()));
+        }
         changed.retain(|name| !roles.contains_key(name) && self.state.lock().held.contains_key(name));
         if !changed.is_empty() {
             // They may be newer than `changes`, and are then read once more than they need be.
@@ -326,6 +332,10 @@ impl State {
 }
 
 impl Hold<'_> {
+    pub(super) fn is_unread(&self) -> bool {
+        self.roles.state.lock().wanted.contains(&self.name)
+    }
+
     pub fn role(&self) -> Arc<Role> {
         self.roles.state.lock().held[&self.name].role.clone()
     }

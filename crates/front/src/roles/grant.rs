@@ -20,6 +20,7 @@ use crate::{Backend, Cancel, Ending, Routed, limits::Amounts};
 /// At about a hundred bytes each. Beyond this a node forgets them all, and resolves them again.
 const MOST_RESOLVED: usize = 200_000;
 
+#[derive(Clone)]
 pub(super) struct Grant {
     pub privileges: Privileges,
     /// The generation of the roles that made it.
@@ -43,16 +44,21 @@ impl Access<'_> {
         let right = if statement.may_come_to_write() { Right::Write } else { Right::Read };
         let adds_nothing =
             || statement.naming.manages_database || self.privileges(ALL).contains(self.privileges(database));
-        if self.right(ALL) >= Some(right) && (right == Right::Read || adds_nothing()) {
+        if self.right(ALL) >= Some(right)
+            && (right == Right::Read && self.privileges(ALL).contains(Privileges::SELECT) || adds_nothing())
+        {
             return Ok(None);
         }
         self.require(database, right, database)?;
-        Ok(self.role.grants.get(database))
+        Ok(self.current().grants.get(database).or_else(|| self.role.grants.get(database)))
     }
 
     /// Confines a statement to the database that its grant is for. False if the grant must be resolved first.
     pub fn confine(&self, database: &Arc<str>, statement: &mut Statement) -> Result<bool> {
         statement.privileges = self.privileges(database);
+        if statement.role.is_none() {
+            statement.role.clone_from(&self.principal);
+        }
         if statement.if_writes == sql::IfWrites::Ask && self.right(database) != Some(Right::Write) {
             statement.if_writes = sql::IfWrites::Refuse;
         }

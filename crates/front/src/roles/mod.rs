@@ -5,17 +5,21 @@
 //! fresh, and [`Access`] is one session's view of it. A right on one database is a [`grant`], which does
 //! not pass to the next database of that name.
 
+mod acting;
 mod cache;
 mod grant;
+mod reading;
 pub mod store;
 
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 
+pub use acting::Wish;
 pub use cache::{Hold, Roles};
 use grant::Grant;
+pub use reading::Reading;
 use serde::{Deserialize, Serialize};
 use sql::{
-    Effect, Limits, ListedRole, Privileges,
+    Actor, Effect, Limits, ListedRole, Principal, Privileges,
     scan::{Query, Right, RoleAction, RoleChange},
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
@@ -41,16 +45,47 @@ pub struct Role {
     /// disabled it or reset its password. A session lasts only while this stays the same.
     pub identity: String,
     pub may_log_in: bool,
-    /// It is an administrator beside [`ADMINISTRATOR`].
-    is_superuser: bool,
+    principal: Principal,
+    /// The groups that it has been granted, and whether it has their privileges.
+    member_of: Vec<String>,
+    inherits: bool,
     /// It has been granted `pg_monitor`.
     is_monitor: bool,
     pub verifier: Option<Verifier>,
+    /// With those that it inherits.
     grants: BTreeMap<String, Grant>,
     /// By database.
     settings: BTreeMap<String, Stored>,
     /// Held while one of its sessions lists them all.
     pub listing: tokio::sync::Mutex<()>,
+}
+
+impl Role {
+    fn unknown(name: Arc<str>) -> Self {
+        Self {
+            principal: Principal { name: name.to_string(), ..Principal::default() },
+            name,
+            ..Self::default()
+        }
+    }
+
+    fn is_administrator(&self) -> bool {
+        *self.name == *ADMINISTRATOR || self.principal.is_superuser
+    }
+
+    fn privileges(&self, database: &str) -> Privileges {
+        match (self.is_administrator(), database.starts_with("pg_")) {
+            (true, false) => Privileges::all(),
+            (true, true) => Privileges::SELECT,
+            (false, false) => [database, ALL]
+                .iter()
+                .filter_map(|&scope| self.grants.get(scope))
+                .map(|it| it.privileges)
+                .collect(),
+            (false, true) if database == CLUSTER_DATABASE && self.is_monitor => Privileges::SELECT,
+            (false, true) => Privileges::empty(),
+        }
+    }
 }
 
 /// One role, and no earlier or later one of the same name.
@@ -89,6 +124,9 @@ impl Stored {
 pub struct Access<'a> {
     hold: Hold<'a>,
     pub role: Arc<Role>,
+    acting: Option<Box<acting::Acting<'a>>>,
+    /// `current_user`, for statements to carry.
+    pub principal: Option<Arc<Principal>>,
     /// The identity that logged in.
     identity: String,
     /// The database that the client connected to.
@@ -103,16 +141,34 @@ pub struct Access<'a> {
 impl<'a> Access<'a> {
     pub fn new(hold: Hold<'a>, role: Arc<Role>, own: Arc<str>) -> Self {
         let tenant = format!("\0{}", role.name).into();
-        Self { hold, identity: role.identity.clone(), role, own, tenant, edition: 0 }
+        Self {
+            hold,
+            identity: role.identity.clone(),
+            acting: None,
+            principal: role.as_principal(),
+            role,
+            own,
+            tenant,
+            edition: 0,
+        }
+    }
+
+    /// The role that SET ROLE has chosen, if any.
+    fn assumed(&self) -> Option<&Arc<Role>> {
+        self.acting.as_ref()?.role.as_ref()
+    }
+
+    pub fn current(&self) -> &Arc<Role> {
+        self.assumed().unwrap_or(&self.role)
     }
 
     pub fn is_administrator(&self) -> bool {
-        *self.role.name == *ADMINISTRATOR || self.role.is_superuser && self.role.identity == self.identity
+        self.current().is_administrator() && self.role.identity == self.identity
     }
 
     /// Whether it may see all sessions and statistics, and `pg_cluster`.
     pub fn may_monitor(&self) -> bool {
-        self.is_administrator() || self.role.is_monitor && self.role.identity == self.identity
+        self.is_administrator() || self.current().is_monitor && self.role.identity == self.identity
     }
 
     /// Whether the administrator has made this database read-only. For an administrator who is connected to it,
@@ -154,23 +210,36 @@ impl<'a> Access<'a> {
         let is_new = std::mem::replace(&mut self.edition, edition) != edition;
         if is_new {
             self.role = self.hold.role();
+            self.grant_wish().ok();
         }
         is_new
     }
 
     pub fn privileges(&self, database: &str) -> Privileges {
-        match (self.is_administrator(), database.starts_with("pg_")) {
-            (true, false) => Privileges::all(),
-            (true, true) => Privileges::SELECT,
-            // Otherwise these may be the grants of a new role with the same name.
-            (false, false) if self.role.identity == self.identity => [database, ALL]
-                .iter()
-                .filter_map(|&scope| self.role.grants.get(scope))
-                .map(|it| it.privileges)
-                .collect(),
-            (false, true) if database == CLUSTER_DATABASE && self.may_monitor() => Privileges::SELECT,
-            (false, _) => Privileges::empty(),
+        // Otherwise these may be the grants of a new role with the same name.
+        if self.role.identity != self.identity {
+            return Privileges::empty();
         }
+        let held = self.current().privileges(database);
+        // As in PostgreSQL, only the role that logs in needs the right to connect.
+        let is_connected = || {
+            *database == *self.own
+                && self.assumed().is_some_and(|role| !role.identity.is_empty())
+                && !database.starts_with("pg_")
+                && !self.role.privileges(database).is_empty()
+        };
+        if held.is_empty() && is_connected() { Privileges::CONNECT } else { held }
+    }
+
+    /// A role as `database` is to know it. A merchant learns only of its own groups, and of those who may use its database.
+    pub fn may_name(&self, role: &Role, database: &str) -> Option<Actor> {
+        let is_known = self.privileges(ALL).contains(Privileges::CREATE)
+            || self.role.is_administrator()
+            || role.grants.contains_key(database)
+            || role.name == self.role.name
+            || self.current().principal.groups.iter().any(|group| *group.name == *role.name);
+        (is_known && !role.identity.is_empty())
+            .then(|| Actor { role: role.as_principal(), privileges: role.privileges(database) })
     }
 
     pub fn right(&self, database: &str) -> Option<Right> {
@@ -192,7 +261,7 @@ impl<'a> Access<'a> {
     /// Whether it may write every database, as the administrator may. Such a role does all the merchants' work,
     /// so the defaults that keep one merchant from the others' share do not bind it.
     pub fn is_platform(&self) -> bool {
-        self.right(ALL) == Some(Right::Write)
+        self.role.identity == self.identity && !(self.role.privileges(ALL) - Privileges::SELECT).is_empty()
     }
 
     /// See [`Terms::tenant`].
@@ -218,14 +287,33 @@ impl<'a> Access<'a> {
 
     /// The databases that it has grants on. `None` if it may read all.
     pub fn only_databases(&self) -> Option<Vec<String>> {
-        self.right(ALL).is_none().then(|| self.role.grants.keys().cloned().collect())
+        let grants = &self.current().grants;
+        let connected =
+            self.assumed().filter(|_| !grants.contains_key(&*self.own)).map(|_| self.own.to_string());
+        self.right(ALL).is_none().then(|| grants.keys().cloned().chain(connected).collect())
     }
 
     /// For `pg_roles`. `None` if it may learn of all.
-    pub fn only_visible_role(&self) -> Option<ListedRole> {
-        let Role { may_log_in, is_superuser, is_monitor, .. } = *self.role;
-        let (name, connection_limit) = (self.only_role()?.name, in_catalog(self.connection_limits().of_role));
-        Some(ListedRole { name, may_log_in, connection_limit, is_superuser, is_monitor })
+    pub fn only_visible_roles(&self) -> Option<Vec<ListedRole>> {
+        let Role { may_log_in, is_monitor, inherits, ref principal, ref member_of, .. } = **self.current();
+        let own = ListedRole {
+            name: principal.name.clone(),
+            connection_limit: in_catalog(self.connection_limits().of_role),
+            is_superuser: principal.is_superuser,
+            bypasses_row_security: principal.bypasses_row_security,
+            member_of: member_of.clone(),
+            may_log_in,
+            is_monitor,
+            inherits,
+        };
+        let group = |it: &sql::Group| ListedRole {
+            name: it.name.clone(),
+            connection_limit: -1,
+            inherits: true,
+            ..Default::default()
+        };
+        (!self.is_administrator())
+            .then(|| [own].into_iter().chain(principal.groups.iter().map(group)).collect())
     }
 
     /// For `pg_database`. It is the limit that this node enforces, and no part of a transaction.

@@ -10,9 +10,9 @@ use sql::{
     Answer, Arguments, Effect, Format, ListedRole, Privileges, Statement,
     scan::{RoleAction, RoleChange},
 };
-use values::{Result, SqlError, SqlState, fail};
+use values::{Result, SqlError, SqlState, Type, Value, fail};
 
-use super::{ADMINISTRATOR, ALL, Access, Grant, ROLES_DATABASE, Role, Stored};
+use super::{ADMINISTRATOR, ALL, Access, ROLES_DATABASE, Reading, Role, Stored};
 use crate::{
     Backend, Cancel, Ending, Routed, Terms, Transaction, audit::Change, limits::Limit, scram::Verifier,
 };
@@ -23,7 +23,8 @@ const EVERY_ROLE: &str = RoleChange::EVERY_ROLE;
 /// set, and is a row apart from the role's own choice, so that the role can neither replace nor reset it.
 /// A grant's `since` is the generation that made it, which tells it from an earlier one on the same name.
 /// `writes` says that it is of ALL. Otherwise `privileges` lists them, unless it is only of SELECT.
-const TABLES: [&str; 11] = [
+/// A role's `birth` is its first identity, by which databases tell it from its namesakes.
+const TABLES: [&str; 12] = [
     "CREATE TABLE IF NOT EXISTS generation (id integer PRIMARY KEY, number bigint NOT NULL)",
     "INSERT INTO generation VALUES (1, 0) ON CONFLICT DO NOTHING",
     "CREATE TABLE IF NOT EXISTS changes (role text, database text, number bigint NOT NULL, \
@@ -31,10 +32,13 @@ const TABLES: [&str; 11] = [
     "CREATE INDEX IF NOT EXISTS changes_by_number ON changes (number)",
     "CREATE TABLE IF NOT EXISTS roles (name text PRIMARY KEY, identity text NOT NULL, \
      may_log_in boolean NOT NULL DEFAULT false, verifier text, settings bigint CHECK (settings <= 64))",
-    "ALTER TABLE roles ADD COLUMN IF NOT EXISTS is_superuser boolean, ADD COLUMN IF NOT EXISTS is_monitor boolean",
+    "ALTER TABLE roles ADD COLUMN IF NOT EXISTS is_superuser boolean, ADD COLUMN IF NOT EXISTS is_monitor boolean, \
+     ADD COLUMN IF NOT EXISTS birth text, ADD COLUMN IF NOT EXISTS inherits boolean, \
+     ADD COLUMN IF NOT EXISTS bypasses_row_security boolean, ADD COLUMN IF NOT EXISTS member_of text[]",
+    "CREATE INDEX IF NOT EXISTS members ON roles (name) WHERE member_of IS NOT NULL",
     "CREATE TABLE IF NOT EXISTS grants (role text REFERENCES roles ON DELETE CASCADE, database text, \
      writes boolean NOT NULL, since bigint NOT NULL, PRIMARY KEY (role, database))",
-    "ALTER TABLE grants ADD COLUMN IF NOT EXISTS privileges text[]",
+    "ALTER TABLE grants ADD COLUMN IF NOT EXISTS privileges text[], ADD COLUMN IF NOT EXISTS connects boolean",
     "CREATE INDEX IF NOT EXISTS grants_by_database ON grants (database)",
     "CREATE TABLE IF NOT EXISTS settings (role text, database text, name text, is_ceiling boolean, \
      value text NOT NULL, PRIMARY KEY (role, database, name, is_ceiling))",
@@ -58,19 +62,21 @@ pub(super) async fn read(
 ) -> Result<(Changes, Map<Arc<str>, Arc<Role>>)> {
     const CHANGES: &str = "SELECT c.number, c.role, c.database, s.name, s.value FROM changes c \
         LEFT JOIN settings s ON c.role = '' AND s.role = c.role AND s.database = c.database WHERE c.number > $1";
-    const OF_ROLE: [&str; 3] = [
-        // These two lack their last columns if nothing has changed since stored format 11.
-        "SELECT * FROM roles WHERE name = $1",
-        "SELECT * FROM grants WHERE role = $1",
-        "SELECT database, name, value, is_ceiling FROM settings WHERE role = $1",
-    ];
-    let of_roles = names.iter().flat_map(|name| OF_ROLE.map(|query| statement(Effect::Read, query, &[name])));
-    let reads = [statement(Effect::Read, CHANGES, &[&after.to_string()])].into_iter().chain(of_roles);
-    let answers = ask(backend, reads.collect()).await?;
-    let Some((changed, of_roles)) = answers.split_first() else { return Ok(Default::default()) };
+    let mut reading = Reading::new(names.into());
+    let (changed, roles) = loop {
+        let reads = [statement(Effect::Read, CHANGES, &[&after.to_string()])]
+            .into_iter()
+            .chain(reading.statements())
+            .collect();
+        let answers = ask(backend, reads).await?;
+        let Some((changed, of_roles)) = answers.split_first() else { return Ok(Default::default()) };
+        if let Some(roles) = reading.finish(of_roles) {
+            break (changed.clone(), roles);
+        }
+    };
 
     let mut changes = Changes::default();
-    for [number, role, database, name, value] in rows(changed) {
+    for [number, role, database, name, value] in rows(&changed) {
         changes.generation = changes.generation.max(number.parse().unwrap_or(0));
         if role != EVERY_ROLE {
             changes.roles.push(role.into());
@@ -81,26 +87,7 @@ pub(super) async fn read(
             stored.get_or_insert_default().add(name, value, true);
         }
     }
-    let roles = names.iter().zip(of_roles.as_chunks().0);
-    Ok((changes, roles.map(|(name, answers)| (name.clone(), Arc::new(role(name, answers)))).collect()))
-}
-
-fn role(name: &Arc<str>, [row, grants, settings]: &[Answer; 3]) -> Role {
-    let mut role = Role { name: name.clone(), ..Role::default() };
-    if let Some([_, identity, may_log_in, verifier, _, is_superuser, is_monitor]) = rows(row).next() {
-        (role.is_superuser, role.is_monitor) = (is_superuser == "t", is_monitor == "t");
-        (role.identity, role.may_log_in) = (identity, may_log_in == "t");
-        role.verifier = Verifier::parse(&verifier);
-    }
-    for [_, database, writes, since, listed] in rows(grants) {
-        let held = Privileges::all().names().filter(|(name, _)| writes == "t" || listed.contains(name));
-        let privileges = held.fold(Privileges::SELECT, |all, (_, one)| all | one);
-        role.grants.insert(database, Grant::new(privileges, since.parse().unwrap_or(0)));
-    }
-    for [database, name, value, is_ceiling] in rows(settings) {
-        role.settings.entry(database).or_default().add(name, value, is_ceiling == "t");
-    }
-    role
+    Ok((changes, roles))
 }
 
 /// For `pg_roles`.
@@ -109,19 +96,35 @@ pub async fn list_roles(transaction: &mut impl Transaction, cancel: &Cancel) -> 
         WHERE s.role = r.name AND s.database = '' AND s.name = $1), r.* FROM roles r ORDER BY r.name";
     let all = statement(Effect::Read, ROLES, &[Limit::Connections.name()]);
     let outcome = transaction.run(vec![all], false, cancel).await;
-    let listed = |[limit, name, _, may_log_in, _, _, is_superuser, is_monitor]: [String; 8]| ListedRole {
+    let listed = |[
+        limit,
+        name,
+        _,
+        may_log_in,
+        _,
+        _,
+        is_superuser,
+        is_monitor,
+        _,
+        inherits,
+        bypasses,
+        groups,
+    ]: [String; 12]| ListedRole {
         name,
         may_log_in: may_log_in == "t",
         connection_limit: limit.parse().unwrap_or(-1),
         is_superuser: is_superuser == "t",
         is_monitor: is_monitor == "t",
+        inherits: inherits != "f",
+        bypasses_row_security: bypasses == "t",
+        member_of: names_in(&groups),
     };
     let roles = outcome.answers.iter().flat_map(rows).map(listed);
     outcome.error.map_or_else(|| Ok(roles.collect()), Err)
 }
 
 /// No answers if there has never been a role.
-async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<Answer>> {
+pub async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<Answer>> {
     let outcome = backend.whole(reads, Ending::Commit, &Cancel::default()).await;
     match outcome.error.map(|error| error.state) {
         None => Ok(outcome.answers),
@@ -131,14 +134,20 @@ async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<Answe
 }
 
 /// Rows as text, with NULL as the empty string.
-fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]> {
+pub(super) fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]> {
     answer.rows().map(|row| {
         let mut fields = row.fields();
         std::array::from_fn(|_| String::from_utf8_lossy(fields.next().flatten().unwrap_or_default()).into())
     })
 }
 
-fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
+/// The elements of a `text[]`.
+pub(super) fn names_in(array: &str) -> Vec<String> {
+    let parsed = Type::Array(&Type::Text).parse_text(array, &Default::default());
+    parsed.iter().flat_map(Value::array).map(|name| name.text().into()).collect()
+}
+
+pub(super) fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
     let mut arguments = Arguments::default();
     for parameter in parameters {
         arguments.push_parameter(0, Format::Text, Some(parameter.as_bytes()));
@@ -156,7 +165,8 @@ fn flag(on: bool) -> &'static str {
 }
 
 fn listed(privileges: Privileges) -> String {
-    Vec::from_iter(privileges.names().map(|(name, _)| name)).join(",")
+    let connect = privileges.contains(Privileges::CONNECT).then(|| "connect".into());
+    Vec::from_iter(privileges.names().map(|(name, _)| name).chain(connect)).join(",")
 }
 
 fn array(privileges: Privileges) -> String {
@@ -175,7 +185,8 @@ fn held() -> String {
 fn amending(role: &str, database: &str, condition: &str, privileges: Privileges, adds: bool) -> [Routed; 2] {
     let (all, held) = (array(Privileges::all()), held());
     let amend = format!(
-        "UPDATE grants SET privileges = (SELECT array_agg(name) FROM unnest('{all}'::text[]) name \
+        "UPDATE grants SET connects = CASE WHEN 'connect' = ANY ($3::text[]) THEN $4 ELSE connects END, \
+         privileges = (SELECT coalesce(array_agg(name), '{{}}') FROM unnest('{all}'::text[]) name \
          WHERE CASE WHEN name = ANY ($3::text[]) THEN $4 ELSE name = ANY ({held}) END) WHERE role = $1 AND {condition}"
     );
     let sum_up = format!("UPDATE grants SET writes = privileges @> '{all}' WHERE role = $1 AND {condition}");
@@ -197,7 +208,7 @@ pub fn still_no_roles() -> Routed {
 pub fn still_superuser(by: &Access) -> Option<Routed> {
     let overflows =
         "SELECT (32768 - count(*))::smallint FROM roles WHERE name = $1 AND identity = $2 AND is_superuser";
-    by.role.is_superuser.then(|| write(overflows, &[&by.role.name, &by.identity]))
+    by.role.principal.is_superuser.then(|| write(overflows, &[&by.role.name, &by.identity]))
 }
 
 pub fn next_generation() -> Routed {
@@ -233,17 +244,8 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
             let is_still_itself = "SELECT 1 / count(*) FROM roles WHERE name = $1 AND identity = $2";
             return Ok(vec![write(is_still_itself, &[role, &by.identity])]);
         }
-        RoleAction::Confirm { database, privileges, is_granted } => {
-            let is_so = format!(
-                "SELECT ln(((count(*) > 0) = $4)::int) FROM grants \
-                 WHERE role = $1 AND database IN ($2, '') AND $3 = ANY ({})",
-                held()
-            );
-            let confirm = |(name, _): (String, _)| write(&is_so, &[role, database, &name, flag(*is_granted)]);
-            return Ok(privileges.names().map(confirm).collect());
-        }
         RoleAction::Create => {
-            vec![write("INSERT INTO roles (name, identity) VALUES ($1, $2)", &[role, &identity()])]
+            vec![write("INSERT INTO roles (name, identity, birth) VALUES ($1, $2, $2)", &[role, &identity()])]
         }
         RoleAction::SetPassword(password) => {
             let password = password.as_deref().filter(|password| !password.is_empty());
@@ -267,16 +269,27 @@ pub fn changing(host: &Host, by: &Access, RoleChange { role, action }: &RoleChan
         RoleAction::SetMonitor(is) => {
             vec![write("UPDATE roles SET is_monitor = $2 WHERE name = $1", &[role, flag(*is)])]
         }
+        RoleAction::SetInherit(does) => vec![write("UPDATE roles SET inherits = $2 WHERE name = $1", &[role, flag(*does)])],
+        RoleAction::SetBypass(does) => vec![write("UPDATE roles SET bypasses_row_security = $2 WHERE name = $1", &[role, flag(*does)])],
+        RoleAction::SetMember { group, is_member: false } => {
+            vec![write("UPDATE roles SET member_of = array_remove(member_of, $2) WHERE name = $1", &[role, group])]
+        }
+        RoleAction::SetMember { group, is_member: true } => [
+            "WITH RECURSIVE above (name) AS (SELECT $2::text UNION SELECT next FROM above JOIN roles USING (name), unnest(member_of) next) \
+             SELECT ln(1 - count(*)) FROM above WHERE name = $1",
+            "UPDATE roles SET member_of = array_append(array_remove(member_of, $2), $2) WHERE name = $1",
+        ].map(|template| write(template, &[role, group])).into(),
         RoleAction::Drop => vec![
+write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of IS NOT NULL AND $1 = ANY (member_of)", &[role]),
             write("DELETE FROM roles WHERE name = $1", &[role]),
             write("DELETE FROM settings WHERE role = $1", &[role]),
         ],
         RoleAction::Grant { database, privileges } => {
             let database = database.as_deref().unwrap_or(ALL);
             let may_read = "SELECT sqrt(count(*) - 1) FROM grants WHERE role = $1 AND database = $2";
-            let add = "INSERT INTO grants VALUES ($1, $2, false, (SELECT number FROM generation)) ON CONFLICT DO NOTHING";
+            let add = "INSERT INTO grants VALUES ($1, $2, false, (SELECT number FROM generation), '{}') ON CONFLICT DO NOTHING";
             let first = write(
-                if privileges.contains(Privileges::SELECT) { add } else { may_read },
+                if privileges.intersects(Privileges::SELECT | Privileges::CONNECT) { add } else { may_read },
                 &[role, database],
             );
             [first].into_iter().chain(amending(role, database, "database = $2", *privileges, true)).collect()
@@ -331,13 +344,6 @@ fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>
     must_exist.filter(|_| by.is_administrator()).into_iter().chain([delete]).collect()
 }
 
-pub fn only_whole_databases() -> SqlError {
-    SqlError::unsupported(
-        "a privilege on a part of a database, unless the role's right on all of it says the same,",
-        "Have the administrator GRANT or REVOKE it ON DATABASE first.",
-    )
-}
-
 /// Puts an error from [`changing`] in terms of the role.
 pub fn explain(error: SqlError, role: &str) -> SqlError {
     match error.state {
@@ -350,9 +356,11 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
         SqlState::OUT_OF_RANGE => {
             SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to change roles")
         }
-        SqlState::INVALID_LOGARITHM => only_whole_databases(),
+        SqlState::INVALID_LOGARITHM => {
+            SqlError::new(SqlState::INVALID_GRANT, format!("role \"{role}\" would be a member of itself"))
+        }
         SqlState::INVALID_POWER => {
-            SqlError::unsupported("a privilege without SELECT", "Grant SELECT with it.")
+            SqlError::unsupported("a privilege without SELECT or CONNECT", "Grant one of those with it.")
         }
         SqlState::CHECK_VIOLATION => {
             SqlError::new(SqlState::LIMIT_EXCEEDED, "a role may store at most 64 settings")
@@ -363,17 +371,19 @@ pub fn explain(error: SqlError, role: &str) -> SqlError {
 
 /// For the audit log. Of settings' values it has only those of limits, since others may be secrets.
 pub fn describe(RoleChange { role, action }: &RoleChange) -> Option<Change> {
+    let verb = |is_granted: &bool| if *is_granted { "grant" } else { "revoke" };
     let named = |database: &Option<String>| Some(database.clone().unwrap_or("*".into()));
     let (action, database, detail) = match action {
-        RoleAction::Require | RoleAction::Confirm { .. } => return None,
+        RoleAction::Require => return None,
+        RoleAction::SetInherit(does) => (verb(does), None, Some("inherit".into())),
+        RoleAction::SetBypass(does) => (verb(does), None, Some("bypassrls".into())),
+        RoleAction::SetMember { group, is_member } => (verb(is_member), None, Some(format!("role {group}"))),
         RoleAction::Create => ("create role", None, None),
         RoleAction::SetPassword(_) => ("set password", None, None),
         RoleAction::SetLogin(true) => ("allow login", None, None),
         RoleAction::SetLogin(false) => ("forbid login", None, None),
-        RoleAction::SetSuperuser(true) => ("grant", None, Some("superuser".into())),
-        RoleAction::SetSuperuser(false) => ("revoke", None, Some("superuser".into())),
-        RoleAction::SetMonitor(true) => ("grant", None, Some("pg_monitor".into())),
-        RoleAction::SetMonitor(false) => ("revoke", None, Some("pg_monitor".into())),
+        RoleAction::SetSuperuser(is) => (verb(is), None, Some("superuser".into())),
+        RoleAction::SetMonitor(is) => (verb(is), None, Some("pg_monitor".into())),
         RoleAction::Drop => ("drop role", None, None),
         RoleAction::Grant { database, privileges } => ("grant", named(database), Some(spell(*privileges))),
         RoleAction::Revoke { database, privileges } => {
@@ -398,7 +408,7 @@ fn spell(privileges: Privileges) -> String {
     match privileges {
         Privileges::SELECT => "read".into(),
         _ if privileges.is_all() => "all".into(),
-        _ if privileges == !Privileges::SELECT => "write".into(),
+        _ if privileges - Privileges::CONNECT == !Privileges::SELECT => "write".into(),
         _ => listed(privileges),
     }
 }

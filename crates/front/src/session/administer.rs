@@ -1,10 +1,10 @@
 //! Changes to roles, grants, stored settings and databases, and what the audit log hears of them.
 
 use sql::{
-    Arguments, Effect, Format, Privileges, Statement,
+    Effect, Privileges,
     scan::{Query, RoleAction, RoleChange},
 };
-use values::{Result, SqlError, Type, fail};
+use values::{Result, SqlError, fail};
 
 use super::{Session, fairness::TURN, pending::Reply};
 use crate::{
@@ -46,41 +46,6 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// Rights are on whole databases. So a GRANT or REVOKE on less is let through only if it asks for what is so.
-    pub(super) async fn confirm_privileges(
-        &mut self,
-        tag: &'static str,
-        changes: &[RoleChange],
-        relations: &[String],
-    ) -> Result<()> {
-        self.check_access(|access| access.check_writing(&self.own))?;
-        if self.is_read_only() {
-            fail!(READ_ONLY_TRANSACTION, "cannot execute {tag} in a read-only transaction");
-        }
-        for name in relations {
-            let mut arguments = Arguments::default();
-            arguments.push_parameter(Type::Text.oid(), Format::Text, Some(name.as_bytes()));
-            let mut statement = Statement::new("SELECT $1::regclass".into(), arguments, Effect::Read);
-            (statement.naming.sees_schemas, statement.settings) =
-                (true, self.settings.current.for_statements.clone());
-            let routed = self.routed(self.own.clone(), statement).await?;
-            self.defer(routed, Reply::Silent)?;
-        }
-        // This session may write the database, so its own role has whatever could be granted to it.
-        let is_own = |role: &str| role == RoleChange::CURRENT_ROLE || *role == *self.access.role.name;
-        let revokes =
-            changes.iter().any(|it| matches!(it.action, RoleAction::Confirm { is_granted: false, .. }));
-        let mut changes = Vec::from_iter(changes.iter().filter(|it| revokes || !is_own(&it.role)).cloned());
-        for change in &mut changes {
-            if !self.access.is_administrator() || is_own(&change.role) {
-                return Err(store::only_whole_databases());
-            } else if let RoleAction::Confirm { database, .. } = &mut change.action {
-                *database = self.own.to_string();
-            }
-        }
-        if changes.is_empty() { Ok(()) } else { self.change_roles(tag, &changes).await }
-    }
-
     fn begin_changing_roles(&mut self) -> Result<()> {
         self.block.changes_roles = true;
         // Where a role is connected, the tables are there.
@@ -96,7 +61,7 @@ impl<B: Backend> Session<'_, B> {
     fn resolve(&self, change: &RoleChange) -> Result<RoleChange> {
         let mut change = change.clone();
         if change.role == RoleChange::CURRENT_ROLE {
-            change.role = self.access.role.name.to_string();
+            change.role = self.access.current().name.to_string();
         }
         self.access.check_change(&change)?;
         let RoleAction::Set { database, name, values } = &mut change.action else { return Ok(change) };
@@ -151,8 +116,12 @@ impl<B: Backend> Session<'_, B> {
             true => ("truncate", Privileges::TRUNCATE),
             false => ("define", Privileges::CREATE),
         };
-        let allowed = self.access.privileges(database).require(needed, format_args!("database {database}"));
-        if let Err(denial) = allowed {
+        let held = self.access.privileges(database);
+        // With CONNECT, it may own the object or have been granted this. Its database knows.
+        let allowed = held.require(needed, format_args!("database {database}"));
+        if let Err(denial) = allowed
+            && !held.contains(Privileges::CONNECT)
+        {
             self.front.audit.denied(&self.seat.line, action).await;
             return Err(denial);
         }
@@ -186,6 +155,7 @@ impl<B: Backend> Session<'_, B> {
             self.used.dropped.extend(change.database.filter(|_| change.action == "drop database"));
         }
         if self.block.changes_roles {
+            self.has_changed_settings |= self.settings.current.wish.is_some();
             self.front.roles.hurry();
         }
     }

@@ -29,6 +29,22 @@ impl<B: Backend> Session<'_, B> {
         if self.access.renew() {
             self.seat.line.check_against(&self.access.role);
         }
+        self.follow_wish().await.ok();
+    }
+
+    /// Acts as the role that the settings name. If this fails, the session has no rights until they name another.
+    pub(super) async fn follow_wish(&mut self) -> Result<()> {
+        if self.access.follows(&self.settings.current.wish) {
+            return Ok(());
+        }
+        let followed = Box::pin(self.access.follow(self.settings.current.wish.clone())).await;
+        if self.block.changes_roles && self.access.current().name != self.access.role.name {
+            return Err(values::SqlError::unsupported(
+                "SET ROLE in a transaction that has changed roles",
+                "Commit that first.",
+            ));
+        }
+        followed
     }
 
     pub(super) fn check_access(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
@@ -50,6 +66,9 @@ impl<B: Backend> Session<'_, B> {
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         self.date(&mut routed)?;
+        if routed.terms.as_of.is_some() && !routed.statement.privileges.contains(sql::Privileges::CREATE) {
+            Box::pin(self.check_may_read_past(&routed)).await?;
+        }
         Ok(routed)
     }
 

@@ -251,10 +251,10 @@ impl<B: Backend> Session<'_, B> {
         self.watch.limit(limit, &self.cancel, pin!(transaction.databases(among, beside, &self.cancel))).await
     }
 
-    /// A role learns of no other.
+    /// A role learns of no others but its groups.
     async fn visible_roles(&mut self, beside: &Arc<str>) -> Result<Vec<sql::ListedRole>> {
-        if let Some(own) = self.access.only_visible_role() {
-            return Ok(vec![own]);
+        if let Some(own) = self.access.only_visible_roles() {
+            return Ok(own);
         } else if !self.is_there(&roles::ROLES_DATABASE.into(), beside, None).await? {
             return Ok(Vec::new());
         }

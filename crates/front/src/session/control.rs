@@ -23,6 +23,8 @@ use crate::{
 /// A reply that the session makes itself is not counted first, so it must be small.
 const MAX_ROW_BYTES: usize = UNCOUNTED_BYTES;
 
+const ROLE_SETTINGS: [&str; 2] = ["session_authorization", "role"];
+
 pub fn columns(control: &Control) -> Option<Arc<[Column]>> {
     let column = |name: &str, ty: Type| Column::new(name, ty.oid(), -1);
     let of_call = |call: &Call| match call.function {
@@ -88,6 +90,7 @@ impl<B: Backend> Session<'_, B> {
                 if self.as_of() != as_of {
                     self.check_moment().boxed().await?;
                 }
+                self.follow_wish().await?;
                 "SET"
             }
             Control::SetTransaction(modes) => {
@@ -145,9 +148,6 @@ impl<B: Backend> Session<'_, B> {
                 }
                 self.change_roles(tag, changes).await.map(|()| *tag)?
             }
-            Control::Privileges { tag, changes, relations } => {
-                Box::pin(self.confirm_privileges(tag, changes, relations)).await.map(|()| *tag)?
-            }
             Control::Show(_) | Control::Select(_) => {
                 return Box::pin(self.answer_from_session(control, arguments, reply)).await;
             }
@@ -198,10 +198,13 @@ impl<B: Backend> Session<'_, B> {
 
     fn reset_all(&mut self) -> Result<()> {
         self.settings.change(false, |settings| {
-            let channels = settings.channels.take();
-            settings.clone_from(&self.initial);
-            settings.channels = channels;
-            Ok(())
+            let before = std::mem::replace(settings, (*self.initial).clone());
+            settings.channels.clone_from(&before.channels);
+            // As in PostgreSQL, the role stays.
+            ROLE_SETTINGS
+                .iter()
+                .filter(|_| before.wish.is_some())
+                .try_for_each(|name| settings.reset(name, &before))
         })
     }
 
@@ -224,6 +227,9 @@ impl<B: Backend> Session<'_, B> {
         self.release_temporary().boxed().await?;
         self.release_session_locks().boxed().await?;
         self.reset_all()?;
+        if self.settings.current.wish.is_some() {
+            ROLE_SETTINGS.iter().try_for_each(|name| self.reset(name, false))?;
+        }
         self.unlisten(None)?;
         self.drew = Default::default();
         self.commit_alone().await
@@ -263,6 +269,7 @@ impl<B: Backend> Session<'_, B> {
                     if self.as_of() != as_of {
                         self.check_moment().boxed().await?;
                     }
+                    self.follow_wish().await?;
                     bytes += field.as_ref().map_or(0, Vec::len);
                     if bytes > MAX_ROW_BYTES {
                         fail!(LIMIT_EXCEEDED, "one query may show at most {MAX_ROW_BYTES} bytes of settings");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use host::Instant;
 use sql::{
-    Arguments, Column, DatabaseId, Formats, Piece, Privileges,
+    Arguments, Column, DatabaseId, Formats, Piece,
     scan::{Copy, CopyOptions, Direction, Query},
 };
 use values::{Result, SqlError, fail};
@@ -73,7 +73,6 @@ impl<B: Backend> Session<'_, B> {
         if is_read_only {
             fail!(READ_ONLY_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }
-        self.access.privileges(&database).require(Privileges::INSERT, format_args!("COPY"))?;
         if *freezes && !self.block.fresh_starts.iter().any(|definition| copy.is_named_by(definition)) {
             return Err(SqlError::unsupported(
                 "COPY FREEZE into a table that was not just created or truncated in this transaction",

@@ -22,6 +22,7 @@ mod cursor;
 mod express;
 mod extended;
 mod fairness;
+mod grantees;
 mod listening;
 mod local;
 mod memory;
@@ -155,6 +156,8 @@ struct Session<'a, B: Backend> {
     unchecked: Option<SqlError>,
     /// Its last transaction stored settings, which its next request should find in force.
     has_changed_settings: bool,
+    /// The database whose past it was last allowed to read, and when.
+    past_allowed: Option<Box<(Arc<str>, host::Instant)>>,
     /// Why the connection ends, once the replies so far are sent.
     closed: Option<Closed>,
     cancel: Cancel,
@@ -226,6 +229,7 @@ impl<'a, B: Backend> Session<'a, B> {
             waited: false,
             unchecked: None,
             has_changed_settings: false,
+            past_allowed: None,
             closed: None,
             cancel,
             watch: Watch::new(front.host.clone()),
@@ -572,7 +576,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     fn undated_statement(&self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = Statement::new(query.template.clone(), arguments, query.effect);
-        statement.naming = self.naming(query);
+        (statement.naming, statement.role) = (self.naming(query), self.access.principal.clone());
         (statement.seed, statement.secret) = (self.front.host.random(), self.front.host.secret());
         statement.settings = self.settings.current.for_statements.clone();
         // A copy is the one write that may come from the past, and is then a restore.
@@ -631,6 +635,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 if query.names.lists_databases || query.names.lists_roles || query.names.lists_search_path {
                     Box::pin(self.supply_catalogs(query, &mut statement, &database)).await?;
+                }
+                if query.names.names_roles {
+                    self.supply_roles(query, &mut statement, &database).boxed().await?;
                 }
                 if query.names.lists_locks || query.names.asks_own_process {
                     self.supply_sessions(query, &mut statement).boxed().await?;

@@ -5,12 +5,12 @@
 
 use std::{pin::pin, time::Duration};
 
-use sql::{ALWAYS_THERE, DatabaseId, Statement, scan::Placement};
+use sql::{ALWAYS_THERE, DatabaseId, Privileges, Statement, scan::Placement};
 use values::{Interval, Result, SqlError, SqlState, fail};
 
 use super::{Session, transaction::Status};
 use crate::{
-    Backend, Routed,
+    Backend, Ending, Reads, Routed, Terms,
     audit::Change,
     settings::{AS_OF, RETENTION, invalid},
 };
@@ -47,6 +47,44 @@ impl<B: Backend> Session<'_, B> {
         {
             fail!(UNKNOWN_DATABASE, "database \"{database}\" does not exist");
         }
+        Ok(())
+    }
+
+    /// A past moment has its own grants and policies, which may show what has since been hidden. So it is only for a role
+    /// from which nothing in the database is hidden now.
+    pub(super) async fn check_may_read_past(
+        &mut self,
+        Routed { database, statement, terms }: &Routed,
+    ) -> Result<()> {
+        const GOOD_FOR: Duration = Duration::from_secs(2);
+        let (now, role) = (self.front.host.now(), statement.role.as_deref());
+        let is_known =
+            self.past_allowed.as_ref().is_some_and(|it| it.0 == *database && now - it.1 < GOOD_FOR);
+        if !statement.privileges.contains(Privileges::SELECT) {
+            return statement
+                .privileges
+                .require(Privileges::SELECT, format_args!("the past of database {database}"));
+        } else if is_known || role.is_none_or(|role| role.is_superuser || role.bypasses_row_security) {
+            return Ok(());
+        }
+        let statement = Statement::new(
+            "SELECT WHERE pg_has_row_security()".into(),
+            Default::default(),
+            sql::Effect::Read,
+        );
+        let terms = Terms { as_of: None, reads: Reads::Leased, ..terms.clone() };
+        let probe = vec![Routed { database: database.clone(), statement, terms }];
+        let outcome = self.backend.whole(probe, Ending::Commit, &self.cancel).await;
+        if let Some(error) = outcome.error.filter(|error| error.state != SqlState::UNKNOWN_DATABASE) {
+            return Err(error);
+        } else if outcome.answers.iter().any(|answer| answer.count > 0) {
+            let message =
+                format!("permission denied for the past of database {database}, which has row security");
+            return Err(
+                SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("It takes BYPASSRLS.")
+            );
+        }
+        self.past_allowed = Some(Box::new((database.clone(), now)));
         Ok(())
     }
 

@@ -14,7 +14,7 @@ const OPTIONAL: [&str; 5] = ["INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE"]
 /// Each with all that it needs besides SELECT.
 const STATEMENTS: &[(&str, &[&str])] = &[
     ("SELECT * FROM t", &[]),
-    ("EXPLAIN DELETE FROM t", &[]),
+    ("EXPLAIN TABLE t", &[]),
     ("INSERT INTO t VALUES (1)", &["INSERT"]),
     ("INSERT INTO keyed VALUES (1) ON CONFLICT DO NOTHING", &["INSERT"]),
     ("INSERT INTO keyed VALUES (1) ON CONFLICT (a) DO UPDATE SET a = 2", &["INSERT", "UPDATE"]),
@@ -43,7 +43,7 @@ const STATEMENTS: &[(&str, &[&str])] = &[
 async fn shop() -> (Server, Client) {
     let (server, administrator) = platform().await;
     let more = "CREATE TABLE mine.keyed (a int PRIMARY KEY); CREATE SEQUENCE mine.ids; CREATE VIEW mine.v AS SELECT a FROM mine.t;
-        CREATE FUNCTION mine.empty() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = mine AS 'DELETE FROM t'";
+        CREATE FUNCTION mine.empty() RETURNS void LANGUAGE sql SET search_path = mine AS 'DELETE FROM t'";
     administrator.batch_execute(more).await.unwrap();
     (server, administrator)
 }
@@ -98,9 +98,12 @@ async fn a_role_that_may_only_add_rows_cannot_keep_writers_waiting() {
     let client =
         check(&server, &administrator, "adder", "GRANT SELECT, INSERT ON DATABASE mine TO WHO", &["INSERT"])
             .await;
-    for (lock, expected) in
-        [("TABLE t FOR SHARE", "42501"), ("LOCK t", "42501"), ("LOCK t IN ROW EXCLUSIVE MODE", "")]
-    {
+    for (lock, expected) in [
+        ("TABLE t FOR SHARE", "42501"),
+        ("LOCK t", "42501"),
+        ("EXPLAIN DELETE FROM t", "42501"),
+        ("LOCK t IN ROW EXCLUSIVE MODE", ""),
+    ] {
         assert_eq!(ask(&client, &format!("ROLLBACK; BEGIN; {lock}")).await, expected, "{lock}");
     }
 }
@@ -111,19 +114,57 @@ async fn row_security_keeps_out_all_but_those_who_could_turn_it_off() {
     let grant = "GRANT SELECT, INSERT, UPDATE, DELETE ON DATABASE mine TO WHO";
     let clerk = check(&server, &administrator, "clerk", grant, &OPTIONAL[..3]).await;
     let owner = check(&server, &administrator, "owner", "GRANT ALL ON DATABASE mine TO WHO", &OPTIONAL).await;
-    owner.batch_execute("ALTER TABLE t ENABLE ROW LEVEL SECURITY").await.unwrap();
-    for statement in [
-        "TABLE t",
-        "TABLE v",
-        "INSERT INTO t VALUES (1)",
-        "UPDATE t SET a = 1",
-        "DELETE FROM t",
-        "SELECT empty()",
-    ] {
-        assert_eq!(ask(&clerk, statement).await, "0A000", "{statement}");
-        owner.batch_execute(statement).await.unwrap();
+    owner.batch_execute("INSERT INTO t VALUES (1); ALTER TABLE t ENABLE ROW LEVEL SECURITY").await.unwrap();
+    for statement in ["TABLE t", "UPDATE t SET a = 2 RETURNING a", "DELETE FROM t", "SELECT empty()"] {
+        assert_eq!(ask(&clerk, statement).await, "", "{statement}");
     }
-    assert_eq!(ask(&clerk, "COPY t TO STDOUT").await, "0A000");
+    assert_eq!(ask(&clerk, "INSERT INTO t VALUES (1)").await, "42501");
+    assert_eq!(ask(&owner, "TABLE t").await, "1");
+}
+
+#[tokio::test]
+async fn a_role_that_may_only_connect_has_what_is_granted_inside() {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE ROLE staff; CREATE USER clerk PASSWORD 'x' NOINHERIT IN ROLE staff; GRANT CONNECT ON DATABASE mine TO clerk, staff";
+    administrator.batch_execute(set_up).await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    merchant
+        .batch_execute(
+            "INSERT INTO keyed VALUES (5); GRANT SELECT ON keyed TO clerk; GRANT INSERT ON t TO staff",
+        )
+        .await
+        .unwrap();
+    let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
+    for (statement, expected) in [
+        ("TABLE keyed", "5"),
+        ("TABLE t", "42501"),
+        ("INSERT INTO t VALUES (1)", "42501"),
+        ("CREATE TABLE more ()", "42501"),
+        ("SET ROLE merchant", "42501"),
+        ("SET ROLE postgres", "42501"),
+        ("SET SESSION AUTHORIZATION merchant", "42501"),
+        ("SELECT set_config('role', 'merchant', false)", "42501"),
+        ("GRANT merchant TO clerk", "42501"),
+        ("ALTER ROLE clerk BYPASSRLS", "42501"),
+        ("SELECT current_user", "clerk"),
+        ("SET ROLE staff; INSERT INTO t VALUES (1)", ""),
+        ("TABLE keyed", "42501"),
+    ] {
+        assert_eq!(ask(&clerk, statement).await, expected, "{statement}");
+    }
+    administrator.batch_execute("REVOKE staff FROM clerk").await.unwrap();
+    let outside = log_in(&server, "clerk", "x", "postgres").await.unwrap();
+    assert_eq!(ask(&clerk, "INSERT INTO t VALUES (1)").await, "42501");
+    for (statement, expected) in
+        [("TABLE mine.keyed", "5"), ("TABLE mine.t", "42501"), ("TABLE theirs.t", "42501")]
+    {
+        assert_eq!(ask(&outside, statement).await, expected, "{statement}");
+    }
+
+    let again = "DROP ROLE clerk; CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk";
+    administrator.batch_execute(again).await.unwrap();
+    let namesake = log_in(&server, "clerk", "x", "mine").await.unwrap();
+    assert_eq!(ask(&namesake, "TABLE keyed").await, "42501");
 }
 
 #[tokio::test]
@@ -152,7 +193,10 @@ async fn grants_add_up_and_revokes_take_away() {
 async fn grants_that_were_stored_without_a_list_of_privileges_still_hold() {
     let (server, administrator) = shop().await;
     administrator.batch_execute("GRANT SELECT ON DATABASE theirs TO merchant").await.unwrap();
-    server.databases.run_directly("pg_access", "ALTER TABLE grants DROP COLUMN privileges").await;
+    server
+        .databases
+        .run_directly("pg_access", "ALTER TABLE grants DROP COLUMN privileges, DROP COLUMN connects")
+        .await;
     let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
     assert_eq!(ask(&merchant, "CREATE TABLE mine.more (a int); SELECT a FROM theirs.t").await, "7");
     assert_eq!(ask(&merchant, "DELETE FROM theirs.t").await, "42501");

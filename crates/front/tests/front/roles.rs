@@ -282,9 +282,9 @@ async fn the_current_database_is_listed_wherever_the_search_path_leads() {
     }
 }
 
-/// Rights are on whole databases, so a statement about less must never seem to have changed them.
+/// A statement about a table must never seem to have taken away what a role has on the whole database.
 #[tokio::test]
-async fn a_privilege_on_a_table_is_taken_only_if_it_is_so_already() {
+async fn a_privilege_on_a_table_only_adds_to_those_on_its_database() {
     let (server, platform) = platform().await;
     let roles = "CREATE USER reader; GRANT SELECT ON DATABASE mine TO reader; \
                  CREATE USER stranger; GRANT ALL ON DATABASE theirs TO stranger";
@@ -301,17 +301,18 @@ async fn a_privilege_on_a_table_is_taken_only_if_it_is_so_already() {
         ),
         (&administrator, "REVOKE UPDATE, DELETE ON t FROM reader", ""),
         (&administrator, "REVOKE ALL ON t FROM stranger", ""),
-        (&administrator, "GRANT ALL ON t TO reader", "0A000"),
-        (&administrator, "GRANT SELECT ON t TO stranger", "0A000"),
-        (&administrator, "GRANT SELECT ON t TO PUBLIC", "0A000"),
+        (&administrator, "GRANT ALL ON t TO reader", ""),
+        (&administrator, "GRANT SELECT ON t TO stranger", ""),
+        (&administrator, "GRANT SELECT ON t TO PUBLIC", ""),
         (&administrator, "REVOKE DELETE ON t FROM merchant", "0A000"),
         (&administrator, "REVOKE ALL ON t FROM reader", "0A000"),
         (&administrator, "GRANT SELECT ON nothing TO reader", "42P01"),
         (&administrator, "GRANT SELECT ON t TO nobody", "42704"),
         (&merchant, "GRANT ALL ON t TO merchant", ""),
         (&merchant, "REVOKE DELETE ON t FROM CURRENT_USER", "0A000"),
-        (&merchant, "GRANT SELECT ON t TO reader", "0A000"),
-        (&merchant, "GRANT SELECT ON t TO nobody", "0A000"),
+        (&merchant, "GRANT SELECT ON t TO reader", ""),
+        (&merchant, "GRANT SELECT ON t TO nobody", "42704"),
+        (&merchant, "GRANT SELECT ON t TO stranger", "42704"),
     ] {
         assert_eq!(ask(client, statement).await, expected, "{statement}");
     }

@@ -6,7 +6,7 @@ use sqlparser::ast::{
 use values::{Result, SqlError, Type, fail};
 
 use super::{
-    Binder, Field, Place, QUERY_DEPTH, Typed,
+    Binder, Field, Place, QUERY_DEPTH, Typed, barrier,
     callee::{Callee, named_arguments},
     clauses::{Named, RowLock, foreign},
     coerce::call_arguments,
@@ -15,6 +15,7 @@ use super::{
     join,
     joins::{self, Stands},
     locking::{hide_keys, show_keys},
+    needs,
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, set_sources, table_fields},
     system::{counter, fields, handles},
@@ -22,8 +23,9 @@ use super::{
     with::{Rows, misplaced_recursion},
 };
 use crate::{
-    catalog::{Id, Name, Part, Relation, ViewSource, no_relation},
+    catalog::{Id, Name, Part, Relation, ViewSource, no_relation, policy::Verb},
     objects::Declared,
+    rights::{self, Allowed},
     sqlite::names,
     syntax::{self, refuse},
     system,
@@ -178,6 +180,7 @@ impl Binder<'_> {
                 };
                 side.visible.retain(|field| field.name != name);
                 self.used.extend(field.origin);
+                self.note_reading(&field);
                 self.constants.note_read(&field);
                 Ok(field)
             };
@@ -389,17 +392,27 @@ impl Binder<'_> {
             None => self.find_relation(written)?,
         };
         let relation = found.ok_or_else(|| no_relation(&written.to_string()))?;
+        self.need_schema(relation.schema());
+        let (privileges, verbs) = match joining.locks[..] {
+            [] => (Allowed::SELECT, &[Verb::Select][..]),
+            _ => (Allowed::SELECT | Allowed::UPDATE, &[Verb::Update, Verb::Select][..]),
+        };
+        let need = self.need(relation.id(), rights::Kind::of(relation), privileges);
         let mut source = match relation {
             Relation::Table(table) => {
                 self.reads.extend(self.catalog.sharing_rows(table));
                 self.note_indexes(table);
                 let source = self.new_source();
                 let fields = table_fields(table, Place::Source(&source));
-                Source {
-                    sql: format!("{} {source}", self.rows_of(table, is_only)?),
-                    kind: Kind::Stored,
-                    fields,
+                let mut sql = format!("{} {source}", self.rows_of(table, is_only)?);
+                if let Some(policies) = self.policies(table) {
+                    sql = barrier::around(
+                        &sql,
+                        Some(table),
+                        &self.reachable((table, &policies), verbs, &source)?,
+                    );
                 }
+                Source { sql, kind: Kind::Stored, fields }
             }
             Relation::View(view) => self.view(view.id, joining)?,
             Relation::Sequence(_) if self.stored.is_some() => {
@@ -419,6 +432,7 @@ impl Binder<'_> {
             Relation::Index(_, _) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"),
         };
         self.used.push(Part { relation: relation.id(), column: None });
+        needs::watch(&mut source.fields, need);
         match known {
             Some(ViewSource { width, .. }) => {
                 source.fields.retain(|field| field.origin.is_some_and(|origin| origin.column < Some(*width)));
@@ -448,7 +462,8 @@ impl Binder<'_> {
     fn view(&mut self, id: Id, joining: &mut Joining) -> Result<Source> {
         let view = self.catalog.views.iter().find(|view| view.id == id).expect("the view was just found");
         let (used, outer) = (self.used.len(), std::mem::replace(&mut self.view_sources, &view.sources));
-        let catalog_reads = self.catalog_reads;
+        let (catalog_reads, through) =
+            (self.catalog_reads, std::mem::replace(&mut self.through, needs::through(view)));
         let mut source = if self.is_outline {
             Source {
                 sql: "()".into(),
@@ -461,7 +476,10 @@ impl Binder<'_> {
         };
         self.note_stored_query(&view.query, catalog_reads)?;
         self.used.truncate(used);
-        self.view_sources = outer;
+        (self.view_sources, self.through) = (outer, through);
+        if view.is_set("security_barrier") && !self.is_outline {
+            source.sql = barrier::around(&source.sql, None, "1");
+        }
         set_sources(&mut source.fields, id);
         for (position, (field, column)) in source.fields.iter_mut().zip(&view.columns).enumerate() {
             (field.name, field.origin) =

@@ -272,7 +272,9 @@ impl Binder<'_> {
                 fail!(UNDEFINED_FUNCTION, "function {name}({given}) does not exist")
             }
             _ if is_set_function(name) => self.generator_in_outputs(name, arguments),
-            _ if system::builtin(name).is_some_and(|builtin| builtin.columns.is_none()) => {
+            _ if system::builtin(name).is_some_and(|builtin| builtin.columns.is_none())
+                && name != system::NEXT_IDENTITY =>
+            {
                 self.builtin(name, arguments)
             }
             _ => self.function_or_cast(name, arguments),
@@ -355,11 +357,9 @@ impl Binder<'_> {
         match name {
             "current_timestamp" => self.function("now", Vec::new()),
             "current_time" => refuse("type time with time zone"),
-            "user" | "session_user" | "current_role" | "current_user" => {
-                self.builtin("current_user", Vec::new())
-            }
+            "user" | "current_role" | "current_user" => self.builtin("current_user", Vec::new()),
             "current_catalog" => self.builtin("current_database", Vec::new()),
-            "current_schema" => self.builtin(name, Vec::new()),
+            "current_schema" | "session_user" => self.builtin(name, Vec::new()),
             _ => self.function(name, Vec::new()),
         }
     }
@@ -384,6 +384,7 @@ impl Binder<'_> {
         self.note(own);
         self.writes |= builtin.draws;
         self.notifies |= name == "pg_notify";
+        self.demands.shows_rights |= builtin.shows_rights;
         if builtin.draws {
             self.draws_from.push(match arguments[0].direct {
                 Some(Direct::Constant(Value::Int(id))) => Some(id as Id),

@@ -42,6 +42,8 @@ impl Binder<'_> {
         {
             return None;
         }
+        // No privilege on single columns covers these.
+        let reading = first.reading.map(|(need, _)| (need, u16::MAX));
         if name == "tableoid" {
             let key = place.value(table, layout::locator(table)[0]).sql;
             let is_union = self
@@ -56,7 +58,7 @@ impl Binder<'_> {
             };
             let field =
                 Field::new(name, Typed::new(format!("{}('pg_oid_of_id', {id})", names::BUILTIN), Type::Oid));
-            return Some(Field { source: Some((table.id, -6)), ..field });
+            return Some(Field { source: Some((table.id, -6)), reading, ..field });
         }
         let value =
             match &Vec::from_iter(layout::locator(table).into_iter().map(|at| place.value(table, at)))[..] {
@@ -67,7 +69,7 @@ impl Binder<'_> {
                 }
             };
         self.has_keyed_locator.update(|has| has || table.primary_key().is_some() || table.is_partitioned());
-        Some(Field::new(name, Typed { is_locator: true, nullable: true, ..value }))
+        Some(Field { reading, ..Field::new(name, Typed { is_locator: true, nullable: true, ..value }) })
     }
 
     /// For an expression that had so many `ctid`s among its operands.

@@ -98,6 +98,7 @@ impl<'a> Binder<'a> {
         let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
         self.path = function.path.as_deref().unwrap_or(path);
         self.calling.push(object.id);
+        let through = self.through.take();
         let (joins, catalog_reads) = (std::mem::take(&mut self.joins), self.catalog_reads);
         let bound = self.apart(scope, |binder| {
             if binder.is_outline {
@@ -107,6 +108,8 @@ impl<'a> Binder<'a> {
             binder.tracking(|binder| binder.nested(QUERY_DEPTH, |binder| bind(binder, &query)))
         });
         self.calling.pop();
+        self.through = through;
+        self.need_function(object);
         (self.path, self.view_sources, self.joins) = (path, view_sources, joins);
         self.note_stored_query(&function.query, catalog_reads)?;
         self.named.truncate(named);
@@ -155,7 +158,9 @@ impl<'a> Binder<'a> {
         }
         let (outlines, reads) =
             ([earlier, self.constants.found.len()], self.reads.len() + self.catalog_reads);
-        let value = self.inline(object, function, given.clone())?;
+        let needs = self.demands.needs.len();
+        let value =
+            self.inline(object, function, given.clone()).and_then(|it| self.asking_first(it, needs))?;
         let only_calls = value.direct.as_ref().is_some_and(crate::plan::Direct::only_calls);
         let folded = match function.volatility {
             _ if value.volatility != Volatility::Immutable

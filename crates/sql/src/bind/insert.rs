@@ -177,7 +177,9 @@ impl<'a> Binder<'a> {
         overriding: Option<&InsertOverriding>,
     ) -> Result<Vec<Scalar>> {
         let mut row = vec![None; fills.len()];
-        for (position, value) in given.filter_map(|(position, value)| Some((position, value?))) {
+        for (position, value) in given {
+            self.inserted.insert(position);
+            let Some(value) = value else { continue };
             let column = &table.columns[position];
             let value = self.assign(value, column)?;
             match (&column.fill, overriding) {
@@ -192,6 +194,8 @@ impl<'a> Binder<'a> {
                 _ => row[position] = Some(value),
             }
         }
+        let due = self.needs_of_defaults.extract_if(.., |(at, _)| row[*at].is_none());
+        self.demands.needs.extend(due.map(|(_, need)| need));
         let scalar = |(value, fill): (Option<Typed>, &Typed)| {
             let value = value.unwrap_or_else(|| fill.clone());
             self.constants.note(self.constants.found.len(), &value);
@@ -215,6 +219,9 @@ impl<'a> Binder<'a> {
             (Some(ConflictTarget::OnConstraint(constraint)), _) => {
                 let constraint = syntax::local(constraint)?;
                 arbiters.retain(|&at| uniques[at].name == constraint && uniques[at].is_constraint());
+                let columns = arbiters.iter().flat_map(|&at| uniques[at].columns()).flatten();
+                self.demands.needs[target.need]
+                    .add(crate::rights::Allowed::SELECT, target.numbers(&Vec::from_iter(columns)));
                 if arbiters.is_empty() && table.has_constraint(&constraint) {
                     fail!(WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
                 } else if arbiters.is_empty() {

@@ -64,6 +64,7 @@ impl<'a> Binder<'a> {
         };
         self.used.push(Part { relation: object.id, column: None });
         self.interpreted.push(own);
+        self.need_function(object);
         self.note(own);
         Ok(own)
     }

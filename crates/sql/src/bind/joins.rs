@@ -42,6 +42,8 @@ pub struct Joins {
     pub implied: Option<String>,
     /// The alias of the entry that SQLite must read in its outermost loop.
     pub outermost: Option<String>,
+    /// No other query, and no other clause, puts a condition on these rows.
+    pub is_whole_statement: bool,
     /// For each key of a FULL JOIN, the SQL of whichever side is not NULL, and of a plain column that equals it.
     merged_keys: Vec<(String, String)>,
 }
@@ -357,6 +359,7 @@ impl Binder<'_> {
     /// `texts` are the SQL of the FROM and the WHERE that have just been bound.
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
         self.prune_partitions(&mut texts)?;
+        self.narrow_barriers(&mut texts)?;
         let joins = std::mem::take(&mut self.joins);
         if !joins.conditions.iter().any(|condition| condition.sql.ends_with("*/")) {
             return Ok(());

@@ -40,7 +40,7 @@ impl Meanings {
         for table in catalog.tables.iter().filter(|_| reach == Reach::Names) {
             all.add_table(catalog, table);
         }
-        for view in catalog.queries().filter(|view| reach.takes_in(catalog, view)) {
+        for view in catalog.all_queries().filter(|view| reach.takes_in(catalog, view)) {
             all.add(catalog, (view.id, usize::MAX), &view.name, |binder| {
                 binder.view_sources = &view.sources;
                 let query = binder.subquery(&*syntax::query(&view.query)?)?;

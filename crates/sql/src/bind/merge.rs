@@ -47,13 +47,16 @@ impl<'a> Binder<'a> {
         let (table, own) = (target.table, self.new_source());
         self.note_indexes(table);
         self.joins = Default::default();
-        let joined = format!("{} {own}", self.rows_of(table, is_only)?);
+        let mut joined = format!("{} {own}", self.rows_of(table, is_only)?);
+        if target.policies.is_some() {
+            joined = super::barrier::around(&joined, Some(table), "1");
+        }
         self.note_entry(&joined, Some(table.id), [&table.name, &name]);
         let source = [TableWithJoins { relation: source.clone(), joins: Vec::new() }];
         let (from, mut source) = self.sources(&source, None, Namespace::default())?;
 
         let schema = self.schema_of(&target, &name).filter(|_| alias.is_none());
-        let mut both = Namespace::of_table(name.clone(), table, Place::Source(&own)).in_schema(schema);
+        let mut both = self.target_row(&target, &name, Place::Source(&own))?.0.in_schema(schema);
         both.extend(source.clone())?;
         let (on, _) =
             self.within(Scope::new(both, Clause::JOIN), |binder| binder.condition(on, "JOIN/ON"))?;
@@ -67,7 +70,7 @@ impl<'a> Binder<'a> {
             let slot = Typed::slot(Slot::Input(at, ty), ty);
             field.value = Typed { direct: slot.direct, nullable: true, ..field.value.moved_to(slot.sql) };
         }
-        let mut both = Namespace::of_table(name, table, Place::Input(0)).in_schema(schema);
+        let mut both = self.target_row(&target, &name, Place::Input(0))?.0.in_schema(schema);
         both.overlay(source.clone());
 
         let mut bound = Vec::new();
@@ -79,6 +82,7 @@ impl<'a> Binder<'a> {
         self.blank_unread(&mut inputs, layout::row_types(table).len());
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
         let sql = format!("SELECT {list} FROM {} LEFT JOIN {joined} ON {}", from.join(", "), on.tested().sql);
+        let sql = self.hide_unreadable(&target, &own, sql)?;
         Ok((target, WriteKind::Merge(finish(&sql), inputs.iter().map(|input| input.ty).collect(), bound)))
     }
 

@@ -6,6 +6,7 @@
 //! uses names of our own making, and holds no text of the client's but string constants.
 
 mod aggregate;
+mod barrier;
 mod bounds;
 mod callee;
 mod coerce;
@@ -26,9 +27,11 @@ mod joins;
 mod locking;
 mod meaning;
 mod merge;
+mod needs;
 mod order;
 mod partitions;
 mod pin;
+mod policies;
 mod query;
 mod reach;
 mod record;
@@ -79,6 +82,7 @@ use crate::{
     plan::{
         Calls, Construct, Direct, Explained, HiddenCatalogs, Labelled, Pin, Plan, Scalar, Slot, Sql, Work,
     },
+    rights::{Authority, Demands},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, clauses, precheck, refuse},
@@ -280,8 +284,21 @@ pub struct Binder<'a> {
     has_keyed_locator: std::cell::Cell<bool>,
     /// The tables read so far, behind views too.
     reads: Vec<Id>,
-    /// The tables that it writes, or copies out.
-    targets: Vec<Id>,
+    /// Whose statement it is. `None` for what is kept for all, such as a table's checks.
+    authority: Option<Authority<'a>>,
+    pub demands: Demands,
+    /// The view whose owner's rights count for the text at hand.
+    through: Option<Id>,
+    /// It binds the query that fills a new table.
+    is_filling: bool,
+    /// The positions that the write at hand gives values for.
+    inserted: std::collections::BTreeSet<usize>,
+    /// What the default of each of its columns would need.
+    needs_of_defaults: Vec<(usize, crate::rights::Need)>,
+    /// The tables whose policies are being bound.
+    securing: Vec<Id>,
+    /// The address of the SELECT that is all of the statement, if there is one.
+    outermost: *const ast::Select,
     /// Those of them that a VOLATILE function reads, which would see what the statement has written so far.
     reads_afresh: Vec<Id>,
     /// The functions whose queries are being bound, and whether the text at hand is the innermost's own.
@@ -392,7 +409,14 @@ impl<'a> Binder<'a> {
             locators: 0,
             has_keyed_locator: false.into(),
             reads: Vec::new(),
-            targets: Vec::new(),
+            authority: None,
+            demands: Demands::default(),
+            through: None,
+            is_filling: false,
+            inserted: Default::default(),
+            needs_of_defaults: Vec::new(),
+            securing: Vec::new(),
+            outermost: std::ptr::null(),
             reads_afresh: Vec::new(),
             calling: Vec::new(),
             is_in_function: false,
@@ -426,6 +450,11 @@ impl<'a> Binder<'a> {
             hidden_catalogs: HiddenCatalogs::None,
             copied: None,
         }
+    }
+
+    /// For the query that fills a new table or a materialized view.
+    pub fn filling(self, authority: Authority<'a>) -> Self {
+        Self { authority: Some(authority), is_filling: true, ..self }
     }
 
     /// The path for any name outside FROM. A definition has had those qualified before it is bound.
@@ -533,8 +562,15 @@ impl<'a> Binder<'a> {
     }
 }
 
-pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argument]) -> Result<Plan> {
+pub fn plan(
+    schema: &Schema,
+    authority: Authority,
+    path: &[Id],
+    tree: &Arc<Tree>,
+    arguments: &[Argument],
+) -> Result<Plan> {
     let mut binder = Binder::new(&schema.catalog, path, arguments)?;
+    binder.authority = Some(authority);
     let &Tree::Explain(ref explained, options) = &**tree else {
         return Ok(plan_with(binder, schema, tree)?.0);
     };
@@ -564,7 +600,7 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
         takes_oid: plan.takes_oid,
         hidden_catalogs: plan.hidden_catalogs,
         reads_catalogs: plan.reads_catalogs,
-        secured: plan.secured,
+        demands: std::mem::take(&mut plan.demands),
         reads: plan.reads.clone(),
         reads_among_calls: plan.reads_among_calls.clone(),
         call_sites: plan.call_sites,
@@ -576,12 +612,17 @@ pub fn plan(schema: &Schema, path: &[Id], tree: &Arc<Tree>, arguments: &[Argumen
 /// For a statement of stored code.
 pub fn plan_inside<'a>(
     schema: &'a Schema,
+    authority: Authority<'a>,
     path: &'a [Id],
     tree: &Arc<Tree>,
     variables: &'a Taking<'a>,
 ) -> Result<Plan> {
     syntax::refuse_any(&[(matches!(**tree, Tree::Explain(..)), "EXPLAIN in stored code")])?;
-    let binder = Binder { variables: Some(variables), ..Binder::new(&schema.catalog, path, &[])? };
+    let binder = Binder {
+        variables: Some(variables),
+        authority: Some(authority),
+        ..Binder::new(&schema.catalog, path, &[])?
+    };
     Ok(plan_with(binder, schema, tree)?.0)
 }
 
@@ -591,6 +632,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => {
             binder.lock_tables(upkeep);
+            binder.need_for_lock(upkeep);
             let is_named = |id: &Id| {
                 upkeep.targets.is_empty()
                     || upkeep
@@ -639,9 +681,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
     let counts_from_zero =
         |(at, field): (usize, &Field)| (field.value.alias == Some(Alias::FromZero)).then_some(at);
     let columns: Option<Arc<[_]>> = fields.as_ref().map(|fields| fields.iter().map(column).collect());
-    let used =
-        |table: &&catalog::Table| binder.reads.contains(&table.id) || binder.targets.contains(&table.id);
-    let secured = schema.catalog.tables.iter().filter(|it| it.has_row_security).find(used).map(|it| it.id);
+    binder.demands.shows_rights |= binder.catalog_reads > 0;
     let plan = Plan {
         parameters,
         pinned,
@@ -662,7 +702,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         hidden_catalogs: binder.hidden_catalogs,
         from_zero: fields.iter().flatten().enumerate().filter_map(counts_from_zero).collect(),
         reads_catalogs: binder.catalog_reads > 0,
-        secured,
+        demands: binder.demands,
         reads_among_calls: binder.reads[binder.finished_reads..].into(),
         reads: binder.reads,
         call_sites: binder.interpreted.len(),

@@ -23,6 +23,8 @@ pub struct Field {
     pub name: String,
     pub value: Typed,
     pub(super) origin: Option<Part>,
+    /// Where to note that it is read.
+    pub(super) reading: Option<super::needs::Reading>,
     /// The relation and the number of the column that it is, through any subqueries. Clients are told of it.
     pub(super) source: Option<(Id, i16)>,
     /// Its table's primary key. Grouping by that leaves this field one value in each group.
@@ -46,6 +48,7 @@ impl Field {
             name: name.into(),
             value,
             origin: None,
+            reading: None,
             source: None,
             key: None,
             parts: Rc::default(),
@@ -248,6 +251,7 @@ pub fn table_fields(table: &Table, place: Place) -> Vec<Field> {
         origin: Some(Part { relation: table.id, column: Some(position) }),
         source: Some((table.id, position as i16 + 1)),
         key: key.clone(),
+        reading: None,
         parts: Rc::default(),
         copied_bytes: 0,
         whole: false,
@@ -551,6 +555,7 @@ impl Binder<'_> {
                 field.name
             );
         }
+        self.note_reading(&field);
         // A grouping set may make it NULL.
         if !self.scopes[level].absent_keys.is_empty() {
             field.behind.iter_mut().for_each(|behind| behind.constant = None);

@@ -83,7 +83,7 @@ impl Binder<'_> {
         order: &[OrderByExpr],
         locks: &[RowLock],
     ) -> Result<Query> {
-        let select = Select::of(select)?;
+        let (select, is_outermost) = (Select::of(select)?, std::ptr::eq(select, self.outermost));
         if super::sets::has_sets(select.group_by) {
             return if locks.is_empty() {
                 self.select_by_sets(&select, order)
@@ -93,6 +93,7 @@ impl Binder<'_> {
         }
         let (earlier_reads, outer_joins) = (self.reads.len(), std::mem::take(&mut self.joins));
         (self.joins.clauses, self.joins.is_for_every_row) = (locks.to_vec(), outer_joins.tests_every_row);
+        self.joins.is_whole_statement = is_outermost && locks.is_empty() && select.having.is_none();
         let (from, names) = self.sources(select.from, None, Namespace::default())?;
         self.locks_rows |= !locks.is_empty() && self.reads.len() > earlier_reads;
         let is_materialized =
@@ -176,6 +177,7 @@ impl Binder<'_> {
         }
         let implied = if self.scopes.len() > 2 { self.implied_outside() } else { None };
         let idle = if order.is_empty() { Vec::new() } else { self.idle_equalities() };
+        self.joins.is_whole_statement &= !generates;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
         for skip in locked.iter().filter_map(super::locking::Locked::skip) {
             filter = match filter.strip_prefix(" WHERE ") {

@@ -12,8 +12,8 @@ use crate::{
 /// Each function that asks about a right, the kind of object that it takes, and how that is named.
 const PRIVILEGES: [(&str, &str, Option<Alias>); 9] = [
     ("has_table_privilege", "table", Some(Alias::Class)),
-    ("has_any_column_privilege", "table", Some(Alias::Class)),
-    ("has_column_privilege", "table", Some(Alias::Class)),
+    ("has_any_column_privilege", "column", Some(Alias::Class)),
+    ("has_column_privilege", "column", Some(Alias::Class)),
     ("has_sequence_privilege", "sequence", Some(Alias::Class)),
     ("has_schema_privilege", "schema", Some(Alias::Namespace)),
     ("has_function_privilege", "function", Some(Alias::Procedure)),
@@ -168,21 +168,27 @@ impl Binder<'_> {
         let Ok([role, mut object, rights]) = <[Typed; 3]>::try_from(arguments) else {
             return refuse(format_args!("{name} with these arguments"));
         };
-        // These are named as they are, and not as SQL would write them.
-        if matches!(kind, "schema" | "role") && !matches!(object.ty, Type::Oid | Type::Int4 | Type::Int8) {
+        let role = self.coerce(Typed { alias: None, ..role }, Type::Text, Coercion::Explicit)?;
+        if kind == "role" {
+            let group = self.coerce(Typed { alias: None, ..object }, Type::Text, Coercion::Explicit)?;
+            return self.builtin("pg_is_member", vec![role, group, rights]);
+        }
+        // It is named as it is, and not as SQL would write it.
+        if kind == "schema" && !matches!(object.ty, Type::Oid | Type::Int4 | Type::Int8) {
             object = self.function("quote_ident", vec![object])?;
         }
-        let mut object = match alias {
+        let object = match alias {
             Some(alias) => self.cast_to_alias(object, alias)?,
             None => self.own_database(&object)?,
         };
-        // A role has the same rights on every column that exists.
-        if let Some(column) = column {
-            let check = if column.ty.is_integer() { "pg_if_has_attnum" } else { "pg_if_has_attname" };
-            object = self.builtin(check, vec![Typed { alias: None, ..object }, column])?;
-        }
-        let role = self.coerce(Typed { alias: None, ..role }, Type::Text, Coercion::Explicit)?;
-        self.builtin("pg_has_privilege", vec![Typed::constant(kind.into(), Type::Text), role, object, rights])
+        let mut all = vec![Typed::constant(kind.into(), Type::Text), role, object.clone(), rights];
+        all.extend(match column {
+            Some(name) if !name.ty.is_integer() => {
+                Some(self.builtin("pg_attnum", vec![Typed { alias: None, ..object }, name])?)
+            }
+            number => number,
+        });
+        self.builtin("pg_has_privilege", all)
     }
 
     /// In a select list, an array's elements beside their numbers.

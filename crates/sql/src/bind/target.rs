@@ -9,11 +9,13 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{
     Binder, Field, Place, STORED, Typed,
     clauses::{Clauses, Named, Select},
+    needs,
     scope::{Clause, Kind, Namespace, Scope, table_fields},
 };
 use crate::{
     catalog::{Column, Fill, Relation, Table, View, no_relation, trigger::Event},
     plan::Scalar,
+    rights::{self, Allowed},
     syntax::{self, refuse},
     system::{self, spans_rows},
 };
@@ -31,9 +33,32 @@ pub struct Target<'a> {
     columns: Vec<(&'a str, Option<usize>)>,
     /// The positions that the innermost view shows.
     shown: Vec<usize>,
+    /// The place of the need for the relation that the statement named.
+    pub need: usize,
+    /// `None` if row security does not bind the write.
+    pub policies: Option<super::policies::Policies<'a>>,
 }
 
-impl Target<'_> {
+impl<'a> Target<'a> {
+    fn new(table: &'a Table, name: String, views: Vec<(&'a View, Box<ast::Query>)>, need: usize) -> Self {
+        Self { table, name, views, columns: Vec::new(), shown: Vec::new(), need, policies: None }
+    }
+
+    /// From the innermost outwards.
+    pub fn views(&self) -> impl Iterator<Item = &'a View> {
+        self.views.iter().map(|(view, _)| *view)
+    }
+
+    /// The numbers of the named relation's columns that stand for these positions in the table.
+    pub fn numbers(&self, positions: &[usize]) -> Vec<u16> {
+        let shown =
+            (1..).zip(&self.columns).filter(|(_, (_, at))| at.is_some_and(|at| positions.contains(&at)));
+        match self.is_view() {
+            true => shown.map(|(number, _)| number).collect(),
+            false => positions.iter().map(|&at| at as u16 + 1).collect(),
+        }
+    }
+
     pub fn is_view(&self) -> bool {
         !self.views.is_empty()
     }
@@ -104,6 +129,12 @@ fn picking(query: &ast::Query) -> Result<Option<(Select<'_>, Named<'_>)>> {
 impl<'a> Binder<'a> {
     /// A MERGE has no one `event`.
     pub(super) fn target(&mut self, name: &ObjectName, event: Option<Event>) -> Result<Target<'a>> {
+        let target = self.find_target(name, event)?;
+        self.need_schema(target.views().last().map_or(target.table.schema, |view| view.schema));
+        Ok(Target { policies: self.for_target(&target, |binder| binder.policies(target.table)), ..target })
+    }
+
+    fn find_target(&mut self, name: &ObjectName, event: Option<Event>) -> Result<Target<'a>> {
         let name = syntax::object_name(name)?;
         if system::table(&name, self.path).is_some() {
             return refuse(format_args!("writing to the system table {name}"));
@@ -122,7 +153,12 @@ impl<'a> Binder<'a> {
             }
             Some(_) => self.catalog.table_named(&name, self.path)?,
         };
-        Ok(Target { table, name: name.name, views: Vec::new(), columns: Vec::new(), shown: Vec::new() })
+        Ok(Target::new(
+            table,
+            name.name,
+            Vec::new(),
+            self.need(table.id, rights::Kind::Table, Allowed::empty()),
+        ))
     }
 
     fn view_as_target(&mut self, outermost: &'a View, event: Option<Event>) -> Result<Target<'a>> {
@@ -157,8 +193,12 @@ impl<'a> Binder<'a> {
             table.live_columns().map(|(at, _)| at).find(|&at| is_just(STORED.value(table, at)))
         };
         let outer = views.split_off(1);
-        let mut target =
-            Target { table, name: outermost.name.clone(), views, columns: Vec::new(), shown: Vec::new() };
+        let mut target = Target::new(
+            table,
+            outermost.name.clone(),
+            views,
+            self.need(outermost.id, rights::Kind::Table, Allowed::empty()),
+        );
         let (mut fields, _) = self.through_views(&target, STORED)?;
         target.shown = fields.iter().filter_map(position).collect();
         if !outer.is_empty() {
@@ -173,15 +213,21 @@ impl<'a> Binder<'a> {
     /// What an INSERT puts in each column that it gives no value. A view's column has no default of its own, but its
     /// domain's comes before the table's.
     pub(super) fn fills(&mut self, target: &Target) -> Result<Vec<Typed>> {
-        let fill = |(at, column): (usize, &Column)| match self.catalog.domains(column.domain).pop() {
-            Some((_, domain))
-                if domain.default.is_some()
-                    && target.shown.contains(&at)
-                    && !matches!(column.fill, Fill::Generated(_)) =>
-            {
-                self.fill(&Column { fill: Fill::Null, ..column.clone() })
-            }
-            _ => self.fill(column),
+        self.needs_of_defaults.clear();
+        let fill = |(at, column): (usize, &Column)| {
+            let earlier = self.demands.needs.len();
+            let value = match self.catalog.domains(column.domain).pop() {
+                Some((_, domain))
+                    if domain.default.is_some()
+                        && target.shown.contains(&at)
+                        && !matches!(column.fill, Fill::Generated(_)) =>
+                {
+                    self.fill(&Column { fill: Fill::Null, ..column.clone() })
+                }
+                _ => self.fill(column),
+            };
+            self.needs_of_defaults.extend(self.demands.needs.drain(earlier..).map(|need| (at, need)));
+            value
         };
         target.table.columns.iter().enumerate().map(fill).collect()
     }
@@ -215,6 +261,7 @@ impl<'a> Binder<'a> {
             let names = Namespace::aliased(&written.name, Kind::Stored, fields, source.alias)?
                 .movable(source.alias.is_none());
             let outer = std::mem::replace(&mut self.view_sources, &view.sources);
+            let through = std::mem::replace(&mut self.through, needs::through(view));
             let (outputs, condition) = self.apart(Scope::new(names, Clause::Outputs), |binder| {
                 let condition =
                     |expr: &Expr| binder.in_clause(Clause::WHERE, |it| it.condition(expr, "WHERE"));
@@ -229,7 +276,7 @@ impl<'a> Binder<'a> {
                 };
                 Ok((outputs.map(field).collect::<Result<Vec<_>>>()?, condition))
             })?;
-            self.view_sources = outer;
+            (self.view_sources, self.through) = (outer, through);
             fields = outputs;
             super::scope::set_sources(&mut fields, view.id);
             conditions.push(condition);
@@ -244,7 +291,8 @@ impl<'a> Binder<'a> {
         name: &str,
         place: Place,
     ) -> Result<(Namespace, Vec<Typed>)> {
-        let (fields, conditions) = self.through_views(target, place)?;
+        let (mut fields, conditions) = self.through_views(target, place)?;
+        needs::watch(&mut fields, target.need);
         let names = Namespace::of(name.into(), Kind::Stored, fields).in_schema(self.schema_of(target, name));
         Ok((names, conditions.into_iter().flatten().collect()))
     }

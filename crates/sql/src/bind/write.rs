@@ -22,8 +22,9 @@ use super::{
 };
 use crate::{
     Command,
-    catalog::{Fill, Relation, Table, trigger::Event},
+    catalog::{Fill, Relation, Table, policy::Verb, trigger::Event},
     plan::{Late, Member, NewRows, OnConflict, Slot, Sql, Step, Work, Write, WriteKind},
+    rights::{Allowed, Kind},
     schema::Schema,
     sqlite::{layout, names},
     syntax::{self, refuse, refuse_any},
@@ -92,6 +93,9 @@ impl<'a> Binder<'a> {
                 }
                 if writes {
                     self.run_beforehand(schema, query, statement, &mut members)?;
+                }
+                if let (SetExpr::Select(select), []) = (query.body, query.members) {
+                    self.outermost = &**select;
                 }
                 match writing(query.body) {
                     Some(statement) => self.write(schema, statement)?,
@@ -250,7 +254,10 @@ impl<'a> Binder<'a> {
             other => return refuse_statement(other),
         };
         let table = target.table;
-        self.targets.push(table.id);
+        self.need_for_write(&target, &kind);
+        let earlier_reads = self.reads.len();
+        let row_checks = self.row_checks(&target, &kind)?;
+        let policies_read_table = self.reads[earlier_reads..].contains(&table.id);
         let shown_by = if command == Command::Delete { Vec::new() } else { self.check_options(&target)? };
         fields.iter_mut().try_for_each(|fields| self.presented(fields))?;
         let returning = fields
@@ -274,6 +281,10 @@ impl<'a> Binder<'a> {
             writer.is_edited() && is_read_afterwards && !is_one_row && self.reads.contains(&table.id),
             "reading a table that has BEFORE triggers in its own RETURNING",
         )])?;
+        refuse_any(&[(
+            policies_read_table && (upserts_many || writer.is_edited() && !is_one_row),
+            "upserting several rows, or changing them by a trigger, in a table that its own policy reads",
+        )])?;
         let mut earlier =
             self.common_tables.iter().filter(|member| member.writes == Some(table.id)).peekable();
         let follows_members = matches!(kind, WriteKind::Insert(NewRows::Query(..), Some(_)))
@@ -291,6 +302,7 @@ impl<'a> Binder<'a> {
             kind,
             returning,
             shown_by,
+            row_checks,
             streams,
             follows_members,
             at_once,
@@ -337,15 +349,25 @@ impl<'a> Binder<'a> {
                 );
             }
         };
-        self.targets.push(table.id);
+        let positions = copied_columns(table, columns)?;
+        self.need_schema(table.schema);
+        let need = self.need(table.id, Kind::Table, Allowed::SELECT);
+        self.demands.needs[need].add(Allowed::SELECT, positions.iter().map(|&at| at as u16 + 1));
+        let visible = match self.policies(table) {
+            Some(policies) => self.reachable((table, &policies), &[Verb::Select], "t")?,
+            None => "1".into(),
+        };
         let field = |at: usize| Field::new(&table.columns[at].name, STORED.value(table, at));
-        let mut fields: Vec<_> = copied_columns(table, columns)?.into_iter().map(field).collect();
+        let mut fields: Vec<_> = positions.into_iter().map(field).collect();
         self.presented(&mut fields)?;
         let order =
             join(layout::locator(table).into_iter().map(|at| STORED.value(table, at).collated()), ", ");
         let list =
             join(fields.iter().map(|field| &*field.value.sql).chain(fields.is_empty().then_some("1")), ", ");
-        let query = finish(&format!("SELECT {list} FROM {} t ORDER BY {order}", layout::table(table)));
+        let query = finish(&format!(
+            "SELECT {list} FROM {} t WHERE {visible} ORDER BY {order}",
+            layout::table(table)
+        ));
         Ok((Command::Select, Work::Steps(Vec::new(), Step::Query(query)), Some(fields)))
     }
 
@@ -493,7 +515,7 @@ impl<'a> Binder<'a> {
         let source = self.new_source();
         let place = Place::Source(&source);
         let is_stored = matches!(self.catalog.find_id(table.id), Some(Relation::Table(_)));
-        let target = format!(
+        let mut target = format!(
             "{} {source}",
             if is_stored {
                 self.rows_of(table, is_only && !changed.is_view())?
@@ -502,8 +524,17 @@ impl<'a> Binder<'a> {
             }
         );
         self.joins = Default::default();
-        self.note_entry(&target, is_stored.then_some(table.id), [&table.name, &name]);
         let (mut names, mut conditions) = self.target_row(&changed, &name, place)?;
+        let is_barred = changed.views().any(|view| view.is_set("security_barrier"));
+        let mut hiding = Vec::from_iter(conditions.extract_if(.., |_| is_barred).map(|it| it.sql));
+        if let Some(policies) = &changed.policies {
+            let verb = if assignments.is_empty() { Verb::Delete } else { Verb::Update };
+            hiding.push(self.for_target(&changed, |it| it.reachable((table, policies), &[verb], &source))?);
+        }
+        if !hiding.is_empty() {
+            target = super::barrier::around(&target, Some(table), &hiding.join(" AND "));
+        }
+        self.note_entry(&target, is_stored.then_some(table.id), [&table.name, &name]);
         names.relations[0].schema.take_if(|_| alias.is_some());
         if changed.is_view() && self.guard("").is_some() {
             let key = place.value(table, layout::locator(table)[0]);
@@ -542,7 +573,11 @@ impl<'a> Binder<'a> {
         inputs.splice(width..width, values);
 
         let list = join(inputs.iter().map(|input| &input.sql), ", ");
-        let mut sql = format!("SELECT {list} FROM {}{filter}", from.join(", "));
+        let mut sql = self.hide_unreadable(
+            &changed,
+            &source,
+            format!("SELECT {list} FROM {}{filter}", from.join(", ")),
+        )?;
         if !others.is_empty() && is_stored {
             // A row that joins several times changes once, and SQLite takes all its values from one of them.
             sql += &format!(
@@ -550,7 +585,10 @@ impl<'a> Binder<'a> {
                 join(layout::locator(table).iter().map(|&at| inputs[at].collated()), ", ")
             );
         }
-        let is_plain = others.is_empty() && !filter.contains("SELECT ") && !self.volatility.is_volatile();
+        let is_plain = others.is_empty()
+            && hiding.is_empty()
+            && !filter.contains("SELECT ")
+            && !self.volatility.is_volatile();
         let types = inputs.iter().map(|input| input.ty).collect();
         Ok(Matching {
             alone: is_plain.then_some(Alone { name, source, filter }),

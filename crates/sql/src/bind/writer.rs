@@ -59,8 +59,14 @@ impl Binder<'_> {
                 }
                 Fill::Null | Fill::Generated(_) => return Ok(Typed::constant(Value::Null, column.ty)),
                 Fill::Default(text) => binder.expression(&syntax::expression(text)?)?,
-                Fill::Serial(sequence) | Fill::Identity { sequence, always: _ } => binder
-                    .builtin("nextval", vec![Typed::constant(i64::from(*sequence).into(), Type::Oid)])?,
+                Fill::Serial(sequence) | Fill::Identity { sequence, always: _ } => {
+                    let name = if let Fill::Serial(_) = column.fill {
+                        "nextval"
+                    } else {
+                        crate::system::NEXT_IDENTITY
+                    };
+                    binder.builtin(name, vec![Typed::constant(i64::from(*sequence).into(), Type::Oid)])?
+                }
             };
             binder.assign(value, column)
         })

@@ -49,6 +49,8 @@ fn pass(operation: &Operation) -> Pass {
         | IgnoreForeignKeys(_)
         | SwitchTriggers(..)
         | SetRowSecurity(_)
+        | ForceRowSecurity(_)
+        | SetOwner(_)
         | Nothing => Pass::Rest,
         AlterColumn(_, SetStatistics(_) | SetStorage(_)) | SetReplicaIdentity(_) | ClusterOn(_) => Pass::Rest,
         AlterColumn(_, SetDefault(Some(_)) | AddIdentity(_)) => Pass::SetDefault,
@@ -111,7 +113,8 @@ impl Definer<'_> {
             }
             (Alteration::Rename(to), _) => self.rename(relation.id(), to),
             (Alteration::SetSchema(to), _) => self.set_schema(relation.id(), to),
-            (Alteration::Owner, _) => Ok(()),
+            (Alteration::Owner(_), Relation::Index(..)) => Ok(()),
+            (Alteration::Owner(role), _) => self.set_owner(relation.id(), role),
             (Alteration::RenameColumn(..), Relation::Table(table)) if table.query.is_some() => {
                 refuse("renaming a column of a materialized view")
             }
@@ -284,6 +287,8 @@ impl Definer<'_> {
             Operation::AlterColumn(name, change) => self.alter_column(id, table.position(name)?, change)?,
             Operation::SetParameters(given) => self.alter_parameters(id, given, true)?,
             Operation::ResetParameters(given) => self.alter_parameters(id, given, false)?,
+            Operation::SetOwner(role) => self.set_owner(id, role)?,
+            Operation::ForceRowSecurity(is_on) => self.catalog.table_mut(id).forces_row_security = *is_on,
             Operation::SetRowSecurity(is_on) => self.catalog.table_mut(id).has_row_security = *is_on,
             Operation::SetReplicaIdentity(identity) => {
                 self.catalog.table_mut(id).replica_identity = *identity

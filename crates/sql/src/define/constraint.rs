@@ -13,6 +13,7 @@ use super::{
 use crate::{
     bind::{Place, is_one_family},
     catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Method, Table, Term},
+    rights::{Allowed, Kind, Need},
     run::orphan,
     sqlite::layout,
     syntax::refuse_any,
@@ -200,6 +201,9 @@ impl Definer<'_> {
             ignores_child: false,
             ignores_parent: false,
         };
+        let mut need = Need::new(key.parent, Kind::Table, Allowed::REFERENCES);
+        need.add(Allowed::REFERENCES, key.parent_columns.iter().map(|&at| at as u16 + 1));
+        self.require(&need)?;
         self.check_key_types(table, &key)?;
         self.catalog.table_mut(declared.table).foreign_keys.push(key);
         Ok(())

@@ -8,6 +8,7 @@ use super::Definer;
 use crate::{
     Object,
     catalog::{Fill, ForeignKey, Id, IndexKind, Name, Part, Relation},
+    rights::{Allowed, Kind, Need},
     sqlite::layout,
 };
 
@@ -82,6 +83,7 @@ impl Definer<'_> {
         for table in self.catalog.tables.iter_mut().filter(|table| doomed.contains(&table.id)) {
             table.columns.iter_mut().for_each(|column| column.fill = Fill::Null);
             table.checks.clear();
+            table.policies.clear();
             table.query = None;
         }
         self.drop_what_names(|part| doomed.contains(&part.relation), cascade)?;
@@ -116,6 +118,7 @@ impl Definer<'_> {
 
     /// The views, sequences and comments that go with some relation or column.
     pub(super) fn drop_dependents(&mut self, goes: &dyn Fn(&Part) -> bool, cascade: bool) -> Result<()> {
+        self.drop_policies(goes, cascade)?;
         let dependent = |catalog: &crate::catalog::Catalog| {
             catalog.queries().find(|view| view.uses.iter().any(goes)).map(|view| (view.id, view.name.clone()))
         };
@@ -139,6 +142,7 @@ impl Definer<'_> {
         let views = Set::from_iter(self.views_over(id));
         account::spend(views.len())?;
         self.catalog.views.retain(|view| !views.contains(&view.id));
+        self.drop_policies(&|part| views.contains(&part.relation), true)?;
         let materialized =
             Vec::from_iter(self.catalog.tables.extract_if(.., |table| views.contains(&table.id)));
         for table in materialized {
@@ -195,6 +199,7 @@ impl Definer<'_> {
         let mut tables = Vec::new();
         for (name, is_only) in names {
             let id = self.relation(name)?.of_kind(Object::Table)?.id();
+            self.require(&Need::new(id, Kind::Table, Allowed::TRUNCATE))?;
             if *is_only && self.catalog.table(id).is_partitioned() {
                 fail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
             }
@@ -216,6 +221,7 @@ impl Definer<'_> {
                 );
                 return Err(SqlError::new(SqlState::NOT_SUPPORTED, message).with_hint(hint));
             }
+            self.require(&Need::new(child.id, Kind::Table, Allowed::TRUNCATE))?;
             self.check_nothing_pending(child.id, "TRUNCATE")?;
             tables.push(child.id);
         }
@@ -233,7 +239,12 @@ impl Definer<'_> {
             .sequences
             .iter()
             .filter(|sequence| sequence.owner.is_some_and(|owner| tables.contains(&owner.relation)));
-        owned.filter(|_| restarts).try_for_each(|sequence| self.restart(sequence, sequence.start))?;
+        for sequence in owned.filter(|_| restarts) {
+            if !self.actor.privileges.contains(crate::Privileges::TRUNCATE) {
+                self.check_owns(sequence.id)?;
+            }
+            self.restart(sequence, sequence.start)?;
+        }
         fire(Moment::AFTER_STATEMENT)
     }
 }

@@ -40,6 +40,24 @@ fn is_named(written: &RoutineType, name: &str) -> bool {
 }
 
 impl Definer<'_> {
+    pub(super) fn set_security(&mut self, id: catalog::Id, lends_rights: bool) -> Result<()> {
+        match &mut self.object_mut(id).body {
+            Body::Function(function) if function.language != Language::Query || !lends_rights => {
+                function.is_security_definer = lends_rights
+            }
+            _ => {
+                return Err(SqlError::unsupported(
+                    "making a function of one query SECURITY DEFINER afterwards",
+                    "Use CREATE OR REPLACE.",
+                ));
+            }
+        }
+        if lends_rights {
+            self.lend_own_rights(id);
+        }
+        Ok(())
+    }
+
     /// A function forgets its types' modifiers.
     fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
         let declared = match written {
@@ -247,7 +265,7 @@ impl Definer<'_> {
             && parameters.iter().all(|it| it.declared.polymorphic_name().is_none());
         let language = match is_plpgsql {
             true => Language::PlPgSql,
-            false if is_plain && crate::parse::is_one_query(&query)? => {
+            false if is_plain && !is_security_definer && crate::parse::is_one_query(&query)? => {
                 let is_own = |it: &str| it == name.name || parameters.iter().any(|own| own.name == it);
                 self.runner.connection.context().check_qualifiers(&query, is_own)?;
                 Language::Query
@@ -314,6 +332,7 @@ impl Definer<'_> {
             Some(old) if old.kind() != kind => fail!(WRONG_OBJECT_TYPE, "cannot change routine kind"),
             Some(old) => {
                 let (id, old) = (old.id, old.as_function().expect("it has a signature"));
+                self.check_owns(id)?;
                 let keeps = |(old, new): (&Parameter, &Parameter)| {
                     (old.name.is_empty() || old.name == new.name)
                         && old.default.is_some() <= new.default.is_some()
@@ -334,6 +353,9 @@ impl Definer<'_> {
                 id
             }
         };
+        if is_security_definer {
+            self.lend_own_rights(id);
+        }
         // A dump makes its functions before the tables that they read.
         let is_unchecked = self
             .runner
@@ -342,6 +364,17 @@ impl Definer<'_> {
             .settings
             .as_ref()
             .is_some_and(|settings| settings.trusts_function_bodies);
+        let made = self.catalog.object(id).expect("it was just made");
+        // A query that cannot be made a part of its caller's, because it draws random numbers for one, can still run alone.
+        let must_run_alone =
+            made.as_function().filter(|it| volatility == 'v' && !it.is_interpreted()).is_some_and(|it| {
+                self.binder()
+                    .check_function(made, it)
+                    .is_err_and(|error| error.state == values::SqlState::NOT_SUPPORTED)
+            });
+        if must_run_alone && let Body::Function(function) = &mut self.object_mut(id).body {
+            function.language = Language::Statements;
+        }
         let object = self.catalog.object(id).expect("it was just made");
         match object.as_function() {
             Some(function) if function.is_interpreted() => stored::check_body(

@@ -6,6 +6,7 @@ use super::{
     Definer, invent,
     tree::{Identity, Like, SequenceOptions},
 };
+use crate::rights::{Allowed, Kind, Need};
 use crate::{
     catalog::{Column, Expression, Fill, Id, IndexKind, Part, Relation, Term},
     syntax::refuse,
@@ -20,7 +21,9 @@ impl Definer<'_> {
                 return refuse("LIKE a system table");
             }
             Some(source) if source.id() == table => return refuse("LIKE a table of the same name"),
-            Some(source @ (Relation::Table(_) | Relation::View(_))) => source,
+            Some(source @ (Relation::Table(_) | Relation::View(_))) => {
+                self.require(&Need::new(source.id(), Kind::Table, Allowed::SELECT)).map(|()| source)?
+            }
             _ => fail!(
                 WRONG_OBJECT_TYPE,
                 "relation \"{}\" is invalid in LIKE clause",

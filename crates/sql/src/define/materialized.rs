@@ -7,6 +7,7 @@ use super::{Definer, index::duplicated, tree::NewTable};
 use crate::{
     Answer, Command,
     catalog::{Id, Name, View},
+    permit,
     sqlite::layout,
     syntax,
 };
@@ -37,6 +38,7 @@ impl Definer<'_> {
             parameters: Vec::new(),
         };
         self.catalog.table_mut(id).query = Some(Box::new(view));
+        self.lend_own_rights(id);
         let count = self.populate(id, with_data, true)?;
         Ok(with_data.then(|| Answer::counted(Command::Select, count)))
     }
@@ -59,7 +61,8 @@ impl Definer<'_> {
                 "cannot refresh materialized view \"{name}\" concurrently without a unique index"
             );
         }
-        self.populate(table.id, with_data, false).map(drop)
+        let id = table.id;
+        permit::as_owner(self.runner.connection, id, || self.populate(id, with_data, false).map(drop))
     }
 
     /// Readers see the old rows until the transaction commits, so every refresh is a concurrent one.
@@ -68,10 +71,11 @@ impl Definer<'_> {
         let table = self.catalog.table(id);
         self.delete("DELETE FROM", table)?;
         let Some(view) = table.query.as_ref().filter(|_| with_data) else { return Ok(0) };
-        let mut binder = self.binder();
+        let mut binder = self.binder().filling(self.authority().through(Some(id)));
         binder.view_sources = &view.sources;
         let (query, constants) = binder.filling_query(&*syntax::query(&view.query)?)?;
         binder.check_populated()?;
+        permit::check(self.runner.connection, &binder.demands, true)?;
         let refusal = self.runner.fold(&constants, true)?;
         self.run_without(
             is_new.then_some(id),

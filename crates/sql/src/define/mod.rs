@@ -7,6 +7,7 @@ mod alter;
 mod constraint;
 mod drop;
 mod function;
+mod grant;
 mod index;
 mod inherit;
 mod like;
@@ -15,8 +16,10 @@ mod method;
 mod moments;
 mod objects;
 pub mod online;
+mod ownership;
 mod parameters;
 mod partition;
+mod policy;
 pub mod read;
 mod regclass;
 mod rename;
@@ -52,7 +55,9 @@ use crate::{
     namespace::{Path, SYSTEM_SCHEMAS},
     naming,
     parse::Tree,
+    permit,
     plan::{Plan, Work},
+    rights::{Actor, Allowed, Kind, Need, Rights},
     run::{self, Inputs, Runner},
     schema::Schema,
     sqlite::estimates,
@@ -66,6 +71,10 @@ const MAX_RELATIONS: usize = 10_000;
 pub struct Definer<'a> {
     runner: Runner<'a>,
     pub catalog: Catalog,
+    rights: Rights,
+    actor: Actor,
+    /// Later ones are this definition's.
+    last_id: Id,
     path: Path,
     pub notice: Option<SqlError>,
     /// Its statement, if that is a slice.
@@ -85,6 +94,7 @@ pub fn carry_out(
     keep: impl FnOnce(&[u8], Catalog) -> Result<Arc<Schema>>,
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
+    permit::prepare(runner.connection)?;
     let (connection, mut definer) = (runner.connection, Definer::new(runner, (*before.catalog).clone()));
     definer.slice = slice;
     let (answer, headway) = match slice.and_then(crate::Statement::slice) {
@@ -93,11 +103,16 @@ pub fn carry_out(
     };
     let mut answer = answer.unwrap_or(Answer::counted(plan.command, headway as u64));
     match headway {
-        Headway::Done => online::void_disturbed(connection, &before.catalog, &definer.catalog)?,
+        Headway::Done => {
+            definer.settle_rights(&before.catalog)?;
+            online::void_disturbed(connection, &before.catalog, &definer.catalog)?
+        }
         _ => definer.catalog = (*before.catalog).clone(),
     }
+    let level =
+        |report: &SqlError| if report.state.0.starts_with(b"01") { Level::Warning } else { Level::Notice };
     answer.notices =
-        definer.notice.take().map(|report| Notice { level: Level::Notice, report }).into_iter().collect();
+        definer.notice.take().map(|report| Notice { level: level(&report), report }).into_iter().collect();
     estimates::revise(connection, &before.catalog, &definer.catalog)?;
     let encoded = definer.catalog.encode();
     if encoded.len() > MAX_CATALOG_BYTES {
@@ -113,11 +128,14 @@ pub fn carry_out(
 
 impl<'a> Definer<'a> {
     pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
-        let path = runner.connection.context().path.clone();
+        let context = runner.connection.context();
         Self {
             runner,
+            last_id: catalog.last_id(),
             catalog,
-            path,
+            rights: context.rights().clone(),
+            actor: context.actor.clone(),
+            path: context.path.clone(),
             is_only: false,
             notice: None,
             slice: None,
@@ -129,6 +147,7 @@ impl<'a> Definer<'a> {
     /// Returns an answer only if it is not the usual one.
     pub fn define(&mut self, tree: &Tree) -> Result<Option<Answer>> {
         let Tree::Definition(definition) = tree else { unreachable!("only a definition is planned as one") };
+        self.authorize(definition)?;
         self.make_temporary_schema(definition)?;
         let answer = self.apply(definition)?;
         self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
@@ -150,16 +169,22 @@ impl<'a> Definer<'a> {
                 self.refresh(name, *concurrently, *with_data)
             }
             Definition::Trigger { name, table, change } => self.change_trigger(name, table, change),
+            Definition::Policy { name, table, change } => self.change_policy(name, table, change),
+            Definition::Grant(grant) => self.grant(grant),
+            Definition::Disown { roles, heir } => self.disown(roles, heir.as_ref()),
             Definition::About(about) => self.about(about),
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),
-            Definition::CreateSchema { name, if_not_exists } => {
-                self.create_schema(name.as_deref(), *if_not_exists)
+            Definition::CreateSchema { name, owner, if_not_exists } => {
+                self.create_schema(name.as_ref(), owner.as_ref(), *if_not_exists)
             }
             Definition::DropSchemas { names, if_exists, cascade } => {
                 self.drop_schemas(names, *if_exists, *cascade)
             }
-            Definition::AlterSchema(name, to) => self.alter_schema(name, to.as_deref()),
+            Definition::RenameSchema(name, to) => self.rename_schema(name, to),
+            Definition::SetSchemaOwner(name, role) => {
+                self.own_schema(name).map(|it| it.id).and_then(|id| self.set_owner(id, role))
+            }
             Definition::CreateSequence { name, if_not_exists, options } => {
                 let schema = self.home(name)?;
                 if *if_not_exists && self.catalog.find_in(schema, &name.name).is_some() {
@@ -244,8 +269,10 @@ impl<'a> Definer<'a> {
         };
         if let Some((_, schema)) = SYSTEM_SCHEMAS.iter().find(|(own, _)| *own == id) {
             fail!(INSUFFICIENT_PRIVILEGE, "permission denied to create \"{schema}.{}\"", name.name);
+        } else if self.catalog.is_temporary(id) {
+            self.actor.privileges.require(crate::Privileges::CREATE, format_args!("temporary objects"))?;
         }
-        Ok(id)
+        self.require(&Need::new(id, Kind::Schema, Allowed::CREATE)).map(|()| id)
     }
 
     fn sqlite(&self, sql: &str) -> Result<()> {

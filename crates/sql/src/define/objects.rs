@@ -118,7 +118,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn object(&self, ObjectName { kind, name, parameters }: &ObjectName) -> Result<&Defined> {
+    pub(super) fn object(&self, ObjectName { kind, name, parameters }: &ObjectName) -> Result<&Defined> {
         name.schema
             .iter()
             .filter(|it| *it != catalog::temporary::PG_TEMP)
@@ -162,7 +162,7 @@ impl Definer<'_> {
     fn change(&mut self, id: Id, change: &ObjectChange) -> Result<()> {
         let Defined { schema, name, id: _, comment: _, body: _ } = self.object_mut(id).clone();
         match change {
-            ObjectChange::Owner => Ok(()),
+            ObjectChange::Owner(role) => self.set_owner(id, role),
             ObjectChange::Comment(text) => {
                 self.object_mut(id).comment = text.clone().filter(|text| !text.is_empty());
                 Ok(())
@@ -181,6 +181,7 @@ impl Definer<'_> {
             }
             ObjectChange::RenameLabel(old, new) => self.rename_label(id, old, new),
             ObjectChange::RetypeField(name, written) => self.retype_field(id, name, written),
+            ObjectChange::LendsRights(lends) => self.set_security(id, *lends),
             ObjectChange::Rule(rule) => self.apply_rule(id, rule),
             ObjectChange::Validate(name) => self.validate_domain(id, name),
             ObjectChange::DropConstraint { name, if_exists } => self.drop_domain_check(id, name, *if_exists),
@@ -194,7 +195,7 @@ impl Definer<'_> {
             self.catalog.relations().flat_map(Relation::columns).filter(|column| !column.dropped);
         let is_held = columns.any(|column| self.is_any(column.declared(), &[id]))
             || self.catalog.objects().any(|it| it.as_function().is_none() && self.depends_on_any(it, &[id]))
-            || self.catalog.queries().any(|view| view.uses.iter().any(|part| part.relation == id));
+            || self.catalog.all_queries().any(|view| view.uses.iter().any(|part| part.relation == id));
         drop(columns);
         let (Body::Composite(composite), false) = (&mut self.object_mut(id).body, is_held) else {
             return refuse("changing a field of this type, or to this type,");
@@ -321,7 +322,7 @@ impl Definer<'_> {
             let value = Table { columns: vec![domain.base.column("value")], ..Table::default() };
             domain.checks.iter().any(|check| self.names_any(&check.condition.text, &value, functions))
         };
-        self.catalog.queries().any(|view| view.uses.iter().any(|part| functions.contains(&part.relation)))
+        self.catalog.all_queries().any(|view| view.uses.iter().any(|part| functions.contains(&part.relation)))
             || self.catalog.tables.iter().any(in_table)
             || self
                 .catalog
@@ -436,7 +437,7 @@ impl Definer<'_> {
                 self.binder().over_row(&syntax::expression(text)?, table, STORED, "a definition")?;
             }
         }
-        for view in self.catalog.queries() {
+        for view in self.catalog.all_queries() {
             self.bind_view(&view.query, &view.sources)?;
         }
         for object in self.catalog.objects() {

@@ -280,11 +280,7 @@ impl Definer<'_> {
                 Body::Enum(_) | Body::Composite(_) | Body::Extension => {}
             }
         }
-        for view in catalog
-            .views
-            .iter_mut()
-            .chain(catalog.tables.iter_mut().filter_map(|table| table.query.as_deref_mut()))
-        {
+        for view in catalog.all_queries_mut() {
             let mut tree = syntax::query(&view.query)?;
             requalify(&mut tree, before, STORED_PATH, &self.catalog)?;
             view.query = syntax::stored(&tree, syntax::query)?;

@@ -22,7 +22,7 @@ use crate::{
 
 impl Definer<'_> {
     pub(super) fn refuse_if_viewed(&self, part: Part) -> Result<()> {
-        let found = self.catalog.queries().find(|view| view.uses.contains(&part));
+        let found = self.catalog.all_queries().find(|view| view.uses.contains(&part));
         found.map_or(Ok(()), |found| Err(view::in_the_way(found)))
     }
 
@@ -126,7 +126,7 @@ impl Definer<'_> {
 
     fn rename_in_views(&mut self, column: Part, old: &str, new: &Ident) -> Result<()> {
         let mut texts = Vec::new();
-        for view in self.catalog.queries().filter(|view| view.uses.contains(&column)) {
+        for view in self.catalog.all_queries().filter(|view| view.uses.contains(&column)) {
             let (mut binder, mut query) =
                 (Binder::for_definition(&self.catalog, true), syntax::query(&view.query)?);
             (binder.is_outline, binder.view_sources) = (true, &view.sources);
@@ -136,8 +136,7 @@ impl Definer<'_> {
             column_names::rename_in_query(&mut query, old, new, |name| places.contains(&name.span));
             texts.push((view.id, syntax::stored(&query, syntax::query)?));
         }
-        let materialized = self.catalog.tables.iter_mut().filter_map(|table| table.query.as_deref_mut());
-        for view in self.catalog.views.iter_mut().chain(materialized) {
+        for view in self.catalog.all_queries_mut() {
             texts.iter().filter(|(id, _)| *id == view.id).for_each(|(_, text)| view.query.clone_from(text));
         }
         Ok(())

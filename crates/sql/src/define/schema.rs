@@ -2,7 +2,7 @@
 
 use values::{Result, SqlError, fail};
 
-use super::{Definer, drop::may_go};
+use super::{Definer, drop::may_go, tree::RoleName};
 use crate::{
     PUBLIC,
     catalog::{Id, Name, Namespace, PUBLIC_ID, Relation},
@@ -46,9 +46,17 @@ impl Definer<'_> {
         Ok(())
     }
 
-    pub(super) fn create_schema(&mut self, name: Option<&str>, if_not_exists: bool) -> Result<()> {
+    pub(super) fn create_schema(
+        &mut self,
+        name: Option<&String>,
+        owner: Option<&RoleName>,
+        if_not_exists: bool,
+    ) -> Result<()> {
         self.check_sees_schemas()?;
-        let name = name.map_or_else(|| self.runner.connection.context().user().into(), String::from);
+        let name = match (name, owner) {
+            (Some(name), _) | (None, Some(RoleName::Named(name))) => name.clone(),
+            (None, role) => self.role(role.unwrap_or(&RoleName::Current))?.name().into(),
+        };
         if if_not_exists && !name.starts_with("pg_") && self.catalog.find_schema(&name).is_some() {
             return Ok(());
         }
@@ -60,13 +68,11 @@ impl Definer<'_> {
         let is_public = name == PUBLIC && self.catalog.schema_name(PUBLIC_ID).is_none();
         let id = if is_public { PUBLIC_ID } else { self.catalog.new_id() };
         self.catalog.schemas.push(Namespace { id, name, comment: None, holder: None });
-        Ok(())
+        owner.map_or(Ok(()), |role| self.set_owner(id, role))
     }
 
-    pub(super) fn alter_schema(&mut self, name: &str, to: Option<&str>) -> Result<()> {
-        let is_temporary = self.own_schema(name)?.holder.is_some();
-        let Some(to) = to else { return Ok(()) };
-        if is_temporary {
+    pub(super) fn rename_schema(&mut self, name: &str, to: &str) -> Result<()> {
+        if self.own_schema(name)?.holder.is_some() {
             return refuse("renaming a temporary schema");
         }
         self.check_schema_name(to)?;

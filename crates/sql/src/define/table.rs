@@ -145,8 +145,11 @@ impl Definer<'_> {
         query: &Query,
         with_data: bool,
     ) -> Result<Option<Answer>> {
-        let mut binder = self.binder();
+        let mut binder = self.binder().filling(self.authority());
         let (query, constants) = binder.filling_query(&*self.qualified(query)?)?;
+        if with_data {
+            crate::permit::check(self.runner.connection, &binder.demands, true)?;
+        }
         binder.check_populated().or_else(|error| if with_data { Err(error) } else { Ok(()) })?;
         let Some(id) = self.declare_table(table)? else { return Ok(None) };
         if names.len() > query.outputs.len() {

@@ -67,8 +67,8 @@ impl Definer<'_> {
             }
         }
         if catalog
-            .queries()
-            .any(|view| !is_own(view.id) && view.uses.iter().any(|part| is_own(part.relation)))
+            .all_queries()
+            .any(|view| view.schema != schema && view.uses.iter().any(|part| is_own(part.relation)))
         {
             return Err(SqlError::unsupported(
                 "a lasting view of a temporary table",

@@ -8,6 +8,7 @@ use sqlparser::ast::{self, DataType, Expr, Query};
 use crate::{
     Command, Object,
     catalog::{Action, Deferral, IndexKind, Method, Name},
+    rights::{Allowed, Kind},
 };
 
 pub enum Definition {
@@ -35,11 +36,23 @@ pub enum Definition {
         table: Name,
         change: TriggerChange,
     },
+    Policy {
+        name: String,
+        table: Name,
+        change: PolicyChange,
+    },
+    Grant(Grant),
+    /// REASSIGN OWNED, or without an heir DROP OWNED.
+    Disown {
+        roles: Vec<RoleName>,
+        heir: Option<RoleName>,
+    },
     CreateIndex(NewIndex),
     CreateView(NewView),
-    /// Without a name, it is called after the session's role.
+    /// Without a name, it is called after its owner.
     CreateSchema {
         name: Option<String>,
+        owner: Option<RoleName>,
         if_not_exists: bool,
     },
     DropSchemas {
@@ -47,8 +60,8 @@ pub enum Definition {
         if_exists: bool,
         cascade: bool,
     },
-    /// With its new name, or none for a change of owner.
-    AlterSchema(String, Option<String>),
+    RenameSchema(String, String),
+    SetSchemaOwner(String, RoleName),
     CreateSequence {
         name: Name,
         if_not_exists: bool,
@@ -95,12 +108,25 @@ impl Definition {
                 TriggerChange::Comment(_) => Command::Comment,
                 TriggerChange::Drop { .. } => Command::Drop(Object::Trigger),
             },
+            Self::Policy { name: _, table: _, change } => match change {
+                PolicyChange::Create { .. } => Command::Create(Object::Policy),
+                PolicyChange::Alter(_) | PolicyChange::Rename(_) => Command::Alter(Object::Policy),
+                PolicyChange::Comment(_) => Command::Comment,
+                PolicyChange::Drop { .. } => Command::Drop(Object::Policy),
+            },
+            Self::Grant(grant) if matches!(grant.on, GrantedOn::Future { .. }) => {
+                Command::AlterDefaultPrivileges
+            }
+            Self::Grant(grant) if grant.is_granted => Command::Grant,
+            Self::Grant(_) => Command::Revoke,
+            Self::Disown { roles: _, heir: Some(_) } => Command::ReassignOwned,
+            Self::Disown { .. } => Command::DropOwned,
             Self::About(about) => about.command(),
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
             Self::CreateSchema { .. } => Command::Create(Object::Schema),
             Self::DropSchemas { .. } => Command::Drop(Object::Schema),
-            Self::AlterSchema(..) => Command::Alter(Object::Schema),
+            Self::RenameSchema(..) | Self::SetSchemaOwner(..) => Command::Alter(Object::Schema),
             Self::CreateSequence { .. } => Command::Create(Object::Sequence),
             Self::Alter { kind, name: _, if_exists: _, is_only: _, alteration: _ } => Command::Alter(*kind),
             Self::Drop { kind, names: _, if_exists: _, cascade: _ } => Command::Drop(*kind),
@@ -270,8 +296,7 @@ pub struct SequenceOptions {
 pub enum Alteration {
     Rename(String),
     SetSchema(String),
-    /// Rights are granted on whole databases, so there are no owners to change.
-    Owner,
+    Owner(RoleName),
     RenameColumn(String, String),
     RenameConstraint(String, String),
     Sequence(Box<SequenceOptions>),
@@ -306,6 +331,8 @@ pub enum Operation {
     ResetParameters(Vec<Parameter>),
     SetUnlogged(bool),
     SetRowSecurity(bool),
+    ForceRowSecurity(bool),
+    SetOwner(RoleName),
     AlterConstraint {
         name: String,
         deferrable: bool,
@@ -388,7 +415,7 @@ pub struct ObjectName {
 pub enum ObjectChange {
     Rename(String),
     SetSchema(String),
-    Owner,
+    Owner(RoleName),
     Comment(Option<String>),
     /// `beside` is another label, and whether the new one comes after it.
     AddLabel {
@@ -398,6 +425,8 @@ pub enum ObjectChange {
     },
     RenameLabel(String, String),
     RetypeField(String, DataType),
+    /// SECURITY DEFINER, or INVOKER.
+    LendsRights(bool),
     Rule(DomainRule),
     Validate(String),
     DropConstraint {
@@ -475,4 +504,57 @@ pub struct NewTrigger {
     pub condition: Option<Box<Expr>>,
     pub function: Name,
     pub arguments: Vec<String>,
+}
+
+pub enum RoleName {
+    Current,
+    Session,
+    /// It may be `public`.
+    Named(String),
+}
+
+/// Or a REVOKE.
+pub struct Grant {
+    pub is_granted: bool,
+    /// Each with its columns, if it has any. `None` stands for ALL.
+    pub privileges: Vec<(Option<Allowed>, Vec<String>)>,
+    pub on: GrantedOn,
+    pub roles: Vec<RoleName>,
+}
+
+pub enum GrantedOn {
+    Relations {
+        names: Vec<Name>,
+        are_sequences: bool,
+    },
+    Routines {
+        names: Vec<ObjectName>,
+        of_any_kind: bool,
+    },
+    Schemas(Vec<String>),
+    AllIn {
+        schemas: Vec<String>,
+        kind: Kind,
+        objects: &'static [Object],
+    },
+    /// ALTER DEFAULT PRIVILEGES.
+    Future {
+        creators: Vec<RoleName>,
+        schemas: Vec<String>,
+        kind: Kind,
+    },
+}
+
+pub enum PolicyChange {
+    Create { verb: Option<catalog::policy::Verb>, is_permissive: bool, parts: PolicyParts },
+    Alter(PolicyParts),
+    Rename(String),
+    Comment(Option<String>),
+    Drop { if_exists: bool },
+}
+
+pub struct PolicyParts {
+    pub roles: Option<Vec<RoleName>>,
+    pub using: Option<Box<Expr>>,
+    pub check: Option<Box<Expr>>,
 }

@@ -79,18 +79,8 @@ impl Definer<'_> {
     }
 
     fn new_trigger(&self, table: Id, name: &str, written: &NewTrigger) -> Result<Trigger> {
-        let NewTrigger {
-            or_replace: _,
-            moment,
-            is_instead,
-            constraint,
-            transitions,
-            events,
-            columns,
-            condition,
-            function,
-            arguments,
-        } = written;
+        let (moment, events, columns) = (&written.moment, &written.events, &written.columns);
+        let (condition, function) = (&written.condition, &written.function);
         check_kind(written, matches!(self.catalog.find_id(table), Some(Relation::View(_))))?;
         let table = self.catalog.table(table);
         if moment.is_per_row && events.contains(&Event::Truncate) {
@@ -132,11 +122,11 @@ impl Definer<'_> {
             id: 0,
             name: name.into(),
             function: function.id,
-            arguments: arguments.clone(),
+            arguments: written.arguments.clone(),
             moment: *moment,
-            is_instead: *is_instead,
-            constraint: *constraint,
-            transitions: transitions.clone(),
+            is_instead: written.is_instead,
+            constraint: written.constraint,
+            transitions: written.transitions.clone(),
             events: Event::ALL.into_iter().filter(|event| events.contains(event)).collect(),
             columns: if columns.is_empty() { Vec::new() } else { bind::targets(table, columns)? },
             condition,

@@ -77,6 +77,7 @@ impl Definer<'_> {
         let (name, parameters) = (name.name.clone(), parameters::checked(Holder::View, parameters)?);
         let id = match self.catalog.find_in(schema, &name).filter(|_| *or_replace) {
             Some(Relation::View(old)) => {
+                self.check_owns(old.id)?;
                 let kept = |(old, new): (&Column, &Column)| {
                     (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)
                 };
@@ -96,7 +97,10 @@ impl Definer<'_> {
                 old.id
             }
             Some(_) => fail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a view"),
-            None => self.free(schema, name.clone()).map(|_| self.catalog.new_id())?,
+            None => self
+                .free(schema, name.clone())
+                .map(|_| self.catalog.new_id())
+                .inspect(|&id| self.lend_own_rights(id))?,
         };
         self.keeping_meanings(Reach::NewColumn(id), |definer| {
             let stand_in = definer

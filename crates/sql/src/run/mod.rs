@@ -11,6 +11,7 @@ mod explain;
 mod foreign;
 mod in_place;
 mod load;
+mod policies;
 mod route;
 mod table;
 mod transition;

@@ -233,6 +233,7 @@ impl Changer<'_> {
                 joined.push_back(others.to_vec());
                 return Ok(());
             }
+            changer.runner.check_new_row(write, &change)?;
             changer.check_early(&write.table, &change)?;
             if write.on_conflict().is_none()
                 && let Err(error) = changer.report(&mut progress, &change, others)
@@ -332,6 +333,7 @@ impl Changer<'_> {
             );
             return Ok(());
         };
+        self.runner.check_new_row(progress.write, &change)?;
         self.check_early(&progress.write.table, &change)?;
         let reported = if progress.write.on_conflict().is_none() {
             self.report(progress, &change, others)
@@ -345,7 +347,8 @@ impl Changer<'_> {
         let (table, clause) = (&progress.write.table, progress.write.on_conflict());
         let mut reported = Ok(());
         if let (Some(clause), Change::Insert(proposed)) = (clause, &mut change) {
-            let Some(resolved) = self.resolve(table, clause, std::mem::take(proposed), &progress.affected)?
+            let Some(resolved) =
+                self.resolve(progress.write, table, clause, std::mem::take(proposed), &progress.affected)?
             else {
                 return Ok(());
             };
@@ -437,7 +440,7 @@ impl Changer<'_> {
             WriteKind::Merge(sql, types, clauses) => {
                 let mut changed = BTreeSet::new();
                 runner.each(sql, none, types, |found| {
-                    if let Some(change) = self.merged(table, clauses, found, &mut changed)? {
+                    if let Some(change) = self.merged(write, clauses, found, &mut changed)? {
                         visit(self, change, &[])?;
                     }
                     Ok(ControlFlow::Continue(()))
@@ -449,11 +452,12 @@ impl Changer<'_> {
     /// What the first clause of a MERGE that applies makes of a row of its query.
     fn merged<'p>(
         &self,
-        table: &Writer,
+        write: &Write,
         clauses: &'p [When],
         found: &Row,
         changed: &mut BTreeSet<Vec<u8>>,
     ) -> Result<Option<Change<'p>>> {
+        let table = &*write.table;
         let (runner, inputs, old) = (self.runner, Inputs::of(found), &found[..table.types.len()]);
         let is_matched = !old[table.locator[0]].is_null();
         for When { condition, then, .. } in clauses.iter().filter(|clause| clause.is_matched == is_matched) {
@@ -475,9 +479,13 @@ impl Changer<'_> {
                     Some(Change::Insert(row))
                 }
                 Then::Update(values, assignment) => {
+                    runner.check_policies(write, |it| &it.to_update, old)?;
                     Some(self.updated(table, old.to_vec(), assignment, runner.values(values, inputs)?)?)
                 }
-                Then::Delete => Some(Change::Delete(old.to_vec())),
+                Then::Delete => {
+                    runner.check_policies(write, |it| &it.to_delete, old)?;
+                    Some(Change::Delete(old.to_vec()))
+                }
                 Then::Nothing => None,
             });
         }
@@ -487,6 +495,7 @@ impl Changer<'_> {
     /// What ON CONFLICT makes of a proposed row. `affected` are the rows that the statement has written.
     fn resolve<'p>(
         &mut self,
+        write: &Write,
         table: &Writer,
         clause: &'p OnConflict,
         proposed: Row,
@@ -501,7 +510,7 @@ impl Changer<'_> {
                 update: None,
             };
             return Ok(self
-                .resolve(&partition, &own, proposed, affected)?
+                .resolve(write, &partition, &own, proposed, affected)?
                 .map(|change| Change::Insert(change.row().clone())));
         }
         let runner = self.runner;
@@ -531,6 +540,8 @@ impl Changer<'_> {
             return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
                 .with_hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values."));
         }
+        // PostgreSQL tests the condition first, whose errors can then show a hidden row.
+        runner.check_policies(write, |it| &it.to_update, &old)?;
         let both = Inputs(&old, &proposed);
         self.set_target(table, true);
         let condition =
@@ -552,6 +563,7 @@ impl Changer<'_> {
                 "Use MERGE, or UPDATE.",
             ));
         }
+        runner.check_new_row(write, &change)?;
         self.check_early(table, &change).map(|()| Some(change))
     }
 }

@@ -77,12 +77,6 @@ pub enum Control {
         /// Whether it grants or revokes rights on what it calls a schema.
         says_schema: bool,
     },
-    /// On objects within the client's own database, of which those that are named must exist.
-    Privileges {
-        tag: &'static str,
-        changes: Vec<RoleChange>,
-        relations: Vec<String>,
-    },
 }
 
 /// Every transaction is strictly serializable, so all but `read_only` are only kept to be shown.
@@ -177,8 +171,8 @@ pub fn parse(cursor: &mut Cursor, sees_schemas: bool) -> Result<Option<Control>>
         Control::Nothing("CHECKPOINT")
     } else if let Some(tag) = role::changes_nothing(cursor, sees_schemas) {
         Control::Nothing(tag)
-    } else if sees_schemas && let Some(privileges) = role::on_objects(cursor)? {
-        privileges
+    } else if role::is_on_objects(*cursor, sees_schemas) {
+        return Ok(None);
     } else if let Some((tag, changes)) = role::parse(cursor)? {
         let is = |token: &Token, word: &str| token.text(cursor.text).eq_ignore_ascii_case(word);
         let says_schema = tokens

@@ -14,6 +14,7 @@ mod declare;
 mod encoding;
 mod explain;
 mod filter;
+mod grantees;
 mod into;
 mod masking;
 mod names;
@@ -115,7 +116,8 @@ impl Query {
         self.may_change_schema && says("trigger") && (says("enable") || says("disable"))
     }
 
-    const DEFINING: [&str; 6] = ["create", "alter", "drop", "truncate", "comment", "refresh"];
+    const DEFINING: [&str; 9] =
+        ["create", "alter", "drop", "truncate", "comment", "refresh", "grant", "revoke", "reassign"];
 
     /// Whether it is a DO with a definition or TRUNCATE in it, as far as its words tell.
     pub fn is_block_that_defines(&self) -> bool {

@@ -37,6 +37,8 @@ pub struct Names {
     pub lists_databases: bool,
     /// It reads `pg_roles`.
     pub lists_roles: bool,
+    /// It may name a role that only the session can look up.
+    pub names_roles: bool,
     /// It reads `pg_settings`, or calls `current_setting`.
     pub reads_settings: bool,
     /// It calls `currval` or `lastval`.
@@ -192,6 +194,8 @@ pub struct Walk {
     pub sees_schemas: bool,
     /// It is a query or a write, whose text is not stored.
     pub is_data: bool,
+    /// It grants or revokes, so that words such as SELECT and FROM are not those of a query.
+    pub is_granting: bool,
     frame: Frame,
     outer: Vec<Frame>,
     /// The tokens that name the common tables in scope.
@@ -310,6 +314,7 @@ impl Walk {
                     // The engine takes this word for ours, so a client's must never pass unnoticed. After
                     // FOR UPDATE OF it is a syntax error.
                     true if is_public => 1,
+                    true if self.is_granting => parts - 1,
                     true if self.is_type_or_function(text, tokens, index, is_call && parts > 1) => parts - 1,
                     _ => parts.saturating_sub(2),
                 }
@@ -452,6 +457,8 @@ impl Walk {
             && self.names == Names::default();
         if before == Some(Kind::Dot) {
             return false;
+        } else if self.is_granting {
+            return self.keyword_in_grant(keyword, text, &tokens[index + 1..]);
         }
         match keyword {
             // Any word may be a database's name, so only these phrases are not one.
@@ -515,6 +522,13 @@ impl Walk {
             Keyword::On if index == 4 && tokens[0].text(text).eq_ignore_ascii_case("comment") => {
                 self.wanted = Wanted::Table
             }
+            Keyword::On
+                if index < 6
+                    && self.outer.is_empty()
+                    && tokens.get(1).is_some_and(|it| it.text(text).eq_ignore_ascii_case("policy")) =>
+            {
+                self.wanted = Wanted::Table
+            }
             Keyword::References => self.wanted = Wanted::Table,
             Keyword::Like if matches!(before, Some(Kind::Open | Kind::Comma)) => self.wanted = Wanted::Table,
             Keyword::Copy if index == 0 => self.wanted = Wanted::Table,
@@ -535,6 +549,16 @@ impl Walk {
                 self.frame.lists_tables = false;
             }
             _ => return false,
+        }
+        true
+    }
+
+    fn keyword_in_grant(&mut self, keyword: Keyword, text: &str, rest: &[Token]) -> bool {
+        let mut rest = cursor::Cursor::new(text, rest);
+        if keyword == Keyword::On {
+            rest.eat_any(&["table", "sequence", "function", "procedure", "routine"]);
+            // A qualified name is noted when it is reached.
+            self.names.unqualified |= rest.rest.get(1).is_none_or(|next| next.kind != Kind::Dot);
         }
         true
     }

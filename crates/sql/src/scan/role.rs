@@ -1,10 +1,10 @@
 //! CREATE, ALTER and DROP ROLE, GRANT and REVOKE, and the forms of ALTER DATABASE that are stored
-//! with them. A right covers a whole database, or all of them.
+//! with them. Here a right covers a whole database, or all of them. One on less is a definition in its database.
 
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError};
 
-use super::{Control, control, cursor::Cursor};
+use super::{control, cursor::Cursor};
 use crate::Privileges;
 
 /// What kind of user of a database a role is.
@@ -32,22 +32,22 @@ pub enum RoleAction {
     SetSuperuser(bool),
     /// Grants or revokes `pg_monitor`.
     SetMonitor(bool),
+    SetInherit(bool),
+    SetBypass(bool),
+    /// Grants or revokes another role.
+    SetMember {
+        group: String,
+        is_member: bool,
+    },
     Drop,
     Grant {
         database: Option<String>,
         privileges: Privileges,
     },
-    /// Revoking SELECT takes everything.
+    /// Revoking SELECT or CONNECT takes everything.
     Revoke {
         database: Option<String>,
         privileges: Privileges,
-    },
-    /// A GRANT or REVOKE on some of the objects of the client's own database. It changes nothing, and fails unless the
-    /// role's right on the whole database already makes it so.
-    Confirm {
-        database: String,
-        privileges: Privileges,
-        is_granted: bool,
     },
     /// No values stands for FROM CURRENT.
     Set {
@@ -84,22 +84,30 @@ fn of(role: &str, actions: impl IntoIterator<Item = RoleAction>) -> impl Iterato
     actions.into_iter().map(move |action| RoleChange { role: role.into(), action })
 }
 
+fn has(cursor: Cursor, phrases: &[&str]) -> bool {
+    (0..cursor.rest.len()).any(|at| Cursor::new(cursor.text, &cursor.rest[at..]).eat_any(phrases))
+}
+
 /// Takes one of the statements about owners and rights that dumps and set-up scripts are full of, if it asks for what
-/// is so already, and returns its tag. The administrator has every right, PUBLIC has none on any data, and whoever may
-/// use a database may use its schemas.
+/// is so already, and returns its tag. The administrator has every right, PUBLIC has none on any database, and everyone
+/// may use a type or a language.
 pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'static str> {
-    let has = |phrase: &str| {
-        (0..cursor.rest.len()).any(|at| Cursor::new(cursor.text, &cursor.rest[at..]).eat(phrase))
-    };
     let starts = |phrase: &str| Cursor::new(cursor.text, cursor.rest).eat(phrase);
     let ends = |phrase: &str| {
         Cursor::new(cursor.text, &cursor.rest[cursor.rest.len().saturating_sub(2)..]).eat(phrase)
     };
-    let tag = if starts("grant") && has("on") && (ends("to postgres") || sees_schemas && has("on schema")) {
+    let is_on_type = || {
+        (0..cursor.rest.len()).map(|at| Cursor::new(cursor.text, &cursor.rest[at..])).any(|mut rest| {
+            rest.eat_any(&["on type", "on domain", "on language", "on tablespace"])
+                && !rest.eat_any(&["to", "from", ",", "."])
+        })
+    };
+    let is_on_more = || has(*cursor, &["on"]) && !is_on_objects(*cursor, sees_schemas);
+    let tag = if starts("grant") && (ends("to postgres") && is_on_more() || is_on_type()) {
         "GRANT"
-    } else if starts("revoke") && has("on") && ends("from public") {
+    } else if starts("revoke") && ends("from public") && is_on_more() && !is_on_type() {
         "REVOKE"
-    } else if starts("alter database") && ends("to postgres") && has("owner to") {
+    } else if starts("alter database") && ends("to postgres") && has(*cursor, &["owner to"]) {
         "ALTER DATABASE"
     } else {
         return None;
@@ -108,60 +116,13 @@ pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'stat
     Some(tag)
 }
 
-/// A GRANT or REVOKE on tables, sequences or functions, be they those of today or of the future. The session
-/// fills in the database.
-pub fn on_objects(cursor: &mut Cursor) -> Result<Option<Control>> {
-    let mut ahead = *cursor;
-    let is_default = ahead.eat("alter default privileges");
-    while is_default && ahead.eat_any(&["for role", "for user", "in schema"]) {
-        ahead.list(name)?;
-    }
-    let is_granted = ahead.eat("grant");
-    if !is_granted && (is_default || !ahead.eat("revoke")) {
-        return Ok(None);
-    }
-    let on_object = |cursor: &mut Cursor| match () {
-        () if cursor.eat_any(&["all privileges", "all"]) => Ok(Privileges::all() - Privileges::CREATE),
-        () if cursor.eat("execute") => Ok(Privileges::SELECT),
-        () if cursor.eat("usage") => Ok(Privileges::INSERT),
-        () if cursor.eat_any(&["references", "trigger"]) => Ok(Privileges::CREATE),
-        () => privilege(cursor, Privileges::all() - Privileges::CREATE),
-    };
-    let Some(named) = ahead.list(on_object).ok().filter(|_| ahead.eat("on")) else { return Ok(None) };
-    let privileges = Privileges::from_iter(named);
-    let relation = |cursor: &mut Cursor| {
-        let mut written = values::quote_identifier(&name(cursor)?);
-        if cursor.eat(".") {
-            written = format!("{written}.{}", values::quote_identifier(&name(cursor)?));
-        }
-        Ok(written)
-    };
-    let relations = match is_default {
-        true if ahead.eat_any(&["tables", "sequences", "functions"]) => Vec::new(),
-        true => return Ok(None),
-        false
-            if ahead.eat_any(&[
-                "all tables in schema",
-                "all sequences in schema",
-                "all functions in schema",
-            ]) =>
-        {
-            ahead.list(name).map(|_| Vec::new())?
-        }
-        false => {
-            ahead.eat_any(&["table", "sequence"]);
-            ahead.list(relation).unwrap_or_default()
-        }
-    };
-    let roles = ahead.eat(if is_granted { "to" } else { "from" }).then(|| ahead.list(role)).transpose()?;
-    let is_plain = |roles: &Vec<String>| ahead.rest.is_empty() && !roles.iter().any(|role| role == "public");
-    let Some(roles) = roles.filter(is_plain) else { return Ok(None) };
-    *cursor = ahead;
-    let confirm = RoleAction::Confirm { database: String::new(), privileges, is_granted };
-    let changes = roles.iter().flat_map(|role| of(role, [RoleAction::Require, confirm.clone()])).collect();
-    let tag = if is_granted { "GRANT" } else { "REVOKE" };
-    let tag = if is_default { "ALTER DEFAULT PRIVILEGES" } else { tag };
-    Ok(Some(Control::Privileges { tag, changes, relations }))
+/// Whether it grants or revokes inside one database. To a client of `postgres`, any schema but `public` is a database.
+pub fn is_on_objects(mut cursor: Cursor, sees_schemas: bool) -> bool {
+    let is_on_schemas = |all| has(all, &["on schema", "on all tables in schema"]);
+    cursor.eat_any(&["grant", "revoke"])
+        && has(cursor, &["on"])
+        && !has(cursor, &["on database", "on all databases"])
+        && (sees_schemas || !is_on_schemas(cursor) || has(cursor, &["schema public"]))
 }
 
 /// The command tag and the changes. `None` if the statement is not about roles.
@@ -172,10 +133,13 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange
         return Ok(None);
     }
     let is_user = cursor.eat("create user");
-    let tag = if is_user || cursor.eat("create role") {
+    let tag = if is_user || cursor.eat_any(&["create role", "create group"]) {
         let role = name(cursor)?;
         changes.extend(of(&role, [RoleAction::Create]));
-        changes.extend(of(&role, options(cursor, is_user.then_some(true))?));
+        if role == "public" || role == "none" || role.starts_with("pg_") {
+            values::fail!(RESERVED_NAME, "role name \"{role}\" is reserved");
+        }
+        options(cursor, &role, is_user.then_some(true), &mut changes)?;
         "CREATE ROLE"
     } else if cursor.eat_any(&["alter role all", "alter user all"]) {
         let setting = setting_of_role(cursor)?.ok_or_else(|| cursor.unexpected())?;
@@ -186,7 +150,7 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange
         changes.extend(of(&role, [RoleAction::Require]));
         match setting_of_role(cursor)? {
             Some(setting) => changes.extend(of(&role, [setting])),
-            None => changes.extend(of(&role, options(cursor, None)?)),
+            None => options(cursor, &role, None, &mut changes)?,
         }
         "ALTER ROLE"
     } else if cursor.eat("alter database") {
@@ -199,17 +163,25 @@ pub fn parse(cursor: &mut Cursor) -> Result<Option<(&'static str, Vec<RoleChange
         let action = action.ok_or_else(|| SqlError::unsupported("this form of ALTER DATABASE", hint))?;
         changes.extend(of(RoleChange::EVERY_ROLE, [action]));
         "ALTER DATABASE"
-    } else if cursor.eat_any(&["drop role", "drop user"]) {
+    } else if cursor.eat_any(&["drop role", "drop user", "drop group"]) {
         let required = !cursor.eat("if exists");
         for role in cursor.list(name)? {
             changes.extend(of(&role, required.then_some(RoleAction::Require)));
             changes.extend(of(&role, [RoleAction::Drop]));
         }
         "DROP ROLE"
-    } else if let Some(is_granted) = monitoring(cursor) {
-        for role in cursor.list(role)? {
-            changes.extend(of(&role, [RoleAction::Require, RoleAction::SetMonitor(is_granted)]));
+    } else if cursor.eat("alter group") {
+        let (group, is_added) = (role(cursor)?, cursor.eat("add user"));
+        if !is_added {
+            cursor.expect(&["drop user"])?;
         }
+        memberships(&[group], &cursor.list(role)?, is_added, &mut changes)?;
+        "ALTER ROLE"
+    } else if { *cursor }.eat_any(&["grant", "revoke"]) && !has(*cursor, &["on"]) {
+        let is_granted = cursor.eat("grant") || !cursor.eat("revoke");
+        let groups = cursor.list(name)?;
+        cursor.expect(&[if is_granted { "to" } else { "from" }])?;
+        memberships(&groups, &cursor.list(role)?, is_granted, &mut changes)?;
         if is_granted { "GRANT ROLE" } else { "REVOKE ROLE" }
     } else if cursor.eat("grant") {
         grants(cursor, true, &mut changes)?;
@@ -238,8 +210,50 @@ fn role(cursor: &mut Cursor) -> Result<String> {
     }
 }
 
-fn options(cursor: &mut Cursor, mut login: Option<bool>) -> Result<impl Iterator<Item = RoleAction> + use<>> {
-    const DEFAULTS: [&str; 5] = ["nocreatedb", "nocreaterole", "noreplication", "nobypassrls", "inherit"];
+fn memberships(
+    groups: &[String],
+    members: &[String],
+    is_member: bool,
+    changes: &mut Vec<RoleChange>,
+) -> Result<()> {
+    check_count(groups.len(), members.len())?;
+    for (group, member) in groups.iter().flat_map(|group| members.iter().map(move |member| (group, member))) {
+        let action = match &**group {
+            "pg_monitor" => RoleAction::SetMonitor(is_member),
+            _ if group == "postgres" || group.starts_with("pg_") || group == RoleChange::CURRENT_ROLE => {
+                let hint = "Make the role a SUPERUSER, or grant it privileges ON ALL DATABASES.";
+                return Err(SqlError::unsupported("membership of this role", hint));
+            }
+            _ => {
+                changes.extend(of(group, [RoleAction::Require]));
+                RoleAction::SetMember { group: group.clone(), is_member }
+            }
+        };
+        changes.extend(of(member, [RoleAction::Require, action]));
+    }
+    Ok(())
+}
+
+fn check_count(one: usize, other: usize) -> Result<()> {
+    if one.saturating_mul(other) > MAX_GRANTS {
+        values::fail!(LIMIT_EXCEEDED, "one statement may change at most {MAX_GRANTS} grants");
+    }
+    Ok(())
+}
+
+fn options(
+    cursor: &mut Cursor,
+    own: &str,
+    mut login: Option<bool>,
+    changes: &mut Vec<RoleChange>,
+) -> Result<()> {
+    const DEFAULTS: [&str; 3] = ["nocreatedb", "nocreaterole", "noreplication"];
+    const SWITCHES: [(&str, RoleAction); 4] = [
+        ("inherit", RoleAction::SetInherit(true)),
+        ("noinherit", RoleAction::SetInherit(false)),
+        ("bypassrls", RoleAction::SetBypass(true)),
+        ("nobypassrls", RoleAction::SetBypass(false)),
+    ];
     cursor.eat("with");
     let (mut password, mut limit, mut is_superuser) = (None, None, None);
     while !cursor.rest.is_empty() {
@@ -255,14 +269,25 @@ fn options(cursor: &mut Cursor, mut login: Option<bool>) -> Result<impl Iterator
             is_superuser = Some(false);
         } else if cursor.eat("connection limit") {
             limit = Some(connection_limit(cursor, None)?);
+        } else if let Some((_, action)) = SWITCHES.into_iter().find(|(word, _)| cursor.eat(word)) {
+            changes.extend(of(own, [action]));
+        } else if cursor.eat_any(&["in role", "in group"]) {
+            memberships(&cursor.list(name)?, &[own.into()], true, changes)?;
+        } else if cursor.eat_any(&["role", "user"]) {
+            memberships(&[own.into()], &cursor.list(role)?, true, changes)?;
         } else if !cursor.eat_any(&DEFAULTS) {
             let option = format!("the role option {}", cursor.name()?.to_uppercase());
-            let hint = "A role takes LOGIN, SUPERUSER, PASSWORD and CONNECTION LIMIT.";
+            let hint =
+                "A role takes LOGIN, SUPERUSER, INHERIT, BYPASSRLS, IN ROLE, PASSWORD and CONNECTION LIMIT.";
             return Err(SqlError::unsupported(option, hint));
         }
     }
     let (password, login) = (password.map(RoleAction::SetPassword), login.map(RoleAction::SetLogin));
-    Ok([password, login, is_superuser.map(RoleAction::SetSuperuser), limit].into_iter().flatten())
+    changes.extend(of(
+        own,
+        [password, login, is_superuser.map(RoleAction::SetSuperuser), limit].into_iter().flatten(),
+    ));
+    Ok(())
 }
 
 fn connection_limit(cursor: &mut Cursor, database: Option<String>) -> Result<RoleAction> {
@@ -301,41 +326,29 @@ fn setting(cursor: &mut Cursor, database: Option<String>) -> Result<Option<RoleA
     }))
 }
 
-/// Takes `GRANT pg_monitor TO`, for which it says true, or `REVOKE pg_monitor FROM`.
-fn monitoring(cursor: &mut Cursor) -> Option<bool> {
-    let mut ahead = *cursor;
-    let is_granted = ahead.eat("grant");
-    let is_named = (is_granted || ahead.eat("revoke")) && ahead.name().ok()? == "pg_monitor";
-    (is_named && ahead.eat(if is_granted { "to" } else { "from" })).then(|| *cursor = ahead)?;
-    Some(is_granted)
-}
-
-fn privilege(cursor: &mut Cursor, among: Privileges) -> Result<Privileges> {
-    among.names().find(|(name, _)| cursor.eat(name)).map(|(_, one)| one).ok_or_else(|| cursor.unexpected())
+fn privilege(cursor: &mut Cursor) -> Result<Privileges> {
+    let mut all = Privileges::all().names().chain([("connect".into(), Privileges::CONNECT)]);
+    all.find(|(name, _)| cursor.eat(name)).map(|(_, one)| one).ok_or_else(|| cursor.unexpected())
 }
 
 fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Result<()> {
     let refused = || {
         SqlError::unsupported(
             "this kind of privilege",
-            "GRANT and REVOKE take pg_monitor; or ALL, or any of SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CREATE, \
-             ON DATABASE name or ON ALL DATABASES.",
+            "On a database, a role can have ALL, or any of CONNECT, SELECT, INSERT, UPDATE, DELETE, TRUNCATE and CREATE.",
         )
     };
     let mut privileges = match cursor.eat_any(&["all privileges", "all"]) {
         true => Privileges::all(),
-        false => {
-            Privileges::from_iter(cursor.list(|it| privilege(it, Privileges::all())).map_err(|_| refused())?)
-        }
+        false => Privileges::from_iter(cursor.list(privilege).map_err(|_| refused())?),
     };
-    if !grant && privileges.contains(Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE) {
+    if !grant && privileges.contains(Privileges::CONNECT) {
+        privileges |= Privileges::SELECT;
+    } else if !grant && privileges.contains(Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE) {
         // A role that is to change no row must not be left able to empty or drop the table.
-        privileges |= Privileges::TRUNCATE | Privileges::CREATE;
+        privileges |= Privileges::TRUNCATE | Privileges::CREATE | Privileges::CONNECT;
     }
-    let (mut ahead, to_all) = (*cursor, cursor.rest.last().map(|last| last.text(cursor.text)));
-    if ahead.eat_any(&["on schema public", "on all tables in schema public"])
-        || to_all.is_some_and(|role| role.eq_ignore_ascii_case("public"))
-    {
+    if cursor.rest.last().is_some_and(|role| role.text(cursor.text).eq_ignore_ascii_case("public")) {
         return Err(refused());
     }
     let databases = if cursor.eat("on all databases") {
@@ -347,9 +360,7 @@ fn grants(cursor: &mut Cursor, grant: bool, changes: &mut Vec<RoleChange>) -> Re
     };
     cursor.expect(&[if grant { "to" } else { "from" }])?;
     let roles = cursor.list(role)?;
-    if roles.len().saturating_mul(databases.len()) > MAX_GRANTS {
-        values::fail!(LIMIT_EXCEEDED, "one statement may change at most {MAX_GRANTS} grants");
-    }
+    check_count(roles.len(), databases.len())?;
     for role in roles {
         let actions = databases.iter().cloned().map(|database| match grant {
             true => RoleAction::Grant { database, privileges },

@@ -72,6 +72,8 @@ pub fn query(
     let mut literals = Arguments::default();
     walk.restart();
     walk.is_data = is_data;
+    walk.is_granting =
+        !is_data && Cursor::new(text, tokens).eat_any(&["grant", "revoke", "alter default privileges"]);
     template.clear();
     let mut writer = Writer { text, copied_to: tokens[0].start, template };
 
@@ -145,6 +147,7 @@ pub fn query(
             names.asks_of_schemas = Schemas::of(Cursor::new(text, tokens));
         }
     }
+    names.names_roles = (!is_data || names.catalog) && super::grantees::names_roles(text, tokens, is_data);
     // A definition always concerns some database, even if we saw no name in it.
     names.catalog |= !is_data;
     let says_temporary = |token: &Token| {

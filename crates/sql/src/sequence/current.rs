@@ -11,6 +11,7 @@ use super::Counters;
 use crate::{
     Answer, Command, Naming, Reached, Statement,
     catalog::{Catalog, Id, Sequence},
+    rights::Allowed,
     sqlite::context::Context,
 };
 
@@ -140,6 +141,9 @@ pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     };
     let named = arguments.first().map(|oid| context.catalog.sequence(oid.int() as Id)).transpose()?;
     let id = named.map(|sequence| sequence.id);
+    id.or(drew.last)
+        .into_iter()
+        .try_for_each(|id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT))?;
     context.counters.asked.insert(id);
     check_apart(&context.counters)?;
     match (id.or(drew.last).and_then(|id| drew.values.get(&id)), named) {

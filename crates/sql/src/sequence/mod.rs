@@ -34,6 +34,7 @@ use values::{Result, Value, fail};
 use crate::{
     Answer, Arguments, Command, Effect, Statement,
     catalog::{Id, Sequence},
+    rights::Allowed,
     sqlite::{Connection, context::Context, failure, layout::SEQUENCES},
 };
 
@@ -327,8 +328,14 @@ impl Counters {
 }
 
 pub fn nextval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    context.check_sequence(arguments[0].int() as Id)?;
+    context.check_sequence_rights(arguments[0].int() as Id, Allowed::USAGE | Allowed::UPDATE)?;
+    next_identity(context, arguments)
+}
+
+/// The same for an identity column, which takes no privilege on its sequence.
+pub fn next_identity(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let id = arguments[0].int() as Id;
-    context.check_sequence(id)?;
     let value = draw(context, id)?;
     current::note(context, id, value, true)?;
     Ok(value.into())
@@ -357,6 +364,7 @@ fn draw(context: &mut Context, id: Id) -> Result<i64> {
 
 pub fn setval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     context.check_sequence(arguments[0].int() as Id)?;
+    context.check_sequence_rights(arguments[0].int() as Id, Allowed::UPDATE)?;
     let Sequence { id, name, min, max, .. } = context.catalog.sequence(arguments[0].int() as Id)?;
     let last = arguments[1].int();
     if !(min..=max).contains(&&last) {

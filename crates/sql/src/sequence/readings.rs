@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use values::{Result, Value};
 
 use super::{Shortage, grants::Position};
-use crate::{Answer, Arguments, Effect, Statement, catalog::Id, sqlite::context::Context};
+use crate::{Answer, Arguments, Effect, Statement, catalog::Id, rights::Allowed, sqlite::context::Context};
 
 /// Where some counters stand, by their lives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +66,10 @@ pub fn position(context: &mut Context, row: &[Value]) -> Result<Position> {
     let [id, last, called, life, made_in, ceiling, era] = row else {
         unreachable!("only our own SQL calls this")
     };
-    // Another session's counts as unused, so that a list of every sequence's last value does not fail on it.
-    if context.is_others_temporary(context.catalog.sequence(id.int() as Id)?.schema) {
+    // Another session's counts as unused, as does one that the role may not read, so that a list of every sequence's last value does not fail on it.
+    if context.is_others_temporary(context.catalog.sequence(id.int() as Id)?.schema)
+        || context.check_sequence_rights(id.int() as Id, Allowed::SELECT | Allowed::USAGE).is_err()
+    {
         return Ok((0, false));
     }
     let counters = &mut context.counters;

@@ -12,6 +12,7 @@ use crate::{
     catalog::{Catalog, Id, Name, Relation, STORED_PATH},
     namespace::{PG_CATALOG_ID, Path, SYSTEM_SCHEMAS},
     naming,
+    rights::Rights,
     sequence::Counters,
     stored::Running,
     syntax,
@@ -31,6 +32,12 @@ pub struct Context {
     pub writes: bool,
     pub path: Path,
     pub settings: Option<Arc<Settings>>,
+    /// `current_user`, who changes in a function that is SECURITY DEFINER.
+    pub actor: crate::Actor,
+    /// Once the statement has [needed](crate::permit::prepare) them, if there are any.
+    pub rights: Option<Arc<Rights>>,
+    /// Those that were read last, of whichever database, with their stored form.
+    pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
     pub databases: Option<Arc<[(String, i32)]>>,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,
@@ -216,6 +223,10 @@ impl Context {
     }
 
     pub fn user(&self) -> &str {
+        self.actor.name()
+    }
+
+    pub fn session_user(&self) -> &str {
         self.settings.as_ref().map_or("postgres", |settings| &settings.user)
     }
 

@@ -22,6 +22,7 @@ use super::{
 use crate::{
     Answer, Command, Statement, parse,
     plan::Plan,
+    rights::Authority,
     run::Row,
     schema::Schema,
     sqlite::{Connection, context::Context},
@@ -130,7 +131,12 @@ pub(super) fn enter<T>(
     context.running().own_paths += usize::from(outer_path.is_some());
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
     drop(context);
-    let done = run(function, &mut Frame::new(connection, &compiled));
+    let run = || run(function, &mut Frame::new(connection, &compiled));
+    let done = if function.is_security_definer {
+        crate::permit::as_owner(connection, routine.id, run)
+    } else {
+        run()
+    };
     let mut context = connection.context();
     context.running().overlap.snapshot = outer_snapshot;
     if let Some(path) = outer_path {
@@ -174,7 +180,8 @@ pub fn check_body(
         let find =
             |parts: &[String]| program.find(fragment.scope, parts, |it| matches!(nulls[it], Datum::Row(..)));
         let variables = Variables { find: &find, data: nulls, conflict: program.conflict, transitions: &[] };
-        let prepared = Prepared::new(schema, path, &fragment.text, variables, false)?;
+        let prepared =
+            Prepared::new(schema, Authority::ADMINISTRATOR, path, &fragment.text, variables, false)?;
         last = prepared.shape;
         syntax::refuse_any(&[(
             prepared.plan.command == Command::Call && last.is_some(),

@@ -77,13 +77,21 @@ impl<'a> Frame<'a> {
         }
     }
 
+    fn schema_to_plan_by(&self) -> Result<Arc<crate::schema::Schema>> {
+        let schema = self.connection.context().running().schema.clone();
+        if schema.has_row_security {
+            crate::permit::prepare(self.connection)?;
+        }
+        Ok(schema)
+    }
+
     pub fn prepare(&self, sql: Sql) -> Result<Arc<Prepared>> {
         let (program, mut kept) = (&self.compiled.program, self.compiled.prepared[sql].lock());
-        let context = &mut *self.connection.context();
-        let schema = context.running().schema.clone();
-        if let Some(prepared) =
-            kept.as_ref().filter(|it| it.is_good_for(&schema, &context.path, &self.data, &self.transitions))
-        {
+        let schema = self.schema_to_plan_by()?;
+        let context = self.connection.context();
+        if let Some(prepared) = kept.as_ref().filter(|it| {
+            it.is_good_for(&schema, context.authority(), &context.path, &self.data, &self.transitions)
+        }) {
             return Ok(prepared.clone());
         }
         let fragment = &program.fragments[sql];
@@ -97,8 +105,14 @@ impl<'a> Frame<'a> {
             conflict: program.conflict,
             transitions: &self.transitions,
         };
-        let prepared =
-            Prepared::new(&schema, &context.path, &fragment.text, variables, fragment.is_expression)?;
+        let prepared = Prepared::new(
+            &schema,
+            context.authority(),
+            &context.path,
+            &fragment.text,
+            variables,
+            fragment.is_expression,
+        )?;
         Ok(kept.insert(Arc::new(prepared)).clone())
     }
 
@@ -148,13 +162,13 @@ impl<'a> Frame<'a> {
             (syntax::lexer::Lexer::new(&text), Vec::new(), Outcome::default());
         while lexer.next_statement(&mut tokens)? {
             let one = &text[tokens[0].start..tokens[tokens.len() - 1].end];
-            let mut context = self.connection.context();
+            let schema = self.schema_to_plan_by()?;
+            let context = self.connection.context();
             check_placement(one)?;
             if self.compiled.title.ends_with(INLINE) {
                 context.check_qualifiers(one, |_| false)?;
             }
-            let prepared =
-                Prepared::new(&context.running().schema.clone(), &context.path, one, variables, false)?;
+            let prepared = Prepared::new(&schema, context.authority(), &context.path, one, variables, false)?;
             drop(context);
             last = self.run(Arc::new(prepared), &data, wanted.clone())?;
         }

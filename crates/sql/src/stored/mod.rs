@@ -1,7 +1,7 @@
 //! The interpreter of stored code: functions and procedures in PL/pgSQL or of several statements of SQL, and DO.
 //!
 //! It runs inside the statement that calls it, on that statement's connection, account, clock and random numbers, and
-//! with its sender's rights. So limits, timeouts and replays need to know nothing of it, and recovery never runs it.
+//! with its sender's rights unless it is SECURITY DEFINER. So limits, timeouts and replays need to know nothing of it, and recovery never runs it.
 //!
 //! | File | Does |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! Running one statement of SQL inside another, with the rights of whoever sent the outermost.
+//! Running one statement of SQL inside another.
 
 use std::sync::Arc;
 
@@ -61,6 +61,11 @@ pub fn run(
     const STEPS_PER_STATEMENT: usize = 20;
     account::spend(STEPS_PER_STATEMENT)?;
     let mut context = connection.context();
+    if !plan.demands.are_met_by(context.actor.privileges) {
+        drop(context);
+        crate::permit::check(connection, &plan.demands, plan.writes)?;
+        context = connection.context();
+    }
     admit(&mut context, plan)?;
     plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
     let running = context.running();
@@ -112,7 +117,7 @@ pub fn run(
     let mut context = connection.context();
     context.running().overlap.end();
     (context.shelf, context.writes) = outer;
-    done.map_err(|error| context.error.take().unwrap_or(error))
+    done.map_err(|error| context.error.take().unwrap_or_else(|| context.censor(error)))
 }
 
 fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
@@ -123,7 +128,7 @@ fn admit(context: &mut Context, plan: &Plan) -> Result<()> {
             "Call it in the statement itself, or in DO.",
         ));
     }
-    check_is_allowed(plan, &caller, &context.catalog)?;
+    check_is_allowed(plan, &caller)?;
     if plan.hidden_catalogs == HiddenCatalogs::BySchema {
         context.check_hidden_catalogs(plan.hidden_catalogs, &caller)?;
     }

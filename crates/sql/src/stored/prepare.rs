@@ -12,6 +12,7 @@ use crate::{
     bind::{self, Taking},
     parse::{self, Tree},
     plan::{HiddenCatalogs, Plan, Step, Work},
+    rights::Authority,
     schema::{Schema, Weight},
     variables::{Datum, Shape, Transition, Uses, Variables},
 };
@@ -40,19 +41,21 @@ pub enum Meaning {
 impl Prepared {
     pub fn new(
         schema: &Schema,
+        authority: Authority,
         path: &[Id],
         text: &str,
         variables: Variables,
         is_expression: bool,
     ) -> Result<Self> {
         let (mut prepared, weight) =
-            schema.weighed(|| Self::plan(schema, path, text, variables, is_expression))?;
+            schema.weighed(|| Self::plan(schema, authority, path, text, variables, is_expression))?;
         prepared.weight = weight;
         Ok(prepared)
     }
 
     fn plan(
         schema: &Schema,
+        authority: Authority,
         path: &[Id],
         text: &str,
         variables: Variables,
@@ -71,7 +74,7 @@ impl Prepared {
         }
         let is_copy =
             matches!(&tree, Tree::Parsed(statement) if matches!(**statement, ast::Statement::Copy { .. }));
-        let mut plan = bind::plan_inside(schema, path, &Arc::new(tree), &taking)?;
+        let mut plan = bind::plan_inside(schema, authority, path, &Arc::new(tree), &taking)?;
         match &plan.work {
             _ if plan.copied.is_some() || is_copy => {
                 return refuse("COPY in stored code");
@@ -115,12 +118,14 @@ impl Prepared {
     pub fn is_good_for(
         &self,
         schema: &Schema,
+        authority: Authority,
         path: &[Id],
         data: &[Datum],
         transitions: &[Transition],
     ) -> bool {
         self.digest.as_bytes() == schema.digest.as_bytes()
             && self.path == path
+            && authority.fits(&self.plan.demands, &schema.catalog)
             && self
                 .transitions
                 .iter()

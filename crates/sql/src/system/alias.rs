@@ -149,10 +149,11 @@ pub const BUILTINS: &[Builtin] = &[
     define("regprocedurein", &[Text], Oid, |context, name| {
         read(name, |text| {
             let (name, types) = text.split_once('(').unwrap_or((text, ""));
+            let types = types.trim_end().trim_end_matches(')').split(',').filter(|it| !it.trim().is_empty());
+            let types: Option<Vec<Id>> = types.map(|it| type_named(context, it.trim()).ok()).collect();
             let has_types = |id| {
-                context
-                    .own_signature(id)
-                    .is_some_and(|own| own.ends_with(&format!("({}", types.replace(", ", ","))))
+                let function = context.catalog.object(id).and_then(|it| it.as_function());
+                function.map(|it| Vec::from_iter(it.parameters.iter().map(|own| own.declared.oid()))) == types
             };
             if let Some(own) = own_function(context, name, has_types) {
                 return Ok(own);
@@ -176,7 +177,8 @@ pub const BUILTINS: &[Builtin] = &[
     .gives(Alias::Role),
     define("regroleout", &[Oid], Text, |context, oid| {
         Ok(written(oid, session::role_name(context, id(oid)).map(quote)))
-    }),
+    })
+    .shows_rights(),
     // These take the builtin that reads or writes each element.
     define("pg_read_each", &[Text, Type::Array(&Text)], Type::Array(&Oid), each),
     define("pg_write_each", &[Text, Type::Array(&Oid)], Type::Array(&Text), each),

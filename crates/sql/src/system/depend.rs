@@ -41,6 +41,7 @@ pub fn rows(context: &Context) -> Vec<Row> {
     }
     super::objects::dependencies(catalog, &mut add);
     super::triggers::dependencies(catalog, &mut add);
+    super::rights::dependencies(catalog, &mut add);
     super::row_types::dependencies(catalog, &mut add);
     for view in catalog.queries() {
         let rule = ("pg_rewrite", view.id, 0);

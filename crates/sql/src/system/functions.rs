@@ -7,7 +7,7 @@ use values::{
 };
 
 use super::{
-    ADMINISTRATOR, Alias, Datum, Row, alias, bounds,
+    Alias, Datum, Row, alias, bounds,
     describe::{self, Describer},
     pg_catalog, postgres, row, session, table,
 };
@@ -23,6 +23,9 @@ use crate::{
 
 /// What [`readings::position`] takes.
 const COUNTER: &[Type] = &[Oid, Int8, Bool, Int8, Int8, Int8, Int8];
+
+/// Clients cannot call this one.
+pub const NEXT_IDENTITY: &str = "pg_next_identity";
 
 type Body = fn(&mut Context, &[Value]) -> Result<Value>;
 
@@ -41,6 +44,8 @@ pub struct Builtin {
     pub has_effects: bool,
     /// For one that stands in FROM and gives the handles of its rows: their columns, each as `name:type`.
     pub columns: Option<&'static str>,
+    /// Whether it needs the database's rights, even for a role that has every privilege.
+    pub shows_rights: bool,
     strict: bool,
     body: Body,
 }
@@ -60,7 +65,7 @@ impl Builtin {
         Self { gives: Some(alias), ..self }
     }
 
-    const fn of_relation(self) -> Self {
+    pub(super) const fn of_relation(self) -> Self {
         Self { takes: Some(Alias::Class), ..self }
     }
 
@@ -70,6 +75,10 @@ impl Builtin {
 
     pub(super) const fn has_effects(self) -> Self {
         Self { has_effects: true, ..self }
+    }
+
+    pub(super) const fn shows_rights(self) -> Self {
+        Self { shows_rights: true, ..self }
     }
 
     const fn with_columns(self, columns: &'static str) -> Self {
@@ -95,6 +104,7 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
         BUILTINS,
         super::objects::BUILTINS,
         super::triggers::BUILTINS,
+        super::rights::BUILTINS,
         super::partitions::BUILTINS,
         alias::BUILTINS,
         session::BUILTINS,
@@ -122,6 +132,7 @@ pub(super) const fn define(name: &'static str, args: &'static [Type], result: Ty
         draws: false,
         has_effects: false,
         columns: None,
+        shows_rights: false,
         strict: true,
         body,
     }
@@ -185,6 +196,7 @@ define("pg_row_is_full", &[Text], Bool, |_, it| Ok(crate::composite::split(it[0]
     define("pg_moment_bound", &[Int8, Bool, Bool, Bool], Int8, bounds::moment),
     define("pg_prefix_bound", &[Text, Bool], Text, bounds::prefix),
     define("nextval", &[Oid], Int8, sequence::nextval).draws(),
+    define(NEXT_IDENTITY, &[Oid], Int8, sequence::next_identity).draws(),
     define("currval", &[Oid], Int8, sequence::currval).of_relation(),
     define("lastval", &[], Int8, sequence::currval),
     define("setval", &[Oid, Int8, Bool], Int8, sequence::setval).optional(1).draws(),
@@ -357,9 +369,9 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
             TTEMPORARY cCONNECT";
         let mut rows = Vec::new();
         for item in items[0].array().iter().filter(|item| !item.is_null()) {
-            let oid = |role| [(0, ""), (ADMINISTRATOR, "postgres"), session::DATABASE_OWNER].into_iter().find(|it| it.1 == role);
+            let oid = |role: &str| if role.is_empty() { 0 } else { session::role_oid(&role.trim_matches('"').replace("\"\"", "\"")) };
             let parts = item.text().split_once('=').and_then(|(grantee, rest)| Some((grantee, rest.split_once('/')?)));
-            let parts = parts.and_then(|(grantee, (held, grantor))| Some((oid(grantee)?.0, held, oid(grantor)?.0)));
+            let parts = parts.map(|(grantee, (held, grantor))| (oid(grantee), held, oid(grantor)));
             let Some((grantee, held, grantor)) = parts else { return syntax::refuse("this aclitem") };
             let rights = RIGHTS.split(' ').filter(|right| held.contains(&right[..1]));
             rows.extend(rights.map(|right| row![grantor: grantor, grantee: grantee, privilege_type: &right[1..], is_grantable: false]));

@@ -7,6 +7,7 @@ use super::{Row, Table, describe::Describer, objects, row, updatable};
 use crate::{
     catalog::{self, Column, Fill, IndexKind, Relation},
     objects::Declared,
+    rights::{Allowed, Kind},
     sqlite::context::Context,
 };
 
@@ -258,20 +259,17 @@ pub const TABLES: &[Table] = &[
             relations(context).flat_map(of).collect()
         },
     },
-    // Rights are granted on whole databases, so these list only the owner's.
     Table {
         name: "table_privileges role_table_grants",
-        columns: "grantor=postgres grantee=postgres is_grantable=YES",
+        columns: "",
         rows: |context| {
-            let rights = ["INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"];
-            let of = |relation| {
-                rights.map(|right| {
-                    of_table(
-                        context,
-                        relation,
-                        row![privilege_type: right, with_hierarchy: yes(right == "SELECT")],
-                    )
-                })
+            let of = |relation: Relation| {
+                let rows = context.privilege_rows(
+                    relation.id(),
+                    &context.rights().list(relation.id(), Kind::Table),
+                    Allowed::all(),
+                );
+                Vec::from_iter(rows.into_iter().map(|row| of_table(context, relation, row)))
             };
             relations(context)
                 .filter(|it| matches!(it, Relation::Table(_) | Relation::View(_)))
@@ -281,18 +279,25 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "column_privileges role_column_grants",
-        columns: "grantor=postgres grantee=postgres is_grantable=YES",
+        columns: "",
         rows: |context| {
-            let of = |relation: Relation| {
-                let rights = ["INSERT", "SELECT", "UPDATE", "REFERENCES"];
-                let of_column = |own: &Column| {
-                    rights.map(|right| {
-                        of_table(context, relation, row![column_name: &own.name, privilege_type: right])
-                    })
-                };
-                relation.columns().iter().filter(|own| !own.dropped).flat_map(of_column).collect::<Vec<_>>()
-            };
-            relations(context).flat_map(of).collect()
+            let (rights, mut rows) = (context.rights(), Vec::new());
+            for relation in relations(context) {
+                for (number, column) in (1..).zip(relation.columns()).filter(|(_, it)| !it.dropped) {
+                    let mut list = rights.list(relation.id(), Kind::Table).into_owned();
+                    let own = rights.lists.get(&(relation.id(), number)).into_iter().flat_map(|it| &it.0);
+                    own.for_each(|&(role, held)| list.set(role, held, true));
+                    let named =
+                        |row| of_table(context, relation, [row, row![column_name: &column.name]].concat());
+                    rows.extend(
+                        context
+                            .privilege_rows(relation.id(), &list, Allowed::ON_COLUMNS)
+                            .into_iter()
+                            .map(named),
+                    );
+                }
+            }
+            rows
         },
     },
     Table {
@@ -330,7 +335,9 @@ fn view_usage(context: &Context, of_columns: bool) -> Vec<Row> {
 /// The standard has no materialized views.
 fn relations(context: &Context) -> impl Iterator<Item = Relation<'_>> {
     let is_shown = |it: &Relation| {
-        it.kind() != crate::Object::MaterializedView && !context.is_others_temporary(it.schema())
+        it.kind() != crate::Object::MaterializedView
+            && !context.is_others_temporary(it.schema())
+            && context.may_use(*it)
     };
     context.catalog.relations().filter(is_shown)
 }

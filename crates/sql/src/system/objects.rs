@@ -131,7 +131,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |table: &catalog::Table| {
                 row![schemaname: context.schema(table.schema), matviewname: &table.name, hasindexes: !table.indexes.is_empty(),
-                     ispopulated: !table.is_unpopulated, definition: table.id.to_string()]
+                     matviewowner: context.owner(table.id), ispopulated: !table.is_unpopulated, definition: table.id.to_string()]
             };
             context.catalog.tables.iter().filter(|table| table.query.is_some()).map(of).collect()
         },
@@ -338,7 +338,7 @@ pub fn function_rows(context: &Context) -> Vec<Row> {
         };
         let defaults = Vec::from_iter(all().filter_map(|parameter| parameter_default(context, parameter)));
         row![oid: object.id, proname: &object.name, pronamespace: object.schema, prolang: language(function).0,
-             prokind: if function.is_procedure { "p" } else { "f" },
+             prokind: if function.is_procedure { "p" } else { "f" }, proowner: context.owner_oid(object.id), proacl: context.access_list(object.id, crate::rights::WHOLE),
              procost: function.cost.unwrap_or(100.0).to_string(), prorows: function.rows.unwrap_or(if is_set { 1000.0 } else { 0.0 }).to_string(),
              prosecdef: function.is_security_definer, proisstrict: function.is_strict, proretset: is_set,
              provolatile: function.volatility.to_string(), proparallel: function.parallel.to_string(),

@@ -16,6 +16,7 @@ use crate::{
     bind::{Binder, STORED},
     catalog::{self, Action, Catalog, Column, Fill, Id, IndexKind, Method, PUBLIC_ID, Relation, Term},
     namespace::INFORMATION_SCHEMA_ID,
+    rights::WHOLE,
     sqlite::context::Context,
 };
 
@@ -67,7 +68,13 @@ row![oid: own.relation, relname: &object.name, relnamespace: object.schema, relt
         rows: |context| {
             let of = |(oid, name)| {
                 let (owner, rights) = first_rights(context, oid).unzip();
-                row![oid: oid, nspname: name, nspowner: owner.unwrap_or(ADMINISTRATOR), nspacl: rights]
+                let owner = Some(context.owner_oid(oid)).filter(|&it| it != ADMINISTRATOR).or(owner);
+                let granted =
+                    context.access_list(oid, WHOLE).map(|items| match owner == Some(DATABASE_OWNER.0) {
+                        true => items.iter().map(|it| super::rights::as_database_owners(it)).collect(),
+                        false => items,
+                    });
+                row![oid: oid, nspname: name, nspowner: owner.unwrap_or(ADMINISTRATOR), nspacl: granted.or(rights)]
             };
             super::namespaces(context).map(of).collect()
         },
@@ -326,7 +333,7 @@ fn class(context: &Context, relation: Relation) -> Row {
     let (unlogged, parameters, own) = match relation {
         Relation::Table(table) => {
             let own = row![relkind: if table.query.is_some() { "m" } else { "r" }, relispopulated: !table.is_unpopulated, relhasrules: table.query.is_some(),
-                relam: HEAP, relnatts: table.columns.len(), relrowsecurity: table.has_row_security, relhasindex: !table.indexes.is_empty(),
+                relam: HEAP, relnatts: table.columns.len(), relrowsecurity: table.has_row_security, relforcerowsecurity: table.forces_row_security, relhasindex: !table.indexes.is_empty(),
                 relchecks: table.checks.len(), relhastriggers: is_linked(context, table), relreplident: table.replica_identity.unwrap_or('d').to_string()];
             (table.unlogged, &table.parameters[..], own)
         }
@@ -345,7 +352,8 @@ fn class(context: &Context, relation: Relation) -> Row {
         }
     };
     let common = row![oid: relation.id(), relname: relation.name(), relnamespace: relation.schema(), relfilenode: relation.id(),
-        reltype: row_types::oid(relation).unwrap_or(0),
+        reltype: row_types::oid(relation).unwrap_or(0), relacl: context.access_list(relation.id(), WHOLE),
+        relowner: context.owner_oid(if let Relation::Index(table, _) = relation { table.id } else { relation.id() }),
         relpersistence: if context.catalog.is_temporary(relation.schema()) { "t" } else if unlogged { "u" } else { "p" },
         reloptions: (!parameters.is_empty()).then(|| parameters.to_vec())];
     [common, own, super::partitions::class(context, relation)].concat()
@@ -416,6 +424,9 @@ fn attributes(context: &Context, relation: Relation) -> Vec<Row> {
              attbyval: length == 4, attalign: if length == 4 { "i" } else { "s" }, attstorage: "p", attnotnull: true]
     });
     let mut rows = attribute_rows(relation.id(), &columns);
+    for (number, _) in context.rights().column_lists(relation.id()) {
+        rows[usize::from(number) - 1].extend(row![attacl: context.access_list(relation.id(), number)]);
+    }
     if matches!(relation, Relation::Table(table) if table.parent().is_some()) {
         rows.iter_mut().for_each(|row| row.extend(row![attislocal: false, attinhcount: 1]));
     }

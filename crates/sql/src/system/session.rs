@@ -1,4 +1,4 @@
-//! What the catalogs say of the session and of the cluster: settings, roles, databases and rights.
+//! What the catalogs say of the session and of the cluster: settings, roles and databases.
 //!
 //! None of it is in the database. The session sends it along with a statement whose words show that it is wanted.
 
@@ -15,7 +15,7 @@ use super::{
     functions::{Builtin, define, id},
     row, table,
 };
-use crate::{Privileges, Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Context, syntax};
+use crate::{Reached, catalog::Id, oids::of_name as oid_of, sqlite::context::Context, syntax};
 
 /// The role that owns `public`.
 pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
@@ -24,7 +24,7 @@ pub const DATABASE_OWNER: (Id, &str) = (6171, "pg_database_owner");
 const MONITOR: (Id, &str) = (3373, "pg_monitor");
 
 /// A row of `pg_roles`.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ListedRole {
     pub name: String,
     pub may_log_in: bool,
@@ -32,6 +32,10 @@ pub struct ListedRole {
     pub connection_limit: i32,
     pub is_superuser: bool,
     pub is_monitor: bool,
+    pub inherits: bool,
+    pub bypasses_row_security: bool,
+    /// The groups that it has been granted.
+    pub member_of: Vec<String>,
 }
 
 /// In the order of their numbers.
@@ -59,26 +63,36 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_roles",
-        columns: "rolinherit=t rolreplication=f rolbypassrls=f rolpassword=********",
+        columns: "rolreplication=f rolpassword=********",
         rows: |context| {
-            let of = |(oid, name, may_log_in, limit, is_super)| row![oid: oid, rolname: name, rolcanlogin: may_log_in, rolconnlimit: limit, rolsuper: is_super, rolcreaterole: is_super, rolcreatedb: is_super];
+            let of = |(oid, it): (Id, ListedRole)| {
+                row![oid: oid, rolname: it.name, rolcanlogin: it.may_log_in, rolconnlimit: it.connection_limit, rolsuper: it.is_superuser,
+                     rolcreaterole: it.is_superuser, rolcreatedb: it.is_superuser, rolinherit: it.inherits, rolbypassrls: it.bypasses_row_security]
+            };
             roles(context).map(of).collect()
         },
     },
     Table {
         name: "pg_user",
-        columns: "userepl=f usebypassrls=f passwd=********",
+        columns: "userepl=f passwd=********",
         rows: |context| {
-            let of = |(oid, name, _, _, is_super)| row![usesysid: oid, usename: name, usesuper: is_super, usecreatedb: is_super];
-            roles(context).filter(|(_, _, may_log_in, ..)| *may_log_in).map(of).collect()
+            let of = |(oid, it): (Id, ListedRole)| row![usesysid: oid, usename: it.name, usesuper: it.is_superuser, usecreatedb: it.is_superuser, usebypassrls: it.bypasses_row_security];
+            roles(context).filter(|(_, role)| role.may_log_in).map(of).collect()
         },
     },
     Table {
         name: "pg_auth_members",
         columns: "grantor=10 admin_option=f",
         rows: |context| {
-            let members = listed_roles(context).filter(|(_, role)| role.is_monitor);
-            members.map(|(oid, _)| row![roleid: MONITOR.0, member: oid]).collect()
+            let of = |(oid, role): (Id, &ListedRole)| {
+                let groups = role
+                    .member_of
+                    .iter()
+                    .map(|name| role_oid(name))
+                    .chain(role.is_monitor.then_some(MONITOR.0));
+                Vec::from_iter(groups.map(|group| row![roleid: group, member: oid]))
+            };
+            listed_roles(context).flat_map(of).collect()
         },
     },
     Table {
@@ -140,12 +154,14 @@ pub const BUILTINS: &[Builtin] = &[
             .and_then(|id| context.catalog.schema_name(id));
         Ok(temporary.into_iter().chain(system).chain(path).collect::<Vec<_>>().datum())
     }),
+    define("session_user", &[], Name, |context, _| Ok(context.session_user().into())),
     define("current_user", &[], Name, |context, _| Ok(context.user().into())),
     define("pg_get_userbyid", &[Oid], Name, |context, role| {
         Ok(role_name(context, id(role))
             .map_or_else(|| format!("unknown (OID={})", id(role)), String::from)
             .into())
-    }),
+    })
+    .shows_rights(),
     define("current_setting", &[Text, Bool], Text, |context, arguments| {
         let name = arguments[0].text();
         let is_own = name.split_once('.').is_some_and(|(family, _)| {
@@ -173,25 +189,6 @@ pub const BUILTINS: &[Builtin] = &[
     })
     .takes_nulls()
     .has_effects(),
-    // Behind `has_table_privilege` and its kin: the catalog that lists the object, the role, the object, the rights.
-    define("pg_has_privilege", &[Text, Text, Oid, Text], Bool, has_privilege),
-    // These hand a relation's oid back if it has the column.
-    define("pg_if_has_attnum", &[Oid, Type::Int2], Oid, |context, arguments| {
-        let has_it = match arguments[1].int() {
-            -6..0 => true,
-            number => column_names(context, id(arguments))
-                .get((number - 1) as usize)
-                .is_some_and(|name| !is_dropped(name)),
-        };
-        Ok(if has_it { arguments[0].clone() } else { Value::Null })
-    }),
-    define("pg_if_has_attname", &[Oid, Text], Oid, |context, arguments| {
-        let (names, name) = (column_names(context, id(arguments)), arguments[1].text());
-        if !names.is_empty() && !names.contains(&name) && !crate::catalog::SYSTEM_COLUMNS.contains(&name) {
-            fail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
-        }
-        Ok(if is_dropped(name) { Value::Null } else { arguments[0].clone() })
-    }),
     define("pg_own_database", &[Text], Oid, |context, it| {
         // Another database may have the same hash, so an oid counts only beside the list that it is from.
         let names = || context.databases.iter().flat_map(|all| all.iter()).map(|(name, _)| name);
@@ -260,31 +257,55 @@ fn listed_roles(context: &Context) -> impl Iterator<Item = (Id, &ListedRole)> {
     oids_of(listed.iter().map(|role| &role.name)).into_iter().zip(listed)
 }
 
-/// Each role's oid and name, whether it may log in, its connection limit, and whether it is a superuser.
-fn roles(context: &Context) -> impl Iterator<Item = (Id, &str, bool, i32, bool)> {
-    let others = listed_roles(context)
-        .map(|(oid, it)| (oid, &*it.name, it.may_log_in, it.connection_limit, it.is_superuser));
+fn roles(context: &Context) -> impl Iterator<Item = (Id, ListedRole)> {
+    let group = |name: &str| ListedRole {
+        name: name.into(),
+        connection_limit: -1,
+        inherits: true,
+        ..Default::default()
+    };
+    let administrator =
+        ListedRole { may_log_in: true, is_superuser: true, bypasses_row_security: true, ..group("postgres") };
     let owner = context.naming.sees_schemas.then_some(DATABASE_OWNER);
     let monitor = listed_roles(context).any(|(_, role)| role.is_monitor).then_some(MONITOR);
-    let groups = owner.into_iter().chain(monitor).map(|(oid, name)| (oid, name, false, -1, false));
-    [(ADMINISTRATOR, "postgres", true, -1, true)].into_iter().chain(others).chain(groups)
+    // Whoever can read the grants knows of their roles. pg_dump, which empties the search path, must find even a dropped one.
+    let knows_grantees = !context.actor.is_superuser() || context.search_path().is_empty();
+    let grantees = context.rights().roles().map(|role| role.name());
+    let unlisted = grantees.filter(|name| {
+        knows_grantees && !context.roles.iter().flat_map(|all| all.iter()).any(|it| it.name == *name)
+    });
+    let unlisted = BTreeSet::from_iter(unlisted).into_iter().map(|name| (oid_of(name), name));
+    let groups = owner.into_iter().chain(monitor).chain(unlisted).map(move |(oid, name)| (oid, group(name)));
+    [(ADMINISTRATOR, administrator)]
+        .into_iter()
+        .chain(listed_roles(context).map(|(oid, it)| (oid, it.clone())))
+        .chain(groups)
+}
+
+const BUILT_IN: [(Id, &str); 3] = [(ADMINISTRATOR, "postgres"), DATABASE_OWNER, MONITOR];
+
+pub fn role_oid(name: &str) -> Id {
+    BUILT_IN.iter().find(|it| it.1 == name).map_or_else(|| oid_of(name), |it| it.0)
 }
 
 pub fn role_name(context: &Context, id: Id) -> Option<&str> {
-    let own = (id == oid_of(context.user())).then(|| context.user());
-    roles(context).find(|role| role.0 == id).map(|role| role.1).or(own)
+    let named = context.settings.iter().flat_map(|it| &it.named_roles).flat_map(|it| &it.1);
+    let known = context
+        .rights()
+        .roles()
+        .chain(named)
+        .chain([&context.actor])
+        .map(|it| (role_oid(it.name()), it.name()));
+    let listed = listed_roles(context).map(|(oid, role)| (oid, &*role.name));
+    BUILT_IN.into_iter().chain(listed).chain(known).find(|it| it.0 == id).map(|it| it.1)
 }
 
-/// The oid of the administrator or of the session's role, which are the two whose rights the statement knows.
 pub fn known_role(context: &Context, name: &str) -> Result<Id> {
-    match name {
-        "postgres" => Ok(ADMINISTRATOR),
-        _ if name == context.user() => Ok(oid_of(name)),
-        _ => Err(SqlError::unsupported("asking this about another role", "Connect as that role.")),
-    }
+    let is_known = BUILT_IN.iter().any(|it| it.1 == name) || context.find_role(name)?.is_some();
+    if is_known { Ok(role_oid(name)) } else { fail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist") }
 }
 
-fn column_names(context: &Context, relation: Id) -> Vec<&str> {
+pub fn column_names(context: &Context, relation: Id) -> Vec<&str> {
     match table::ALL.iter().find(|table| table.oid == relation) {
         Some(table) => {
             table.columns.iter().map(|column| column.name).filter(|name| *name != "tableoid").collect()
@@ -293,58 +314,4 @@ fn column_names(context: &Context, relation: Id) -> Vec<&str> {
             context.catalog.find_id(relation).iter().flat_map(|it| it.columns()).map(|it| &*it.name).collect()
         }
     }
-}
-
-fn is_dropped(column: &str) -> bool {
-    column.starts_with("........pg.dropped.")
-}
-
-/// A role has the same privileges on all of a database.
-fn has_privilege(context: &mut Context, arguments: &[Value]) -> Result<Value> {
-    const RIGHTS: [(&str, &str, &str); 7] = [
-        ("table", "SELECT", "INSERT UPDATE DELETE TRUNCATE REFERENCES TRIGGER"),
-        ("sequence", "SELECT", "USAGE UPDATE"),
-        ("schema", "USAGE", "CREATE"),
-        ("database", "CONNECT", "CREATE TEMPORARY TEMP"),
-        ("function", "EXECUTE", ""),
-        ("type", "USAGE", ""),
-        // Whoever may change a database's definitions may do all that the owner of its objects could.
-        ("role", "", "MEMBER USAGE"),
-    ];
-    let (kind, role, object) = (arguments[0].text(), arguments[1].text(), id(&arguments[2..]));
-    let role =
-        known_role(context, role.parse().ok().and_then(|oid| role_name(context, oid)).unwrap_or(role))?;
-    let is_system_table = table::ALL.iter().any(|table| table.oid == object);
-    let exists = match kind {
-        "table" | "sequence" => is_system_table || context.catalog.find_id(object).is_some(),
-        "schema" => context.catalog.schema_name(object).is_some(),
-        _ => true,
-    };
-    let (_, reading, writing) =
-        RIGHTS.iter().find(|(own, ..)| *own == kind).expect("the binder names one of these");
-    let held = match kind {
-        _ if role == ADMINISTRATOR => Privileges::all(),
-        "role" if object == role => Privileges::all(),
-        "role" if object != ADMINISTRATOR => Privileges::SELECT,
-        _ if is_system_table => Privileges::SELECT,
-        _ => of_session(context)?.naming.session.as_ref().map_or(Privileges::SELECT, |it| it.privileges),
-    };
-    let mut holds = false;
-    for written in arguments[3].text().split(',') {
-        let written = written.trim().to_ascii_uppercase();
-        let right = written.trim_end_matches(" WITH GRANT OPTION").trim_end_matches(" WITH ADMIN OPTION");
-        let is_in = |rights: &str| rights.split_whitespace().any(|own| own == right);
-        // No version since 8.2 has this right, but all take its name.
-        if (kind, right) == ("table", "RULE") {
-            continue;
-        } else if !is_in(reading) && !is_in(writing) {
-            fail!(INVALID_PARAMETER, "unrecognized privilege type: \"{written}\"");
-        }
-        let enough = match (kind, right) {
-            ("sequence", "USAGE") => Privileges::INSERT | Privileges::UPDATE,
-            _ => Privileges::from_name(right).unwrap_or(Privileges::CREATE),
-        };
-        holds |= (is_in(reading) || held.intersects(enough)) && (right == written || role == ADMINISTRATOR);
-    }
-    Ok(exists.then_some(holds).datum())
 }

@@ -14,9 +14,9 @@ use crate::{
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
 const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
-    pg_default_acl pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
+    pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
     pg_group pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
-    pg_parameter_acl pg_policies pg_policy pg_prepared_xacts pg_publication \
+    pg_parameter_acl pg_prepared_xacts pg_publication \
     pg_publication_namespace pg_publication_rel pg_publication_tables pg_replication_origin \
     pg_replication_slots pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \
@@ -118,6 +118,7 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
                 views::TABLES,
                 super::partitions::TABLES,
                 super::triggers::TABLES,
+                super::rights::TABLES,
                 session::TABLES,
                 information_schema::TABLES,
             ]

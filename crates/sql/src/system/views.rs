@@ -17,7 +17,7 @@ pub const TABLES: &[Table] = &[
         rows: |context| {
             let of = |table: &catalog::Table| {
                 row![schemaname: context.schema(table.schema), tablename: &table.name,
-                hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table), rowsecurity: table.has_row_security]
+                tableowner: context.owner(table.id), hasindexes: !table.indexes.is_empty(), hastriggers: is_linked(context, table), rowsecurity: table.has_row_security]
             };
             let system = all_of_kind(false).map(|it| row![schemaname: context.schema(it.schema), tablename: it.name, hasindexes: it.name.starts_with("pg_"), hastriggers: false]);
             context
@@ -58,7 +58,7 @@ pub const TABLES: &[Table] = &[
         name: "pg_views",
         columns: "viewowner=postgres",
         rows: |context| {
-            let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, definition: view.id.to_string()];
+            let of = |view: &catalog::View| row![schemaname: context.schema(view.schema), viewname: &view.name, viewowner: context.owner(view.id), definition: view.id.to_string()];
             let system =
                 all_of_kind(true).map(|it| row![schemaname: context.schema(it.schema), viewname: it.name]);
             context.catalog.views.iter().map(of).chain(system).collect()
@@ -71,7 +71,7 @@ pub const TABLES: &[Table] = &[
             let of = |own: &catalog::Sequence| {
                 row![schemaname: context.schema(own.schema), sequencename: &own.name, data_type: own.ty.oid(), start_value: own.start,
                      min_value: own.min, max_value: own.max, increment_by: own.increment, cycle: own.cycle, cache_size: own.cache,
-                     last_value: own.id]
+                     last_value: own.id, sequenceowner: context.owner(own.id)]
             };
             context
                 .catalog

@@ -107,7 +107,7 @@ fn a_statement_brings_its_own_formats_and_settings() {
     let mut arguments = Arguments::default();
     arguments.push_parameter(21, Format::Binary, Some(&[1, 0]));
     let template =
-        "SELECT $1 + cents, TIMESTAMPTZ '2027-01-31 12:00' AT TIME ZONE 'UTC', current_user FROM invoices";
+        "SELECT $1 + cents, TIMESTAMPTZ '2027-01-31 12:00' AT TIME ZONE 'UTC', session_user FROM invoices";
     let mut statement = Statement::new(template.into(), arguments, Effect::Read);
     statement.result_formats = Formats::Each([Format::Binary, Format::Text, Format::Text].into());
     for (time_zone, hour) in [("Europe/Oslo", 11), ("UTC", 12)] {

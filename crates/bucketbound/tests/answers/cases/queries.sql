@@ -78,6 +78,7 @@ SELECT $2::int \bind 1|2
 SELECT $1::bigint FROM a WHERE id = $1 \bind 1
 SELECT 1 < 2 = true
 ? SELECT 3 BETWEEN SYMMETRIC 5 AND 1
+? SELECT 0 BETWEEN SYMMETRIC -1 AND 1
 SELECT NOT 1 = 2, 1 IS NULL IS NULL, 2 BETWEEN 1 AND 3 AND false, NULL = 1 IS NULL
 SELECT 'a' || 'b' = 'ab', 'a' || 'b' LIKE 'a%', 1 + 1 IN (2), '{"a":1}'::jsonb ->> 'a' = '1', '{"a":"b"}'::jsonb ->> 'a' || 'c', 1 IS DISTINCT FROM 2 AND false
 

@@ -232,3 +232,9 @@ SELECT is_updatable, is_trigger_updatable, is_trigger_deletable FROM information
 DROP FUNCTION keep
 DROP FUNCTION keep CASCADE
 DELETE FROM holders
+
+## A volatile function of one query runs for each row (connected to it)
+CREATE FUNCTION new_id() RETURNS text LANGUAGE sql AS 'SELECT t || gen_random_uuid() FROM (SELECT clock_timestamp()::text AS t) s'
+CREATE TABLE things (id text DEFAULT new_id(), n int)
+INSERT INTO things (n) SELECT generate_series(1, 5)
+SELECT count(DISTINCT id) FROM things

@@ -11,11 +11,8 @@ use crate::{
 
 /// What else PostgreSQL can do to a relation.
 const OTHER_OPERATIONS: &str = "depends on, enable always rule, \
-    enable replica rule, enable rule, disable rule, force row level security, inherit, \
+    enable replica rule, enable rule, disable rule, inherit, \
     no depends on, no inherit, not of, of, options, replica identity using, set access method, set tablespace";
-/// These ask for what every table is anyway.
-const NO_OPERATIONS: &str = "no force row level security, \
-    set without oids";
 const SWITCHES: [(&str, char); 4] = [
     ("enable trigger", 'O'),
     ("disable trigger", 'D'),
@@ -38,7 +35,7 @@ impl Reader<'_, '_> {
         let alteration = if let Some(alteration) = self.attachment(kind)? {
             alteration
         } else if self.eat("owner to") {
-            self.role().map(|_| Alteration::Owner)?
+            Alteration::Owner(self.role()?)
         } else if self.eat("set schema") {
             Alteration::SetSchema(self.name()?)
         } else if self.eat("rename to") {
@@ -73,7 +70,7 @@ impl Reader<'_, '_> {
 
     fn operation(&mut self) -> Result<Operation> {
         self.refuse_any("ALTER TABLE ...", OTHER_OPERATIONS)?;
-        Ok(if self.eat_any(NO_OPERATIONS).is_some() {
+        Ok(if self.eat("set without oids") {
             Operation::Nothing
         } else if let Some(words) = self.eat_any("disable trigger all, enable trigger all") {
             Operation::IgnoreForeignKeys(words.starts_with("disable"))
@@ -84,12 +81,14 @@ impl Reader<'_, '_> {
             Operation::SetReplicaIdentity(identity.chars().next().filter(|_| identity != "default"))
         } else if let Some(words) = self.eat_any("enable row level security, disable row level security") {
             Operation::SetRowSecurity(words.starts_with("enable"))
+        } else if let Some(words) = self.eat_any("force row level security, no force row level security") {
+            Operation::ForceRowSecurity(words.starts_with("force"))
         } else if self.eat("set without cluster") {
             Operation::ClusterOn(None)
         } else if self.eat("cluster on") {
             Operation::ClusterOn(Some(self.name()?))
         } else if self.eat("owner to") {
-            self.role().map(|_| Operation::Nothing)?
+            Operation::SetOwner(self.role()?)
         } else if let Some(verb) = self.eat_any("enable, disable") {
             return refuse(format_args!("ALTER TABLE ... {}", verb.to_uppercase()));
         } else if self.eat("alter constraint") {

@@ -10,6 +10,7 @@ mod create;
 mod database;
 mod objects;
 mod partition;
+mod rights;
 mod routine;
 mod schema;
 mod table;
@@ -35,12 +36,12 @@ use crate::{
 
 /// PostgreSQL's statements that we lack.
 const OTHER_VERBS: &str = "cluster, import foreign schema, listen, load, \
-    reassign owned, reindex (, reindex database, reindex schema, reindex system, security label";
+    reindex (, reindex database, reindex schema, reindex system, security label";
 /// The kinds of object that we lack.
 const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constraint trigger, conversion, \
-    database, default conversion, default privileges, event trigger, foreign data wrapper, \
+    database, default conversion, event trigger, foreign data wrapper, \
     foreign table, group, language, large object, operator class, \
-    operator family, operator, owned, policy, procedural language, publication, recursive view, \
+    operator family, operator, procedural language, publication, recursive view, \
     routine, rule, server, statistics, subscription, system, tablespace, text search, transform, \
     trusted, user mapping";
 /// Those that the library reads, apart from the ones in brackets.
@@ -59,6 +60,8 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
     let definition = if let Some(definition) = reader.about_schema()? {
         definition
     } else if let Some(definition) = reader.about_trigger()? {
+        definition
+    } else if let Some(definition) = reader.about_rights()? {
         definition
     } else if let Some(about) = reader.about_object()? {
         Definition::About(about)

@@ -53,7 +53,7 @@ impl Reader<'_, '_> {
         self.string().ok_or_else(|| self.unexpected())
     }
 
-    fn object_name(&mut self, kind: Object) -> Result<ObjectName> {
+    pub(super) fn object_name(&mut self, kind: Object) -> Result<ObjectName> {
         let name = self.relation()?;
         let parameters = (matches!(kind, Object::Function | Object::Procedure) && self.sees("("))
             .then(|| self.function_parameters())
@@ -126,7 +126,8 @@ impl Reader<'_, '_> {
         Ok(match kind {
             _ if self.eat("rename to") => ObjectChange::Rename(self.name()?),
             _ if self.eat("set schema") => ObjectChange::SetSchema(self.name()?),
-            _ if self.eat("owner to") => self.role().map(|_| ObjectChange::Owner)?,
+            _ if self.eat("owner to") => ObjectChange::Owner(self.role()?),
+            _ if self.eat("security") => ObjectChange::LendsRights(self.either("definer", "invoker")?),
             Object::Type if self.eat("add value") => {
                 let (if_not_exists, label) = (self.eat("if not exists"), self.text()?);
                 let side = self.eat_any("before, after");

@@ -30,7 +30,7 @@ pub fn view_as_written(describer: Describer, view: &View) -> Result<String> {
     describer.rename_for_client(&mut query);
     let mut renamer = Renamer { describer, view, narrows, common_tables: Vec::new() };
     query.try_edit(|part| renamer.edit(part))?;
-    if view.columns.iter().map(|column| &column.name).eq(&names) {
+    if view.columns.is_empty() || view.columns.iter().map(|column| &column.name).eq(&names) {
         return Ok(format!(" {query};"));
     }
     let columns: Vec<_> = view.columns.iter().map(|column| quote(&column.name)).collect();

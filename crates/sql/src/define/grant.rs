@@ -1,0 +1,243 @@
+//! GRANT and REVOKE inside a database, on the objects of today and on those to come.
+
+use catalog::{Id, Relation};
+use values::{Result, SqlError, SqlState, fail};
+
+use super::{
+    Definer,
+    tree::{Grant, GrantedOn, RoleName},
+    view,
+};
+use crate::{
+    Object, PUBLIC, Reached,
+    permit::DENIED,
+    rights::{Actor, Allowed, EVERYONE, Kind, List, RoleKey, WHOLE, denied},
+    syntax::refuse,
+};
+
+/// `None` stands for ALL.
+fn among(named: Option<Allowed>, possible: Allowed) -> Result<Allowed> {
+    match named.and_then(|named| (named - possible).iter_names().next()) {
+        Some((name, _)) => Err(SqlError::new(
+            SqlState::INVALID_GRANT,
+            format!("invalid privilege type {name} for this object"),
+        )),
+        None => Ok(named.unwrap_or(possible)),
+    }
+}
+
+impl Definer<'_> {
+    /// `None` if there is no such role.
+    pub(super) fn find_role(&self, role: &RoleName) -> Result<Option<Actor>> {
+        let context = self.runner.connection.context();
+        match role {
+            RoleName::Current => Ok(Some(context.actor.clone())),
+            RoleName::Session => context.find_role(context.session_user()),
+            RoleName::Named(name) => context.find_role(name),
+        }
+    }
+
+    pub(super) fn role(&self, role: &RoleName) -> Result<Actor> {
+        syntax::refuse_any(&[(
+            matches!(role, RoleName::Named(name) if name.starts_with("pg_")),
+            "naming a predefined role here",
+        )])?;
+        self.find_role(role)?.ok_or_else(|| {
+            let name = if let RoleName::Named(name) = role { name } else { "" };
+            SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")).with_hint(
+                "A merchant's role knows only of its own groups, and of the roles that may use its database.",
+            )
+        })
+    }
+
+    /// What is taken from a name is taken from the dropped roles that had it too.
+    pub(super) fn grantees(&mut self, roles: &[RoleName], is_granted: bool) -> Result<Vec<RoleKey>> {
+        let mut keys = Vec::new();
+        for role in roles {
+            let is_namesake =
+                |it: &&Actor| !is_granted && matches!(role, RoleName::Named(name) if name == it.name());
+            let earlier = Vec::from_iter(self.rights.roles().filter(is_namesake).map(Actor::key));
+            if matches!(role, RoleName::Named(name) if name == PUBLIC) {
+                keys.push(EVERYONE);
+            } else if earlier.is_empty() || self.find_role(role)?.is_some() {
+                keys.push(self.role(role).map(|actor| self.rights.remember(&actor))?);
+            }
+            keys.extend(earlier);
+        }
+        Ok(keys)
+    }
+
+    /// A client of `postgres` means a database by any schema but `public`.
+    fn schema_to_grant(&self, name: &str) -> Result<Id> {
+        if name != PUBLIC || self.runner.connection.context().naming.reached != Reached::ByConnection {
+            self.check_sees_schemas()?;
+        }
+        match self.catalog.schema(name)? {
+            id if self.catalog.schemas.iter().any(|it| it.id == id && it.holder.is_none()) => Ok(id),
+            _ => refuse(format_args!("a privilege in the schema {name}")),
+        }
+    }
+
+    fn granted_objects(&self, on: &GrantedOn) -> Result<Vec<(Id, Kind)>> {
+        let mut all = Vec::new();
+        match on {
+            GrantedOn::Relations { names, are_sequences } => {
+                for name in names {
+                    all.push(match self.relation(name)? {
+                        Relation::Sequence(sequence) => (sequence.id, Kind::Sequence),
+                        other if *are_sequences => (other.of_kind(Object::Sequence)?.id(), Kind::Sequence),
+                        Relation::Index(..) => fail!(WRONG_OBJECT_TYPE, "\"{}\" is an index", name.name),
+                        other => (other.id(), Kind::Table),
+                    });
+                }
+            }
+            GrantedOn::Routines { names, of_any_kind } => {
+                for name in names {
+                    let any = || self.function(&name.name, name.parameters.as_deref());
+                    all.push((if *of_any_kind { any() } else { self.object(name) }?.id, Kind::Function));
+                }
+            }
+            GrantedOn::Schemas(names) => {
+                for name in names {
+                    all.push((self.schema_to_grant(name)?, Kind::Schema));
+                }
+            }
+            GrantedOn::AllIn { schemas, kind, objects } => {
+                for name in schemas {
+                    let schema = self.schema_to_grant(name)?;
+                    let relations = self.catalog.relations().map(|it| (it.id(), it.schema(), it.kind()));
+                    let both =
+                        relations.chain(self.catalog.objects().map(|it| (it.id, it.schema, it.kind())));
+                    all.extend(
+                        both.filter(|it| it.1 == schema && objects.contains(&it.2)).map(|it| (it.0, *kind)),
+                    );
+                }
+            }
+            GrantedOn::Future { .. } => {}
+        }
+        Ok(all)
+    }
+
+    pub(super) fn grant(&mut self, grant: &Grant) -> Result<()> {
+        let objects = self.granted_objects(&grant.on)?;
+        let roles = self.grantees(&grant.roles, grant.is_granted)?;
+        if let GrantedOn::Future { creators, schemas, kind } = &grant.on {
+            return self.grant_by_default(grant, &roles, creators, schemas, *kind);
+        }
+        for (object, kind) in objects {
+            account::spend(roles.len() * grant.privileges.len())?;
+            if !self.authority().owns(object) {
+                if (self.authority().held(object, kind) | self.authority().held_on_column(object, None))
+                    .is_empty()
+                {
+                    return Err(denied(&self.catalog, DENIED, object));
+                }
+                // PostgreSQL only warns.
+                let warning = denied(&self.catalog, "no privileges were changed for", object);
+                self.notice = Some(SqlError { state: SqlState(*b"01007"), ..warning });
+                continue;
+            }
+            for (named, columns) in &grant.privileges {
+                let possible = if columns.is_empty() { kind.all() } else { Allowed::ON_COLUMNS };
+                let privileges = among(*named, possible)?;
+                let mut numbers = self.column_numbers(object, columns)?;
+                if columns.is_empty() {
+                    let list = self.rights.list(object, kind).into_owned();
+                    self.rights.lists.insert((object, WHOLE), list);
+                    numbers.push(WHOLE);
+                    numbers.extend(
+                        self.rights.column_lists(object).map(|it| it.0).filter(|_| !grant.is_granted),
+                    );
+                }
+                for &role in &roles {
+                    self.check_revocable(grant, role, kind, privileges)?;
+                    for &number in &numbers {
+                        self.rights.lists.entry((object, number)).or_default().set(
+                            role,
+                            privileges,
+                            grant.is_granted,
+                        );
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A REVOKE must not seem to have taken what the role still has on the whole database.
+    fn check_revocable(&self, grant: &Grant, role: RoleKey, kind: Kind, privileges: Allowed) -> Result<()> {
+        if grant.is_granted || role == EVERYONE {
+            return Ok(());
+        }
+        match self.find_role(&RoleName::Named(self.rights.role(role).name().into()))? {
+            Some(actor)
+                if !actor.is_superuser() && kind.implied_by(actor.privileges).intersects(privileges) =>
+            {
+                Err(SqlError::unsupported(
+                    format_args!("revoking in one place what {} has on the whole database", actor.name()),
+                    "Give it only CONNECT ON DATABASE, and grant the rest table by table.",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn column_numbers(&self, object: Id, names: &[String]) -> Result<Vec<u16>> {
+        let position = |name: &String| match self.catalog.find_id(object) {
+            Some(Relation::Table(table)) => table.position(name),
+            Some(Relation::View(own)) => view::position(own, name),
+            _ => {
+                Err(SqlError::new(SqlState::INVALID_GRANT, "column privileges are only valid for relations"))
+            }
+        };
+        names.iter().map(|name| Ok(position(name)? as u16 + 1)).collect()
+    }
+
+    fn grant_by_default(
+        &mut self,
+        grant: &Grant,
+        roles: &[RoleKey],
+        creators: &[RoleName],
+        schemas: &[String],
+        kind: Kind,
+    ) -> Result<()> {
+        if grant.privileges.iter().any(|it| !it.1.is_empty()) || kind == Kind::Schema && !schemas.is_empty() {
+            return Err(SqlError::new(
+                SqlState::INVALID_GRANT,
+                "default privileges cannot be set for columns, or for schemas in one",
+            ));
+        }
+        let privileges =
+            grant.privileges.iter().map(|it| among(it.0, kind.all())).collect::<Result<Allowed>>()?;
+        let mut places =
+            schemas.iter().map(|it| self.schema_to_grant(it).map(Some)).collect::<Result<Vec<_>>>()?;
+        places.extend(schemas.is_empty().then_some(None));
+        roles.iter().try_for_each(|&role| self.check_revocable(grant, role, kind, privileges))?;
+        for creator in if creators.is_empty() { &[RoleName::Current] } else { creators } {
+            let creator = self.role(creator).and_then(|it| self.check_is_member(&it).map(|()| it))?;
+            let creator = self.rights.remember(&creator);
+            for &place in &places {
+                // One for a schema adds to that for all.
+                let first = || if place.is_some() { List::default() } else { List::first(kind, creator) };
+                let entry = self.rights.defaults.entry((creator, place, kind));
+                let (_, list) = entry.or_insert_with(|| (self.catalog.new_id(), first()));
+                roles.iter().for_each(|&role| list.set(role, privileges, grant.is_granted));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a new object what its creator's default privileges say.
+    pub(super) fn apply_defaults(&mut self, object: Id, schema: Id, kind: Kind) {
+        let creator = self.actor.key();
+        let [anywhere, here] =
+            [None, Some(schema)].map(|place| self.rights.defaults.get(&(creator, place, kind)));
+        if anywhere.is_none() && here.is_none() {
+            return;
+        }
+        let mut list = anywhere.map_or_else(|| List::first(kind, creator), |it| it.1.clone());
+        list.hand_over(creator, self.rights.owner(object).key());
+        here.iter().flat_map(|it| &it.1.0).for_each(|&(role, privileges)| list.set(role, privileges, true));
+        self.rights.lists.insert((object, WHOLE), list);
+    }
+}

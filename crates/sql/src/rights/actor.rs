@@ -1,0 +1,86 @@
+//! A role, as a database knows it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Privileges;
+
+/// Tells a role from all others, and from an earlier one of the same name.
+pub type RoleKey = u64;
+
+/// PUBLIC.
+pub const EVERYONE: RoleKey = 0;
+/// `postgres`, which owns whatever has no other owner.
+pub const ADMINISTRATOR: RoleKey = 1;
+
+/// Any role but `postgres`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Principal {
+    pub name: String,
+    pub key: RoleKey,
+    pub is_superuser: bool,
+    pub bypasses_row_security: bool,
+    /// Those that it is a member of, at any remove.
+    pub groups: Vec<Group>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub name: String,
+    pub key: RoleKey,
+    /// Its rights count without SET ROLE.
+    pub is_inherited: bool,
+}
+
+impl Principal {
+    /// `birth` differs between the roles that have had this name.
+    pub fn key_of(name: &str, birth: &str) -> RoleKey {
+        xxhash_rust::xxh3::xxh3_64(format!("{birth} {name}").as_bytes()).max(ADMINISTRATOR + 1)
+    }
+}
+
+/// A role, with its privileges on all of one database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Actor {
+    /// `None` for `postgres`.
+    pub role: Option<Arc<Principal>>,
+    pub privileges: Privileges,
+}
+
+impl Default for Actor {
+    fn default() -> Self {
+        Self::ADMINISTRATOR.clone()
+    }
+}
+
+impl Actor {
+    pub(crate) const ADMINISTRATOR: &Self = &Self { role: None, privileges: Privileges::all() };
+
+    pub(crate) fn name(&self) -> &str {
+        self.role.as_ref().map_or("postgres", |role| &role.name)
+    }
+
+    pub(crate) fn key(&self) -> RoleKey {
+        self.role.as_ref().map_or(ADMINISTRATOR, |role| role.key)
+    }
+
+    pub(crate) fn is_superuser(&self) -> bool {
+        self.role.as_ref().is_none_or(|role| role.is_superuser)
+    }
+
+    pub(crate) fn groups(&self) -> &[Group] {
+        self.role.as_ref().map_or(&[], |role| &role.groups)
+    }
+
+    /// Whether it has what is granted to that role.
+    pub(crate) fn answers_to(&self, key: RoleKey) -> bool {
+        [EVERYONE, self.key()].contains(&key)
+            || self.groups().iter().any(|it| it.key == key && it.is_inherited)
+    }
+
+    /// Whoever may change a database's definitions counts as an owner of everything in it.
+    pub(crate) fn owns_database(&self) -> bool {
+        self.privileges.contains(Privileges::CREATE)
+    }
+}

@@ -1,0 +1,139 @@
+//! The one place that says what a role may do with an object, and which policies bind it.
+
+use std::collections::BTreeSet;
+
+use catalog::{Catalog, Id, Table};
+use values::{SqlError, SqlState};
+
+use super::{
+    actor::Actor,
+    allowed::{Allowed, Kind},
+    record::Rights,
+};
+
+/// What a plan asks of whoever runs it.
+#[derive(Clone, Default)]
+pub struct Demands {
+    pub needs: Vec<Need>,
+    /// The plan is good only for roles to which the same policies apply.
+    pub row_rules: Vec<RowRule>,
+    /// It may show who has which rights.
+    pub shows_rights: bool,
+}
+
+/// One use of an object.
+#[derive(Clone)]
+pub struct Need {
+    pub object: Id,
+    pub kind: Kind,
+    /// The view whose owner must have these, if not the statement's role.
+    pub through: Option<Id>,
+    pub privileges: Allowed,
+    /// Any one of them will do, if it is on the whole object.
+    pub takes_any: bool,
+    /// It is enough to have a privilege on these columns, or on any if none is listed with it.
+    pub columns: BTreeSet<(Allowed, u16)>,
+}
+
+impl Need {
+    pub fn new(object: Id, kind: Kind, privileges: Allowed) -> Self {
+        Self { object, kind, through: None, privileges, takes_any: false, columns: BTreeSet::new() }
+    }
+
+    pub fn add(&mut self, privilege: Allowed, columns: impl IntoIterator<Item = u16>) {
+        self.privileges |= privilege;
+        self.columns.extend(columns.into_iter().map(|number| (privilege, number)));
+    }
+}
+
+/// What a plan was told of a table that has row security.
+#[derive(Clone)]
+pub struct RowRule {
+    pub table: Id,
+    pub through: Option<Id>,
+    /// See [`Authority::policies`].
+    pub policies: Option<Vec<usize>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Authority<'a> {
+    pub actor: &'a Actor,
+    pub rights: &'a Rights,
+}
+
+impl<'a> Authority<'a> {
+    pub const ADMINISTRATOR: Self = Self { actor: Actor::ADMINISTRATOR, rights: Rights::NONE };
+
+    /// That of a view's owner.
+    pub fn through(self, view: Option<Id>) -> Self {
+        let owner = view.map(|view| self.rights.owner(view));
+        Self { actor: owner.filter(|it| it.key() != self.actor.key()).unwrap_or(self.actor), ..self }
+    }
+
+    pub fn owns(self, object: Id) -> bool {
+        self.actor.owns_database() || self.actor.answers_to(self.rights.owner(object).key())
+    }
+
+    pub fn held(self, object: Id, kind: Kind) -> Allowed {
+        kind.implied_by(self.actor.privileges) | self.rights.list(object, kind).held_by(self.actor)
+    }
+
+    /// Not counting what it has on the whole table. `None` stands for any column.
+    pub fn held_on_column(self, relation: Id, number: Option<u16>) -> Allowed {
+        let lists = self.rights.column_lists(relation).filter(|(own, _)| number.is_none_or(|it| it == *own));
+        lists.map(|(_, list)| list.held_by(self.actor)).collect()
+    }
+
+    pub fn meets(self, need: &Need) -> bool {
+        let own = self.through(need.through);
+        if need.takes_any {
+            return own.held(need.object, need.kind).intersects(need.privileges);
+        }
+        let has_on_columns = |privilege| {
+            let mut columns =
+                need.columns.iter().filter(|it| it.0 == privilege).map(|it| Some(it.1)).chain([None]);
+            columns.all(|number| own.held_on_column(need.object, number).contains(privilege))
+        };
+        need.kind.implied_by(own.actor.privileges).contains(need.privileges)
+            || (need.privileges - own.held(need.object, need.kind)).iter().all(has_on_columns)
+    }
+
+    /// The positions of the table's policies that are for this role. `None` if row security does not bind it.
+    pub fn policies(self, table: &Table) -> Option<Vec<usize>> {
+        let bypasses = self.actor.role.as_ref().is_none_or(|it| it.is_superuser || it.bypasses_row_security);
+        let is_for_it = |&at: &usize| {
+            self.rights.audience(table.policies[at].id).iter().any(|&it| self.actor.answers_to(it))
+        };
+        (table.has_row_security && !bypasses && (table.forces_row_security || !self.owns(table.id)))
+            .then(|| (0..table.policies.len()).filter(is_for_it).collect())
+    }
+
+    /// What this role would have been told in the place of each of a plan's rules.
+    pub fn rules_for(
+        self,
+        demands: &'a Demands,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = Option<Vec<usize>>> {
+        demands
+            .row_rules
+            .iter()
+            .map(move |rule| self.through(rule.through).policies(catalog.table(rule.table)))
+    }
+
+    pub fn fits(self, demands: &'a Demands, catalog: &'a Catalog) -> bool {
+        self.rules_for(demands, catalog).zip(&demands.row_rules).all(|(own, rule)| own == rule.policies)
+    }
+}
+
+/// `verdict` is followed by the object's kind and name.
+pub fn denied(catalog: &Catalog, verdict: &str, id: Id) -> SqlError {
+    let (kind, name) = match (catalog.find_id(id), catalog.object(id)) {
+        (Some(relation), _) => (relation.kind(), relation.name()),
+        (_, Some(object)) => (object.kind(), &*object.name),
+        _ => (syntax::Object::Schema, catalog.schema_name(id).unwrap_or_default()),
+    };
+    SqlError::new(
+        SqlState::INSUFFICIENT_PRIVILEGE,
+        format!("{verdict} {} {name}", kind.keyword().to_lowercase()),
+    )
+}

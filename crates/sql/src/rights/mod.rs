@@ -1,0 +1,22 @@
+//! Who owns a database's objects, and who else may use them.
+//!
+//! Roles belong to the cluster, and a statement brings what must be known of its own: an [`Actor`]. What that role may
+//! do is the sum of its [`Privileges`](crate::Privileges) on the whole database and of what the database's [`Rights`]
+//! give it. Those are stored beside the catalog and not in it, so merchants whose roles differ still share their plans.
+//!
+//! | Where | Does |
+//! |---|---|
+//! | `bind::needs`, `bind::policies`, `bind::barrier` | Say what a plan [`Demands`], and write policies into it |
+//! | `permit` | Compares that with the actor's [`Authority`], each time that the plan runs |
+//! | `define::{grant, ownership, policy}` | Change the rights, and say who may |
+//! | `system::rights` | Shows them |
+
+mod actor;
+mod allowed;
+mod authority;
+mod record;
+
+pub use actor::{ADMINISTRATOR, Actor, EVERYONE, Group, Principal, RoleKey};
+pub use allowed::{Allowed, Kind};
+pub use authority::{Authority, Demands, Need, RowRule, denied};
+pub use record::{List, Rights, WHOLE};

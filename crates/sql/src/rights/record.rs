@@ -1,0 +1,142 @@
+//! What GRANT, OWNER TO and their kin have said in one database.
+
+use std::{borrow::Cow, collections::BTreeMap};
+
+use catalog::{Catalog, Id, Relation, namespace::INFORMATION_SCHEMA_ID};
+use host::Set;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    actor::{ADMINISTRATOR, Actor, EVERYONE, RoleKey},
+    allowed::{Allowed, Kind},
+};
+
+/// In the place of a column's number, which counts from 1.
+pub const WHOLE: u16 = 0;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rights {
+    /// Each role that is named below, as it was when a definition last named it or came from it.
+    roles: BTreeMap<RoleKey, Actor>,
+    pub owners: BTreeMap<Id, RoleKey>,
+    /// By object and column, wherever a GRANT or a REVOKE has been.
+    pub lists: BTreeMap<(Id, u16), List>,
+    /// Those of the objects that a role is yet to create, in one schema or in any.
+    pub defaults: BTreeMap<(RoleKey, Option<Id>, Kind), (Id, List)>,
+    /// Whom each policy is for, unless it is for everyone.
+    pub audiences: BTreeMap<Id, Vec<RoleKey>>,
+}
+
+/// Who has what on one object, in the order in which they got it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct List(pub Vec<(RoleKey, Allowed)>);
+
+impl List {
+    /// That of a new object.
+    pub fn first(kind: Kind, owner: RoleKey) -> Self {
+        let public = (kind == Kind::Function).then_some((EVERYONE, Allowed::EXECUTE));
+        Self(public.into_iter().chain([(owner, kind.all())]).collect())
+    }
+
+    pub fn set(&mut self, role: RoleKey, privileges: Allowed, is_granted: bool) {
+        account::charge(1 + self.0.len() / 8);
+        match self.0.iter_mut().find(|(own, _)| *own == role) {
+            Some((_, held)) => held.set(privileges, is_granted),
+            None => self.0.extend(is_granted.then_some((role, privileges))),
+        }
+        self.0.retain(|(_, held)| !held.is_empty());
+    }
+
+    pub fn hand_over(&mut self, from: RoleKey, to: RoleKey) {
+        for (role, held) in std::mem::take(&mut self.0) {
+            self.set(if role == from { to } else { role }, held, true);
+        }
+    }
+
+    pub fn held_by(&self, actor: &Actor) -> Allowed {
+        self.0.iter().filter(|(role, _)| actor.answers_to(*role)).map(|it| it.1).collect()
+    }
+}
+
+impl Rights {
+    pub const NONE: &Self = &Self {
+        roles: BTreeMap::new(),
+        owners: BTreeMap::new(),
+        lists: BTreeMap::new(),
+        defaults: BTreeMap::new(),
+        audiences: BTreeMap::new(),
+    };
+
+    pub fn role(&self, key: RoleKey) -> &Actor {
+        if key == ADMINISTRATOR { Actor::ADMINISTRATOR } else { &self.roles[&key] }
+    }
+
+    pub fn roles(&self) -> impl Iterator<Item = &Actor> {
+        self.roles.values()
+    }
+
+    pub fn remember(&mut self, actor: &Actor) -> RoleKey {
+        self.roles.extend(actor.role.is_some().then(|| (actor.key(), actor.clone())));
+        actor.key()
+    }
+
+    pub fn owner(&self, object: Id) -> &Actor {
+        self.role(self.owners.get(&object).copied().unwrap_or(ADMINISTRATOR))
+    }
+
+    pub fn set_owner(&mut self, object: Id, to: &Actor) {
+        let (from, to) = (self.owner(object).key(), self.remember(to));
+        self.owners.insert(object, to);
+        self.lists
+            .range_mut((object, WHOLE)..=(object, u16::MAX))
+            .for_each(|(_, list)| list.hand_over(from, to));
+    }
+
+    pub fn list(&self, object: Id, kind: Kind) -> Cow<'_, List> {
+        self.lists.get(&(object, WHOLE)).map(Cow::Borrowed).unwrap_or_else(|| {
+            let mut list = List::first(kind, self.owner(object).key());
+            let is_open = kind == Kind::Schema && object <= INFORMATION_SCHEMA_ID;
+            list.0.extend(is_open.then_some((EVERYONE, Allowed::USAGE)));
+            Cow::Owned(list)
+        })
+    }
+
+    pub fn column_lists(&self, relation: Id) -> impl Iterator<Item = (u16, &List)> {
+        self.lists
+            .range((relation, WHOLE + 1)..=(relation, u16::MAX))
+            .map(|(&(_, number), list)| (number, list))
+    }
+
+    pub fn audience(&self, policy: Id) -> &[RoleKey] {
+        self.audiences.get(&policy).map_or(&[EVERYONE], |roles| roles)
+    }
+
+    /// Forgets what the catalog no longer has, and the roles that nothing names.
+    pub fn sweep(&mut self, catalog: &Catalog) {
+        let policies = catalog.tables.iter().flat_map(|table| &table.policies).map(|policy| policy.id);
+        let live: Set<_> = (catalog.relations().map(Relation::id).chain(policies))
+            .chain(catalog.objects().map(|object| object.id))
+            .chain(catalog.schemas.iter().map(|schema| schema.id))
+            .collect();
+        let is_dropped = |id, number: u16| {
+            number != WHOLE
+                && catalog.find_id(id).is_none_or(|it| it.columns()[usize::from(number) - 1].dropped)
+        };
+        self.owners.retain(|id, owner| live.contains(id) && *owner != ADMINISTRATOR);
+        self.lists.retain(|&(id, number), list| {
+            live.contains(&id) && !is_dropped(id, number) && (number == WHOLE || !list.0.is_empty())
+        });
+        self.defaults.retain(|&(role, schema, kind), (_, list)| match schema {
+            Some(schema) => live.contains(&schema) && !list.0.is_empty(),
+            None => *list != List::first(kind, role),
+        });
+        self.audiences.retain(|id, roles| live.contains(id) && !roles.contains(&EVERYONE));
+
+        let lists = self.lists.values().chain(self.defaults.values().map(|it| &it.1));
+        let named: Set<_> = (lists.flat_map(|list| &list.0).map(|it| it.0))
+            .chain(self.defaults.keys().map(|it| it.0))
+            .chain(self.owners.values().chain(self.audiences.values().flatten()).copied())
+            .collect();
+        self.roles.retain(|key, _| named.contains(key));
+    }
+}
