@@ -71,10 +71,10 @@ pub async fn define_in_slices(
     if must_load {
         job.on_snapshots(|snapshot| job.load(snapshot)).await?;
     }
-    job.catch_up().await?;
+    job.repeat(Slice::CatchUp).await?;
     job.on_snapshots(|snapshot| job.check(snapshot, &checked)).await?;
     loop {
-        job.catch_up().await?;
+        job.repeat(Slice::CatchUp).await?;
         let finished = job.send([&[job.slice(Slice::Finish)], &statements[1..]].concat()).await?;
         if headway(&finished) != Ok(Headway::Unfinished) {
             return Ok(finished);
@@ -107,10 +107,6 @@ impl<C: Committer> Job<'_, C> {
         // These take as long as the table is large. The session holds the whole to any limit that somebody chose.
         routed.statement.timeout.take_if(|_| matches!(slice, Slice::Sort { .. } | Slice::Check));
         routed
-    }
-
-    async fn catch_up(&self) -> Result<(), Refusal> {
-        self.repeat(Slice::CatchUp).await
     }
 
     async fn repeat(&self, slice: Slice) -> Result<(), Refusal> {

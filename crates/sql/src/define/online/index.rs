@@ -2,7 +2,7 @@
 //!
 //! From the start, SQLite's own triggers note the *entries* of each row that changes, so no way of writing is missed.
 //! The entries of a snapshot are sorted and [loaded](super::loading) into a *tree*, whose pages are so written only once.
-//! Each noted entry is then put right from the table, and the tree is compared with the table. At last it is renamed
+//! The notes are then applied in order, and the tree is compared with the table. At last it is renamed
 //! into an index. Until then SQLite takes it for a table, which has the same records.
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{
     JOBS, Job, PREFIX, Slice, disturbed,
     loading::Mark,
-    rows::{Allowance, Entry, Query, Raw, Scan},
+    rows::{Allowance, Query, Raw, Scan},
 };
 use crate::{
     bind::{Place, STORED},
@@ -24,6 +24,9 @@ use crate::{
 const TRIGGERS: [(&str, &[&str]); 3] =
     [("INSERT", &["new"]), ("UPDATE", &["old", "new"]), ("DELETE", &["old"])];
 
+/// About 100 ms of the database's lock.
+const MOST_FREE_NOTES: i64 = 20_000;
+
 pub fn named(job: u64, part: &str) -> String {
     format!("\"{PREFIX} {job} {part}\"")
 }
@@ -35,6 +38,8 @@ pub struct Build {
     /// All entries up to it are in the tree.
     pub mark: Mark,
     pub is_loaded: bool,
+    /// The rowid of the newest note that the last slice left, or zero.
+    newest_note: Option<i64>,
     /// Only on a snapshot: the sum of the hashes of the entries of the rows that have been checked.
     sum: u64,
 }
@@ -160,13 +165,19 @@ impl<'a> Shape<'a> {
     }
 
     pub fn begin(&self) -> Result<Build> {
-        let build = Build { fields: self.fields()?, mark: Mark::default(), is_loaded: false, sum: 0 };
+        let build = Build {
+            fields: self.fields()?,
+            mark: Mark::default(),
+            is_loaded: false,
+            newest_note: None,
+            sum: 0,
+        };
         let [tree, changed] = ["tree", "changed"].map(|it| named(self.job, it));
         let order = list(build.fields.len(), |at| format!("c{at} {}", build.fields[at].1));
         let columns = order.replace(" DESC", "");
         self.connection.offer_root()?;
         self.connection.execute_once(&format!(
-            "CREATE TABLE {tree} ({columns}, PRIMARY KEY ({order})) WITHOUT ROWID; CREATE TABLE {changed} ({columns})"
+            "CREATE TABLE {tree} ({columns}, PRIMARY KEY ({order})) WITHOUT ROWID; CREATE TABLE {changed} (is_new, {columns})"
         ))?;
         let (now, job) = (self.definer.binder().function("now", Vec::new())?.sql, self.job as i64);
         let (table, locator) = (layout::table(self.table), layout::locator(self.table));
@@ -179,9 +190,10 @@ impl<'a> Shape<'a> {
             let mut notes = format!("UPDATE {JOBS} SET until = NULL WHERE number = {job} AND until < {now};");
             for version in versions {
                 let (filter, fields) = self.entry(&build, Place::Source(version))?;
+                let is_new = u8::from(*version == "new");
                 let wanted = format!("number = {job} AND CASE WHEN until NOT NULL THEN {filter} END");
                 notes += &format!(
-                    "INSERT INTO {changed} SELECT {} FROM {JOBS} WHERE {wanted};",
+                    "INSERT INTO {changed} SELECT {is_new}, {} FROM {JOBS} WHERE {wanted};",
                     fields.join(", ")
                 );
             }
@@ -257,14 +269,14 @@ impl<'a> Shape<'a> {
         duplicated(SqlError::new(SqlState::UNIQUE_VIOLATION, ""), self.table, self.index)
     }
 
-    /// Puts the entries that have been noted right. Returns whether none is left.
-    fn catch_up(&self, build: &Build, scan: &Scan, mut allowance: Allowance) -> Result<bool> {
+    /// Applies notes, and returns whether none is left. It seldom reads the table, whose rows may have left the caches.
+    fn catch_up(&self, build: &mut Build, scan: &Scan, mut allowance: Allowance) -> Result<bool> {
         let (changed, tree) = (named(self.job, "changed"), open_tree(self.connection, self.job)?);
         let ((filter, fields), keys) = (self.entry(build, STORED)?, self.index.keys.len());
         let (look_up, same) = (scan.look_up(&filter, &fields), equal(fields.len(), "IS"));
-        let [next, forget, remove, add, alike] = [
-            format!("SELECT rowid, * FROM {changed} LIMIT 1"),
-            format!("DELETE FROM {changed} WHERE rowid = ?"),
+        let [notes, forget, remove, add, alike] = [
+            format!("SELECT rowid, * FROM {changed}"),
+            format!("DELETE FROM {changed} WHERE rowid <= ?"),
             format!("DELETE FROM {tree} WHERE {same}"),
             format!("INSERT INTO {tree} VALUES ({})", list(fields.len(), |_| "?".into())),
             format!("SELECT * FROM {tree} WHERE {}", equal(keys, "=")),
@@ -273,12 +285,10 @@ impl<'a> Shape<'a> {
         let field_of = |column| build.fields.iter().position(|(position, _)| *position == Some(column));
         let locator = Vec::from_iter(layout::locator(self.table).into_iter().filter_map(field_of));
         let row_of = |entry: &[Raw]| Vec::from_iter(locator.iter().map(|&at| entry[at].clone()));
-        // Returns the entry that its row has now.
-        let put_right = |entry: &[Raw]| -> Result<Option<Entry>> {
-            let current = look_up.first(&row_of(entry))?;
+        let put = |entry: &[Raw]| remove.run(entry).and_then(|()| add.run(entry));
+        let put_right = |entry: &[Raw]| -> Result<()> {
             remove.run(entry)?;
-            current.iter().try_for_each(|current| remove.run(current).and_then(|()| add.run(current)))?;
-            Ok(current)
+            look_up.first(&row_of(entry))?.map_or(Ok(()), |current| put(&current))
         };
         let two_alike = |entry: &[Raw]| {
             let mut all = Vec::new();
@@ -289,22 +299,34 @@ impl<'a> Shape<'a> {
                 })
                 .map(|_| all)
         };
-        while let Some(noted) = next.first(&[])? {
-            if allowance.is_spent() {
-                return Ok(false);
-            }
-            allowance.spend(&noted, 8);
-            forget.run(&noted[..1])?;
-            let Some(entry) = put_right(&noted[1..])?.filter(|_| self.index.is_unique()) else { continue };
-            // Either may be of a row that has changed since.
-            while let rivals @ [_, _] = &two_alike(&entry)?[..] {
-                rivals.iter().try_for_each(|rival| put_right(rival).map(drop))?;
-                if two_alike(&entry)? == rivals {
+        let newest_note = || {
+            let mut query = self.connection.prepare(&format!("SELECT max(rowid) FROM {changed}"))?;
+            query.query_row((), |row| row.get::<_, Option<i64>>(0)).map_err(failure)
+        };
+        // As many as have come since the last slice are free, so that it gains on the busiest writers.
+        let (mut free, mut last) =
+            (newest_note()?.zip(build.newest_note).map_or(0, |(now, then)| now - then), Raw::Null);
+        free = free.min(MOST_FREE_NOTES);
+        notes.each(&[], |note| {
+            let (is_new, entry) = (note[1] == Raw::Integer(1), &note[2..]);
+            if is_new { put(entry) } else { remove.run(entry) }?;
+            // Either may be of a row that has changed since, or was loaded from a later snapshot.
+            while is_new
+                && self.index.is_unique()
+                && let rivals @ [_, _] = &two_alike(entry)?[..]
+            {
+                rivals.iter().try_for_each(|rival| put_right(rival))?;
+                if two_alike(entry)? == rivals {
                     return Err(self.duplicated());
                 }
             }
-        }
-        Ok(true)
+            (last, free) = (note[0].clone(), free - 1);
+            allowance.spend(entry, if free < 0 { 4 } else { 0 });
+            Ok(!allowance.is_spent())
+        })?;
+        forget.run(&[last])?;
+        build.newest_note = newest_note()?.or(Some(0));
+        Ok(build.newest_note == Some(0))
     }
 
     fn attach(&self) -> Result<()> {

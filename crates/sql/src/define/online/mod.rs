@@ -39,7 +39,7 @@ pub enum Slice {
     Sort { window: u32 },
     /// See [`Statement::load`](crate::Statement::load).
     Load,
-    /// All the entries have been loaded. It puts right some of those that have changed since.
+    /// All the entries have been loaded. It applies some of the changes since the job began.
     CatchUp,
     /// On a snapshot, checks some more rows against the index or the constraint.
     Check,
