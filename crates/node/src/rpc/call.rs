@@ -81,10 +81,10 @@ impl Caller {
         }
     }
 
-    /// Frees what only a large response would need.
-    pub fn expect_small_response(&mut self) {
+    /// Says who pays for a large response. A small one needs nobody.
+    pub fn charge_to(&mut self, payer: Option<Arc<str>>) {
         if let Way::Peer { tenant, .. } = &mut self.way {
-            *tenant = None;
+            *tenant = payer;
         }
     }
 

@@ -81,7 +81,7 @@ impl Parking {
 
     /// Responds to the caller once the results are proven, or cannot be.
     pub fn park(self: &Arc<Self>, shard: Arc<Shard>, results: Results, awaited: Awaited, mut caller: Caller) {
-        let packed = Packed::of(&results).inspect(|_| caller.expect_small_response());
+        let packed = Packed::of(&results).inspect(|_| caller.charge_to(None));
         let answer = packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small);
         let is_unusual = awaited.ticket.gate.is_deferred()
             || awaited.may_write && !shard.witnessed.initialized()
