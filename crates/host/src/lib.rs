@@ -8,6 +8,7 @@ mod fair;
 mod lanes;
 mod network;
 mod paused;
+mod prefetch;
 mod real;
 mod scheduler;
 mod time;
@@ -20,6 +21,7 @@ pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Threa
 use futures::future::BoxFuture;
 pub use lanes::{Lanes, Pushed};
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
+pub use prefetch::{Span, prefetch};
 pub use real::{RealMachine, start_serving};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
 use tokio::sync::{SetOnce, oneshot};

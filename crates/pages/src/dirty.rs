@@ -82,6 +82,12 @@ impl Dirty {
         self.0.len()
     }
 
+    pub fn prefetch_root(&self) {
+        if let Slot::Branch(_, root) = &self.0 {
+            host::prefetch(&**root);
+        }
+    }
+
     pub fn get(&self, number: PageNumber) -> Option<&Content> {
         self.find(number).map(|(_, content)| content)
     }

@@ -37,6 +37,8 @@ impl Request {
     /// `None` if it is malformed, or has waited in the wrong queue. Its caller has then been refused.
     pub fn unpack(self, mut caller: Caller) -> Option<(Self, Caller)> {
         let Self::Packed(queue, bytes) = self else { return Some((self, caller)) };
+        host::prefetch(&bytes[..]);
+        host::prefetch(&*caller.cancel);
         let Some(request) = postcard::from_bytes::<Self>(&bytes).ok().filter(|it| it.queue() == queue) else {
             caller.refuse(Refusal::unexpected(Reply::Done));
             return None;

@@ -118,6 +118,7 @@ impl File {
     /// Returns whether SQLite must forget the schema that it has loaded.
     pub fn attach(&mut self, image: &Image, on_miss: OnMiss) -> bool {
         assert!(!self.locked, "an image is attached between transactions");
+        image.0.dirty.prefetch_root();
         let schema = fingerprint(&image.0.header);
         let same = self.cached == Some(image.0.generation) || (schema.is_some() && schema == self.schema);
         if !same {
