@@ -11,6 +11,7 @@ mod paused;
 mod prefetch;
 mod real;
 mod scheduler;
+mod stop;
 mod time;
 pub mod units;
 mod usage;
@@ -24,7 +25,7 @@ pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_option
 pub use prefetch::{Span, prefetch};
 pub use real::{RealMachine, start_serving};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::oneshot;
 pub use usage::Usage;
 
 /// For every thread that may parse, bind or run a statement. It holds the highest tree that `sql` lets through, with
@@ -96,7 +97,7 @@ pub trait Machine: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Host {
     machine: Arc<dyn Machine>,
-    stopped: Arc<SetOnce<()>>,
+    stopped: Arc<stop::Stop>,
 }
 
 impl Host {
@@ -116,11 +117,11 @@ impl Host {
 
     /// Ends every [duty](Host::duty) of this scope at its next await.
     pub fn stop(&self) {
-        let _ = self.stopped.set(());
+        self.stopped.set();
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.stopped.initialized()
+        self.stopped.has_come()
     }
 
     pub async fn stopped(&self) {
@@ -201,7 +202,7 @@ impl Host {
         self.spawn(async move {
             tokio::select! {
                 biased;
-                _ = stopped.wait() => {}
+                () = stopped.wait() => {}
                 () = task => {}
             }
         });

@@ -19,7 +19,10 @@ pub struct Used {
 
 impl Used {
     pub fn of(&mut self, database: &Arc<str>) -> &mut DatabaseTotals {
-        self.open.entry(self.last.insert(database.clone()).clone()).or_default()
+        if !self.last.as_ref().is_some_and(|last| Arc::ptr_eq(last, database)) {
+            self.last = Some(database.clone());
+        }
+        self.open.entry(database.clone()).or_default()
     }
 }
 

@@ -45,7 +45,7 @@ type WriteRow = dyn Fn(&mut Replies, Row) + Send + Sync;
 
 fn put_text(body: &mut Vec<u8>, text: &str) {
     // An error may quote a client's bytes, and a zero among them would end the field.
-    body.extend(text.bytes().filter(|&byte| byte != 0));
+    text.as_bytes().split(|&byte| byte == 0).for_each(|piece| body.extend_from_slice(piece));
     body.push(0);
 }
 

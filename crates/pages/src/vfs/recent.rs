@@ -15,9 +15,8 @@ use std::{alloc::Layout, cell::Cell, ptr};
 /// A page of a database, with what is kept beside it.
 const LARGEST_BYTES: usize = 5 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).index + 1;
-const MOST_BLOCKS: usize = 511;
-/// How much of the next block is fetched into the cache, while the caller fills the one that it was given.
-const PREFETCHED_BYTES: usize = 512;
+/// A stack then takes one cache line less than 4 KiB. Otherwise the heads of all would compete for one set of the cache.
+const MOST_BLOCKS: usize = 503;
 
 /// How much a thread keeps.
 #[derive(Clone, Copy)]
@@ -89,20 +88,8 @@ pub fn take(class: Class) -> Option<*mut u8> {
         let stack = &stacks[class.index];
         let top = stack.length.get().checked_sub(1)?;
         stack.length.set(top);
-        prefetch(stack.blocks[top.saturating_sub(1) as usize].get(), class.bytes.min(PREFETCHED_BYTES));
         Some(stack.blocks[top as usize].get())
     })
-}
-
-#[inline]
-fn prefetch(block: *const u8, bytes: usize) {
-    for _line in (0..bytes).step_by(64).map(|offset| block.wrapping_add(offset)) {
-        // SAFETY: a prefetch reads nothing that the program can see, and never faults.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
-        }
-    }
 }
 
 /// Whether there was room for it.
