@@ -141,7 +141,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(Left::Request)
     }
 
-    fn needed_by_request(&self, link: &mut Link, alarm: &Alarm, [replies, gaps]: [Span; 2]) -> [Span; 12] {
+    fn needed_by_request(&self, link: &mut Link, alarm: &Alarm, [replies, gaps]: [Span; 2]) -> [Span; 10] {
         let activity = &self.seat.line.activity;
         [
             alarm.span(),
@@ -150,8 +150,6 @@ impl<B: Backend> Session<'_, B> {
             link.input_span(),
             Span::of(self),
             Span::of(&*self.settings.current),
-            Span::of(&*self.access.role),
-            Span::of(&*self.access.role.name),
             Span::of(activity),
             Span::of(activity.lock().query.as_str()),
             replies,
@@ -159,7 +157,7 @@ impl<B: Backend> Session<'_, B> {
         ]
     }
 
-    fn needed_by_answers(&self, link: &Link, script: &Script, [replies, gaps]: [Span; 2]) -> [Span; 12] {
+    fn needed_by_answers(&self, link: &Link, script: &Script, [replies, gaps]: [Span; 2]) -> [Span; 10] {
         let name = |database: Option<&Arc<str>>| database.map(|it| Span::of(&**it)).unwrap_or_default();
         [
             Span::of(self),
@@ -172,8 +170,6 @@ impl<B: Backend> Session<'_, B> {
             link.stream_span(),
             Span::of(&self.seat.line.activity),
             Span::of(&*self.settings.current),
-            Span::of(&*self.access.role),
-            Span::of(&*self.access.role.name),
         ]
     }
 
