@@ -1,7 +1,7 @@
 //! Statements and their answers. Values travel as text in both directions, and the server infers
 //! the types of parameters.
 
-use std::{fmt, fmt::Write, io};
+use std::{fmt, io};
 
 use bytes::{BufMut, BytesMut};
 use fallible_iterator::FallibleIterator;
@@ -52,7 +52,7 @@ impl Value {
                 text.push_str(if *value < 0 && text.ends_with('-') { " " } else { "" });
                 text.push_str(itoa::Buffer::new().format(*value));
             }
-            Self::Text(value) => write!(text, "'{}'", value.replace('\'', "''")).expect("strings grow"),
+            Self::Text(value) => value.split('\'').for_each(|piece| text.extend(["'", piece, "'"])),
         }
     }
 
