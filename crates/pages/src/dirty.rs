@@ -83,8 +83,25 @@ impl Dirty {
     }
 
     pub fn prefetch_root(&self) {
-        if let Slot::Branch(_, root) = &self.0 {
-            host::prefetch(&**root);
+        self.0.prefetch();
+    }
+
+    /// Goes a level at a time through all of them, so that their misses in the processor's cache overlap.
+    pub fn drop_all(all: impl Iterator<Item = Self>) {
+        let mut level = Vec::from_iter(all.map(|dirty| dirty.0));
+        let mut next = Vec::with_capacity(level.len() * WIDTH);
+        while !level.is_empty() {
+            level.iter().for_each(Slot::prefetch);
+            for slot in level.drain(..) {
+                if let Slot::Branch(_, node) = slot
+                    && let Some(mut node) = Arc::into_inner(node)
+                {
+                    next.extend(
+                        std::mem::take(&mut node.slots).into_iter().filter(|it| !matches!(it, Slot::Empty)),
+                    );
+                }
+            }
+            std::mem::swap(&mut level, &mut next);
         }
     }
 
@@ -135,6 +152,15 @@ impl Dirty {
 }
 
 impl Slot {
+    /// A page's reference count lies just before its first byte.
+    fn prefetch(&self) {
+        match self {
+            Slot::Leaf(_, _, Content::Whole(page)) => host::prefetch(&page[0]),
+            Slot::Branch(_, node) => host::prefetch(&**node),
+            _ => {}
+        }
+    }
+
     fn len(&self) -> usize {
         match self {
             Slot::Empty => 0,

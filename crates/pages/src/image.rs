@@ -71,7 +71,7 @@ impl Image {
     /// Drops images that have left the processor's cache, which then wait for memory together.
     pub fn drop_all(images: Vec<Self>) {
         images.iter().for_each(|image| host::prefetch(&*image.0));
-        images.iter().for_each(|image| image.0.dirty.prefetch_root());
+        Dirty::drop_all(images.into_iter().filter_map(|image| Some(Arc::into_inner(image.0)?.dirty)));
     }
 
     /// Sorts an ancestor before its descendants.
