@@ -26,6 +26,11 @@ impl Span {
         Self { address: std::ptr::from_ref(value).addr(), bytes: size_of_val(value).min(MOST_BYTES) }
     }
 
+    pub(crate) fn of_end<T: ?Sized>(value: &T) -> Self {
+        let bytes = size_of_val(value).min(4 * LINE_BYTES);
+        Self { address: Self::of(value).address + size_of_val(value) - bytes, bytes }
+    }
+
     #[inline]
     #[allow(unsafe_code)]
     pub fn fetch(self) {

@@ -101,7 +101,9 @@ impl Machine for RealMachine {
 
     fn secret(&self) -> [u8; 32] {
         // This generator is ChaCha, seeded by the operating system.
-        rand::random()
+        let mut secret = [0; 32];
+        rand::fill(&mut secret);
+        secret
     }
 
     fn backlog(&self) -> usize {
