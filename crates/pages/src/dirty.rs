@@ -86,6 +86,12 @@ impl Dirty {
         self.0.prefetch();
     }
 
+    pub fn prefetch_below_root(&self) {
+        if let Slot::Branch(_, root) = &self.0 {
+            root.slots.iter().for_each(Slot::prefetch);
+        }
+    }
+
     /// Goes a level at a time through all of them, so that their misses in the processor's cache overlap.
     pub fn drop_all(all: impl Iterator<Item = Self>) {
         let mut level = Vec::from_iter(all.map(|dirty| dirty.0));
