@@ -107,27 +107,15 @@ impl State {
 
     /// The kind to turn to after the `last`. The node's own never has two turns in a row while older work waits.
     fn choose(&self, last: Option<Work>, warm_for: Work, now: Instant) -> Option<Work> {
-        if last != Some(Work::Node)
-            && self.waited(Work::Node, now) > Some(URGENT_AFTER * crate::knob!("URGENT", 1) as u32)
-        {
+        if last != Some(Work::Node) && self.waited(Work::Node, now) > Some(URGENT_AFTER) {
             return Some(Work::Node);
         }
-        let claim = |work| {
-            Some((
-                self.waited(work, now)?
-                    + LOYALTY * crate::knob!("LOYALTY", 1) as u32 * u32::from(work == warm_for),
-                work,
-            ))
-        };
+        let claim = |work| Some((self.waited(work, now)? + LOYALTY * u32::from(work == warm_for), work));
         Work::ALL.into_iter().filter_map(claim).max_by_key(|(claim, _)| *claim).map(|(_, work)| work)
     }
 
     fn wants_help(&self, now: Instant) -> bool {
-        let patience = if self.running < self.needed {
-            HELP_AFTER * crate::knob!("HELP", 1) as u32
-        } else {
-            LATE * crate::knob!("LATE", 1) as u32
-        };
+        let patience = if self.running < self.needed { HELP_AFTER } else { LATE };
         Work::ALL.into_iter().any(|work| self.waited(work, now) > Some(patience))
     }
 }
@@ -220,9 +208,6 @@ impl Scheduler {
         if has_work {
             self.runtime.block_on(tokio::task::yield_now());
         } else {
-            if crate::knob!("NAP", 0) > 0 {
-                thread::sleep(Duration::from_micros(crate::knob!("NAP", 0)));
-            }
             self.runtime.block_on(poll_fn(|context| {
                 let Some(driver) = &mut self.state.lock().driver else { return Poll::Ready(()) };
                 driver.clone_from(context.waker());
@@ -236,7 +221,7 @@ impl Scheduler {
     fn take_turn(&self, mut last: Option<Work>) -> Option<Work> {
         let began = Instant::now();
         let mut now = began;
-        for taken in 0..TASKS_IN_A_TURN * crate::knob!("TURN", 1) as usize {
+        for taken in 0..TASKS_IN_A_TURN {
             let mut state = self.state.lock();
             state.count_time(now);
             state.served_at = now;
@@ -257,10 +242,7 @@ impl Scheduler {
             runnable.run();
             let started = std::mem::replace(&mut now, Instant::now());
             let is_busy_lane = work == Work::Writes && now - started >= crate::lanes::TURN;
-            if !has_budget_remaining()
-                || now - began > TURN * crate::knob!("TURN", 1) as u32
-                    && !(is_busy_lane && self.find_cover(now))
-            {
+            if !has_budget_remaining() || now - began > TURN && !(is_busy_lane && self.find_cover(now)) {
                 break;
             }
         }

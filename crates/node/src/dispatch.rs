@@ -37,18 +37,7 @@ impl Handler for Incarnation {
             }
             queue @ (Queue::Steps | Queue::Node) => {
                 self.host.spawn_for(
-                    if queue == Queue::Steps {
-                        Work::Reads
-                    } else if host::knob!("PARTS", 0) > 0
-                        && matches!(
-                            request,
-                            Request::Packed(..) | Request::Owner { task: Task::Lock(..), .. }
-                        )
-                    {
-                        Work::Writes
-                    } else {
-                        Work::Node
-                    },
+                    if queue == Queue::Steps { Work::Reads } else { Work::Node },
                     async move {
                         let Some((request, caller)) = request.unpack(caller) else { return };
                         let response = this.handle(request, Some(caller.cancel.clone())).await;

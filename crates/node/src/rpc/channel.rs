@@ -99,7 +99,6 @@ pub struct Outbox {
     clock: Arc<Clock>,
     gathered: Mutex<Gathered>,
     filled: Notify,
-    pub phase: std::sync::atomic::AtomicU64,
     pub(super) sending_pieces: tokio::sync::Mutex<()>,
     /// Has a permit while no piece is waiting to be written. Closed with the connection.
     room_for_piece: Semaphore,
@@ -117,7 +116,6 @@ impl Outbox {
             clock: clock.clone(),
             gathered,
             filled: Notify::new(),
-            phase: 0.into(),
             sending_pieces: tokio::sync::Mutex::new(()),
             room_for_piece: Semaphore::new(1),
         };
@@ -199,13 +197,7 @@ impl Outbox {
             writing.clear();
             writing.shrink_to(BUFFER);
             let beat = beat();
-            let phase = self.phase.load(std::sync::atomic::Ordering::Relaxed);
-            let at = if host::knob!("ALIGN", 0) > 0 {
-                (host.wall_micros() as u128 + u128::from(phase)) * 1000
-            } else {
-                now.0.as_nanos()
-            };
-            let into_beat = at.checked_rem(beat.as_nanos()).unwrap_or(0);
+            let into_beat = now.0.as_nanos().checked_rem(beat.as_nanos()).unwrap_or(0);
             next_beat = now + (beat - Duration::from_nanos(into_beat as u64));
         }
     }

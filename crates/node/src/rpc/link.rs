@@ -379,7 +379,6 @@ impl Link {
     ) -> io::Result<()> {
         let ((reader, writer), clock) = (tokio::io::split(stream), &peers.shared.clock);
         let (mut inbox, outbox) = (Inbox::new(reader, clock), Arc::new(Outbox::new(clock)));
-        outbox.phase.store(peer.0, std::sync::atomic::Ordering::Relaxed);
         outbox.send(&Frame::Hello(peers.card(), peer));
         let _closing = Closing { link: self, peers, for_good: false };
         let listen = async {

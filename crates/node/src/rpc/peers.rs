@@ -303,7 +303,7 @@ impl Peers {
 
     /// How long a patient frame may wait on a busy link: 3 ms at the default window.
     pub fn beat(&self) -> Duration {
-        self.log.batch_window() * host::knob!("BEAT", 3) as u32 / 10
+        self.log.batch_window() * 3 / 10
     }
 
     pub(super) fn card(&self) -> Card {
