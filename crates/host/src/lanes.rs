@@ -20,7 +20,7 @@ use tokio::task::coop::has_budget_remaining;
 use crate::{Host, Map};
 
 /// For how long a lane keeps its thread from other tasks.
-pub(crate) const TURN: Duration = Duration::from_millis(2);
+const TURN: Duration = Duration::from_millis(2);
 
 pub struct Lanes<K, T> {
     longest_queue: usize,

@@ -240,25 +240,12 @@ impl Scheduler {
             }
             runnable.metadata().fetch();
             runnable.run();
-            let started = std::mem::replace(&mut now, Instant::now());
-            let is_busy_lane = work == Work::Writes && now - started >= crate::lanes::TURN;
-            if !has_budget_remaining() || now - began > TURN && !(is_busy_lane && self.find_cover(now)) {
+            now = Instant::now();
+            if now - began > TURN || !has_budget_remaining() {
                 break;
             }
         }
         last
-    }
-
-    /// Has another thread see to the sockets and to all other work, if there is one to spare. A lane that uses up its turns
-    /// bounds its database's writes, so it should not stand still meanwhile.
-    fn find_cover(&self, now: Instant) -> bool {
-        let mut state = self.state.lock();
-        if state.running == self.threads || state.queues[Work::Writes as usize].is_empty() {
-            return false;
-        }
-        state.needed = state.needed.max(state.running + 1);
-        wake_thread(state, now);
-        true
     }
 
     /// While every running thread is in a long task, or off its processor, nobody would call for help or look at the sockets.
