@@ -14,7 +14,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use host::{Host, Instant, Span};
+use host::{Host, Instant};
 
 use crate::watch::Watch;
 
@@ -47,11 +47,6 @@ pub struct Alarm {
 impl Alarm {
     pub fn new(host: Host, event: BoxFuture<'static, ()>) -> Self {
         Self { bell: Bell::of(Waker::noop()), task: Waker::noop().clone(), event, watch: Watch::new(host) }
-    }
-
-    /// What a poll reads, outside the alarm itself.
-    pub fn span(&self) -> Span {
-        Span::of(&*self.bell)
     }
 
     /// Ready once the event or the deadline has come. It must not be polled after that.

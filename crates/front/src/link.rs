@@ -4,7 +4,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::FutureExt;
-use host::{Span, Stream, give_way};
+use host::{Stream, give_way};
 use std::{future::poll_fn, pin::pin, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -82,18 +82,6 @@ impl<'a> Link<'a> {
             is_under_way: false,
             room: None,
         }
-    }
-
-    pub fn stream_span(&self) -> Span {
-        Span::of(&*self.stream)
-    }
-
-    /// Where a usual request will be read to.
-    pub fn input_span(&mut self) -> Span {
-        if self.input.is_empty() {
-            self.input.reserve(USUAL_BYTES);
-        }
-        self.input.spare_capacity_mut().get(..USUAL_BYTES / 8).map(Span::of).unwrap_or_default()
     }
 
     /// For TLS. Nothing is buffered, because startup reads no further than each message's end: no

@@ -8,10 +8,8 @@ mod fair;
 mod lanes;
 mod network;
 mod paused;
-mod prefetch;
 mod real;
 mod scheduler;
-mod stop;
 mod time;
 pub mod units;
 mod usage;
@@ -22,10 +20,9 @@ pub use fair::{Admission, Counted, Debts, FairQueue, Stage, TenantThreads, Threa
 use futures::future::BoxFuture;
 pub use lanes::{Lanes, Pushed};
 pub use network::{ConnectError, Network, Outgoing, Stream, Tcp, bind, set_options};
-pub use prefetch::{Span, prefetch};
 pub use real::{RealMachine, start_serving};
 pub use time::{Instant, LOG_EVERY, POLL_EVERY, REST_AFTER_FAILURE, TICK, WarningLimit};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 pub use usage::Usage;
 
 /// For every thread that may parse, bind or run a statement. It holds the highest tree that `sql` lets through, with
@@ -97,7 +94,7 @@ pub trait Machine: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Host {
     machine: Arc<dyn Machine>,
-    stopped: Arc<stop::Stop>,
+    stopped: Arc<SetOnce<()>>,
 }
 
 impl Host {
@@ -117,11 +114,11 @@ impl Host {
 
     /// Ends every [duty](Host::duty) of this scope at its next await.
     pub fn stop(&self) {
-        self.stopped.set();
+        let _ = self.stopped.set(());
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.stopped.has_come()
+        self.stopped.initialized()
     }
 
     pub async fn stopped(&self) {
@@ -202,7 +199,7 @@ impl Host {
         self.spawn(async move {
             tokio::select! {
                 biased;
-                () = stopped.wait() => {}
+                _ = stopped.wait() => {}
                 () = task => {}
             }
         });

@@ -18,14 +18,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use async_task::Runnable;
 use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::{runtime::Runtime, task::coop::has_budget_remaining};
 
-use crate::{STACK_BYTES, Span, Work};
-
-/// With the part of its future that a poll reads first.
-type Runnable = async_task::Runnable<Span>;
+use crate::{STACK_BYTES, Work};
 
 /// A thread then looks at the sockets. Its tasks share tokio's budget of 128 operations, and use two or three each.
 const TURN: Duration = Duration::from_micros(500);
@@ -152,9 +150,7 @@ impl Scheduler {
 
     pub fn spawn(self: &Arc<Self>, work: Work, task: BoxFuture<'static, ()>) {
         let this = self.clone();
-        // The compiler puts a future's state last, and before it that of the future which it awaits.
-        let builder = async_task::Builder::new().metadata(Span::of_end(&*task));
-        let (runnable, task) = builder.spawn(|_| task, move |runnable| this.push(work, runnable));
+        let (runnable, task) = async_task::spawn(task, move |runnable| this.push(work, runnable));
         task.detach();
         runnable.schedule();
     }
@@ -229,7 +225,6 @@ impl Scheduler {
             last = same.or_else(|| state.choose(last, WARM_FOR.get(), now));
             let work = last?;
             let (_, runnable) = state.queues[work as usize].pop_front().expect("it has waited");
-            state.queues[work as usize].front().inspect(|(_, next)| crate::prefetch(next.metadata()));
             if state.wants_help(now) {
                 wake_thread(state, now);
             } else {
@@ -238,7 +233,6 @@ impl Scheduler {
             if work != Work::Node {
                 WARM_FOR.set(work);
             }
-            runnable.metadata().fetch();
             runnable.run();
             now = Instant::now();
             if now - began > TURN || !has_budget_remaining() {

@@ -11,7 +11,7 @@ use crate::{
     incarnation::Incarnation,
     rpc::{
         call::{Caller, Handler},
-        message::{Load, Notice, Queue, Reply, Request, Response, Task},
+        message::{Load, Notice, Reply, Request, Response, Task},
         place::LOCK_PATIENCE,
         refusal::{Cause, Refusal},
     },
@@ -22,28 +22,27 @@ use crate::{
 impl Handler for Incarnation {
     fn serve(self: Arc<Self>, request: Request, caller: Caller) {
         let this = self.clone();
-        match request.queue() {
-            Queue::Lane(shard) => match self.lanes.push(&shard, (request, caller, self.host.now())) {
-                Pushed::Queued => {}
-                Pushed::First => self.host.spawn_for(Work::Writes, this.run_lane(shard)),
-                Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
-            },
+        match &request {
+            Request::Owner { shard, task: Task::Run(part, ..), .. } if part.may_write() => {
+                let shard = shard.clone();
+                match self.lanes.push(&shard, (request, caller, self.host.now())) {
+                    Pushed::Queued => {}
+                    Pushed::First => self.host.spawn_for(Work::Writes, this.run_lane(shard)),
+                    Pushed::NoRoom((_, caller, _)) => caller.refuse(Cause::Overloaded.into()),
+                }
+            }
             // Its large future is made only when it runs, in memory that the read before it has just used.
-            Queue::Reads => {
+            Request::Owner { task: Task::Run(..), .. } => {
                 self.host.spawn_for(Work::Reads, async move {
-                    let Some((request, caller)) = request.unpack(caller) else { return };
                     Box::pin(this.run_and_park(request, caller)).await
                 });
             }
-            queue @ (Queue::Steps | Queue::Node) => {
-                self.host.spawn_for(
-                    if queue == Queue::Steps { Work::Reads } else { Work::Node },
-                    async move {
-                        let Some((request, caller)) = request.unpack(caller) else { return };
-                        let response = this.handle(request, Some(caller.cancel.clone())).await;
-                        caller.respond(response);
-                    },
-                );
+            _ => {
+                let is_step = matches!(request, Request::Owner { task: Task::Step { .. }, .. });
+                self.host.spawn_for(if is_step { Work::Reads } else { Work::Node }, async move {
+                    let response = this.handle(request, Some(caller.cancel.clone())).await;
+                    caller.respond(response);
+                });
             }
         }
     }
@@ -75,7 +74,6 @@ impl Handler for Incarnation {
                 })
             }
             Request::Heard(term) => Box::pin(async move { plain(Ok(Reply::Heard(self.log.heard_of(term)))) }),
-            Request::Packed(..) => Box::pin(std::future::ready(plain(Err(Refusal::unexpected(Reply::Done))))),
             Request::Time => {
                 self.shared.clock.now();
                 Box::pin(std::future::ready(plain(Ok(Reply::Done))))
@@ -179,8 +177,7 @@ impl Incarnation {
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
-        let begin = |(request, caller, came): (Request, _, _)| -> BoxFuture<()> {
-            let Some((mut request, caller)) = request.unpack(caller) else { return Box::pin(async {}) };
+        let begin = |(mut request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
             let queued = self.host.now() - came;
             if caller.cancel.initialized() {
                 return Box::pin(async { caller.refuse(Refusal::Canceled) });

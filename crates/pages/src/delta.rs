@@ -73,7 +73,7 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new(pages_before: u32, pages_after: u32) -> Self {
-        let mut bytes = Vec::with_capacity(PAGE_SIZE);
+        let mut bytes = Vec::with_capacity(768);
         bytes.extend(pages_before.to_le_bytes());
         bytes.extend(pages_after.to_le_bytes());
         Self {
@@ -138,8 +138,7 @@ impl Encoder {
     }
 
     pub fn into_difference(self) -> Difference {
-        // The buffer goes to the next delta, while it is still in the processor's cache.
-        Difference { left_out: self.left_out, bytes: self.finish().into_boxed_slice().into() }
+        Difference { left_out: self.left_out, bytes: self.finish().into() }
     }
 }
 

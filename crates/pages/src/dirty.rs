@@ -82,35 +82,6 @@ impl Dirty {
         self.0.len()
     }
 
-    pub fn prefetch_root(&self) {
-        self.0.prefetch();
-    }
-
-    pub fn prefetch_below_root(&self) {
-        if let Slot::Branch(_, root) = &self.0 {
-            root.slots.iter().for_each(Slot::prefetch);
-        }
-    }
-
-    /// Goes a level at a time through all of them, so that their misses in the processor's cache overlap.
-    pub fn drop_all(all: impl Iterator<Item = Self>) {
-        let mut level = Vec::from_iter(all.map(|dirty| dirty.0));
-        let mut next = Vec::with_capacity(level.len() * WIDTH);
-        while !level.is_empty() {
-            level.iter().for_each(Slot::prefetch);
-            for slot in level.drain(..) {
-                if let Slot::Branch(_, node) = slot
-                    && let Some(mut node) = Arc::into_inner(node)
-                {
-                    next.extend(
-                        std::mem::take(&mut node.slots).into_iter().filter(|it| !matches!(it, Slot::Empty)),
-                    );
-                }
-            }
-            std::mem::swap(&mut level, &mut next);
-        }
-    }
-
     pub fn get(&self, number: PageNumber) -> Option<&Content> {
         self.find(number).map(|(_, content)| content)
     }
@@ -158,15 +129,6 @@ impl Dirty {
 }
 
 impl Slot {
-    /// A page's reference count lies just before its first byte.
-    fn prefetch(&self) {
-        match self {
-            Slot::Leaf(_, _, Content::Whole(page)) => host::prefetch(&page[0]),
-            Slot::Branch(_, node) => host::prefetch(&**node),
-            _ => {}
-        }
-    }
-
     fn len(&self) -> usize {
         match self {
             Slot::Empty => 0,

@@ -68,12 +68,6 @@ impl Image {
         self.0.page_count == 0
     }
 
-    /// Drops images that have left the processor's cache, which then wait for memory together.
-    pub fn drop_all(images: Vec<Self>) {
-        images.iter().for_each(|image| host::prefetch(&*image.0));
-        Dirty::drop_all(images.into_iter().filter_map(|image| Some(Arc::into_inner(image.0)?.dirty)));
-    }
-
     /// Sorts an ancestor before its descendants.
     pub fn age_order(&self) -> impl Ord + use<> {
         self.0.generation

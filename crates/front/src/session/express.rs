@@ -9,9 +9,9 @@
 //! retries and time limits have one implementation. The second reading must arrive at that call whatever has happened
 //! since, because the transaction may have committed. Until then it heeds no cancel, and no change of rights.
 
-use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{future::poll_fn, pin::pin, time::Duration};
 
-use host::{Debts, Span};
+use host::Debts;
 use sql::Answer;
 use values::{Result, fail};
 
@@ -42,17 +42,6 @@ pub struct Launched<F> {
 pub enum Left {
     Replies,
     Request,
-}
-
-/// Never ends. Whenever its task is woken, it asks for these to be brought back into the processor's cache.
-fn fetch_on_waking<const N: usize>(spans: [Span; N]) -> impl Future<Output = Infallible> {
-    let mut has_waited = false;
-    poll_fn(move |_| {
-        if std::mem::replace(&mut has_waited, true) {
-            spans.into_iter().for_each(Span::fetch);
-        }
-        Poll::Pending
-    })
 }
 
 impl<B: Backend> Session<'_, B> {
@@ -87,11 +76,9 @@ impl<B: Backend> Session<'_, B> {
         };
         let (mut alarm, mut script) =
             (Alarm::new(front.host.clone(), Box::pin(interruption)), Script::default());
-        let mut script_was = Default::default();
         while front.registry.draining().is_none() {
             let input = tokio::select! {
                 biased;
-                never = fetch_on_waking(self.needed_by_request(link, &alarm, script_was)) => match never {},
                 () = poll_fn(|context| alarm.poll(context, None)) => break,
                 input = link.receive_once(|| self.backend.begin_request()) => input?,
             };
@@ -105,10 +92,8 @@ impl<B: Backend> Session<'_, B> {
             }
             let Some(mut flight) = self.backend.launch(statements, time.limit()).await else { break };
             let deadline = Some(began + time.0.min(PATIENCE));
-            script_was = [Span::of(&script.replies.bytes[..]), Span::of(&script.gaps[..])];
             let answers = tokio::select! {
                 biased;
-                never = fetch_on_waking(self.needed_by_answers(link, &script, script_was)) => match never {},
                 answers = poll_fn(|context| self.backend.poll_flight(&mut flight, context)) => answers,
                 () = poll_fn(|context| alarm.poll(context, deadline)) => None,
                 () = link.due_and_hang_up().1 => None,
@@ -139,38 +124,6 @@ impl<B: Backend> Session<'_, B> {
             }
         }
         Ok(Left::Request)
-    }
-
-    fn needed_by_request(&self, link: &mut Link, alarm: &Alarm, [replies, gaps]: [Span; 2]) -> [Span; 10] {
-        let activity = &self.seat.line.activity;
-        [
-            alarm.span(),
-            Span::of(link),
-            link.stream_span(),
-            link.input_span(),
-            Span::of(self),
-            Span::of(&*self.settings.current),
-            Span::of(activity),
-            Span::of(activity.lock().query.as_str()),
-            replies,
-            gaps,
-        ]
-    }
-
-    fn needed_by_answers(&self, link: &Link, script: &Script, [replies, gaps]: [Span; 2]) -> [Span; 10] {
-        let name = |database: Option<&Arc<str>>| database.map(|it| Span::of(&**it)).unwrap_or_default();
-        [
-            Span::of(self),
-            replies,
-            gaps,
-            name(script.gaps.first().map(|gap| &gap.database)),
-            name(self.used.last.as_ref()),
-            name(self.origins.next_to_be_forgotten()),
-            Span::of(link),
-            link.stream_span(),
-            Span::of(&self.seat.line.activity),
-            Span::of(&*self.settings.current),
-        ]
     }
 
     /// `None` also if the role has to wait, for its turn or for its rights.

@@ -39,10 +39,6 @@ impl Origins {
         note(&mut self.databases, database.clone(), MAX_DATABASES);
     }
 
-    pub fn next_to_be_forgotten(&self) -> Option<&Arc<str>> {
-        self.described.last()?.as_ref()
-    }
-
     fn show_type(&mut self, database: &Arc<str>, oid: u32) -> Option<u32> {
         let moved = oids::of_type(oid, database);
         if moved.is_some() || Oid::of(oid.into()) == Some(Oid::Extension(oid)) {

@@ -9,22 +9,16 @@ mod prepared;
 mod startup;
 mod statement;
 
-use std::{
-    future::poll_fn,
-    io,
-    mem::MaybeUninit,
-    pin::Pin,
-    task::{Poll, ready},
-};
+use std::io;
 
-use bytes::{Buf, BytesMut};
+use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::{
     backend::{ErrorResponseBody, Message},
     frontend,
 };
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
 
@@ -77,10 +71,6 @@ impl Failure {
             other => other,
         }
     }
-}
-
-fn unknown(error: io::Error) -> Failure {
-    Failure::Unknown(error.to_string())
 }
 
 #[derive(Debug, Default, thiserror::Error)]
@@ -145,20 +135,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         result
     }
 
-    /// The same in a style that sends it whole. It frees the statements before it waits, while that is cheap.
-    pub async fn hand_over(
-        &mut self,
-        style: Style,
-        statements: Vec<Statement>,
-    ) -> Result<Vec<Answer>, Failure> {
-        self.write_request(style, &statements).await?;
-        let count = statements.len();
-        drop(statements);
-        let result = self.read_replies(count, &[]).await;
-        self.roll_back().await;
-        result
-    }
-
     /// Ends the open transaction, if any. Should that fail, the connection counts as broken.
     pub async fn roll_back(&mut self) {
         if self.in_transaction && self.query("ROLLBACK").await.is_err() {
@@ -187,28 +163,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         statements: &[Statement],
         copy_data: &[u8],
     ) -> Result<Vec<Answer>, Failure> {
-        self.write_request(style, statements).await?;
-        self.read_replies(statements.len(), copy_data).await
-    }
-
-    async fn write_request(&mut self, style: Style, statements: &[Statement]) -> Result<(), Failure> {
         if self.broken {
             return Err(Failure::NeverSent("the connection is broken".into()));
         }
         self.broken = true;
         let never_sent = |error: io::Error| Failure::NeverSent(error.to_string());
-        // A buffer that was kept would have left the processor's cache by now.
-        self.output.reserve(1024);
+        let unknown = |error: io::Error| Failure::Unknown(error.to_string());
         self.encode(style, statements).map_err(never_sent)?;
-        let sent = self.stream.write(&self.output).await.map_err(never_sent)?;
-        self.output.advance(sent);
+        self.stream.write_buf(&mut self.output).await.map_err(never_sent)?;
         self.flush().await.map_err(unknown)?;
-        self.output = BytesMut::new();
-        Ok(())
-    }
-
-    async fn read_replies(&mut self, expected: usize, copy_data: &[u8]) -> Result<Vec<Answer>, Failure> {
-        let (answers, refusal) = self.read_until_ready(expected, copy_data).await.map_err(unknown)?;
+        let (answers, refusal) = self.read_until_ready(statements.len(), copy_data).await.map_err(unknown)?;
         self.prepared.forget_unparsed();
         self.broken = false;
         match refusal {
@@ -340,18 +304,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 }
                 return Ok(message);
             }
-            if self.input.is_empty() {
-                self.input = BytesMut::new();
-            }
-            // Its buffer is made only when the bytes have come, of memory that the last reply has just freed.
-            let read = poll_fn(|context| {
-                let mut room = [MaybeUninit::uninit(); 8 << 10];
-                let mut room = ReadBuf::uninit(&mut room);
-                ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
-                self.input.extend_from_slice(room.filled());
-                Poll::Ready(io::Result::Ok(room.filled().len()))
-            });
-            if read.await? == 0 {
+            // Room for a typical reply, so that it takes one system call.
+            self.input.reserve(2048);
+            if self.stream.read_buf(&mut self.input).await? == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the server closed the connection"));
             }
         }

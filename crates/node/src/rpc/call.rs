@@ -81,10 +81,10 @@ impl Caller {
         }
     }
 
-    /// Says who pays for a large response. A small one needs nobody.
-    pub fn charge_to(&mut self, payer: Option<Arc<str>>) {
+    /// Frees what only a large response would need.
+    pub fn expect_small_response(&mut self) {
         if let Way::Peer { tenant, .. } = &mut self.way {
-            *tenant = payer;
+            *tenant = None;
         }
     }
 

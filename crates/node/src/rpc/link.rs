@@ -219,7 +219,7 @@ impl Link {
     /// See [`Peers::launch`].
     pub fn launch(&self, peers: &Peers, request: Request, time_left: Option<Duration>) -> Option<Asked> {
         let (outbox, id, returned) = self.open_call(peers, &request).ok()?;
-        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request.pack(), time_left));
+        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
         Some(Asked::of_peer(returned, Some((outbox, id))))
     }
 

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use front::{Reads, Terms, tie_answers};
 use pages::{Fork, Pinned};
 use protocol::{
@@ -278,19 +277,6 @@ pub enum Request {
     },
     /// Which of these claims of yours have ended?
     Ended(Vec<Token>),
-    /// Another request, which is [still encoded](super::packed).
-    Packed(Queue, Bytes),
-}
-
-/// Where a request waits for a thread.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Queue {
-    /// That of a shard's writes.
-    Lane(ShardId),
-    Reads,
-    /// Of interactive transactions.
-    Steps,
-    Node,
 }
 
 impl Request {

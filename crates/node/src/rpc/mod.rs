@@ -12,7 +12,6 @@ pub mod large;
 pub mod link;
 pub mod message;
 pub mod news;
-mod packed;
 pub mod peers;
 pub mod place;
 pub mod plan;

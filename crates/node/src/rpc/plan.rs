@@ -230,10 +230,6 @@ impl Packed {
         postcard::to_slice(results, &mut [0; 2048]).ok().map(|bytes| Self(Bytes::copy_from_slice(bytes)))
     }
 
-    pub fn prefetch(&self) {
-        host::prefetch(&self.0[..]);
-    }
-
     pub fn unpack(&self) -> postcard::Result<Results> {
         postcard::from_bytes(&self.0)
     }

@@ -188,7 +188,6 @@ impl Shards {
     ) -> Result<Arc<Shard>, Refusal> {
         self.health.check()?;
         if let Some(Slot::Open(shard)) = self.slots.read().get(id) {
-            shard.prefetch();
             return Ok(shard.clone());
         }
         self.expect_route(id.group(), resolve)?;

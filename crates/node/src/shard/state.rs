@@ -271,19 +271,6 @@ impl Shard {
         drop(released);
     }
 
-    /// As [`Shard::advance`] for each, but they wait for memory together.
-    pub fn advance_all(shards: &[Arc<Self>]) {
-        shards.iter().for_each(|shard| host::prefetch(&shard.state));
-        let released = Vec::from_iter(shards.iter().flat_map(|shard| shard.state.lock().history.advance()));
-        Image::drop_all(released);
-    }
-
-    /// Asks for what every transaction is about to read of it.
-    pub fn prefetch(&self) {
-        host::prefetch(self);
-        host::prefetch(&self.state);
-    }
-
     /// Drops an aborted prepare and all that was built on it. Returns the later prepares among those.
     pub fn rewind(&self, aborted: &Outcome) -> Vec<Outcome> {
         let mut state = self.state.lock();

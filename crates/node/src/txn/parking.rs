@@ -29,8 +29,6 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(250);
 /// Freeing their old versions takes about 300 µs.
 const ADVANCED_AT_ONCE: usize = 64;
-/// About as many as the processor can wait for together.
-const FETCHED_AT_ONCE: usize = 8;
 
 /// What an answer waits for.
 pub struct Awaited {
@@ -55,13 +53,6 @@ struct Parked {
 }
 
 impl Parked {
-    fn prefetch(&self) {
-        if let Held::Small(packed) = &self.answer {
-            packed.prefetch();
-        }
-        host::prefetch(&*self.caller.cancel);
-    }
-
     /// Returns the shard, if it has a version to advance to.
     fn respond(self, proof: Result<Proof, Refusal>) -> Option<Arc<Shard>> {
         let result = proof.map(|proof| match self.answer {
@@ -90,7 +81,7 @@ impl Parking {
 
     /// Responds to the caller once the results are proven, or cannot be.
     pub fn park(self: &Arc<Self>, shard: Arc<Shard>, results: Results, awaited: Awaited, mut caller: Caller) {
-        let packed = Packed::of(&results).inspect(|_| caller.charge_to(None));
+        let packed = Packed::of(&results).inspect(|_| caller.expect_small_response());
         let answer = packed.map_or_else(|| Held::Large(Box::new(results)), Held::Small);
         let is_unusual = awaited.ticket.gate.is_deferred()
             || awaited.may_write && !shard.witnessed.initialized()
@@ -127,11 +118,7 @@ impl Parking {
         };
         let group = self.groups.lock().extract_if(.., |(own, _)| own.is(&gate)).next();
         let (mut written, mut unproven, decisions) = (Vec::new(), Vec::new(), FuturesUnordered::new());
-        let mut group = group.expect("only its own task ends a group").1.into_iter();
-        while let Some(parked) = group.next() {
-            if group.len().is_multiple_of(FETCHED_AT_ONCE) {
-                group.as_slice().iter().take(FETCHED_AT_ONCE).for_each(Parked::prefetch);
-            }
+        for parked in group.expect("only its own task ends a group").1 {
             if let Some(proof) = Proof::of_ticket(&parked.awaited.ticket) {
                 written.extend(parked.respond(Ok(proof)));
             } else if let Some(outcome) = parked.awaited.ticket.depends_on.clone().filter(|_| has_opened) {
@@ -144,7 +131,7 @@ impl Parking {
         }
         for shards in written.chunks(ADVANCED_AT_ONCE) {
             give_way().await;
-            shards.chunks(FETCHED_AT_ONCE).for_each(Shard::advance_all);
+            shards.iter().for_each(|shard| shard.advance());
         }
         drop(written);
         if !unproven.is_empty() {

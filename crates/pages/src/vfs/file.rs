@@ -118,7 +118,6 @@ impl File {
     /// Returns whether SQLite must forget the schema that it has loaded.
     pub fn attach(&mut self, image: &Image, on_miss: OnMiss) -> bool {
         assert!(!self.locked, "an image is attached between transactions");
-        image.0.dirty.prefetch_root();
         let schema = fingerprint(&image.0.header);
         let same = self.cached == Some(image.0.generation) || (schema.is_some() && schema == self.schema);
         if !same {
@@ -237,7 +236,6 @@ impl File {
 
     pub fn lock(&mut self) {
         self.locked = true;
-        self.attachment.iter().for_each(|it| it.image.0.dirty.prefetch_below_root());
         if self.attachment.is_none() {
             // SQLite is about to see an empty file, and may load its schema.
             (self.schema, self.cached) = (None, None);
@@ -277,7 +275,8 @@ impl File {
         }
         let (number, attachment) = (whole_page(offset, buffer.len())?, self.attachment.as_mut());
         let attachment = attachment.expect("a file with pages is attached");
-        attachment.copy(number, buffer)?;
+        let page = attachment.read(number)?;
+        buffer.copy_from_slice(&page[..]);
         if number == 1 {
             buffer[..HEADER_SIZE].copy_from_slice(&attachment.current().header);
             let cookie = attachment.draft.as_ref().map_or(self.cookie, |draft| draft.cookie);
@@ -455,18 +454,6 @@ impl Attachment {
         first.ahead.extend(miss.ahead);
         let stand_in = stand_in.filter(|_| self.is_scouting && first.scouted.len() < MOST_SCOUTED);
         stand_in.inspect(|page| self.trail.pass(number, page))
-    }
-
-    /// Counting a reference first would wait for the page's first line, and only then ask for the others.
-    fn copy(&mut self, number: PageNumber, buffer: &mut [u8]) -> Result<(), Refusal> {
-        let version = self.draft.as_ref().map_or(&*self.image.0, |draft| &draft.version);
-        if let Some(page) = version.own(number) {
-            buffer.copy_from_slice(&page[..]);
-            self.trail.pass(number, page);
-        } else {
-            buffer.copy_from_slice(&self.read(number)?[..]);
-        }
-        Ok(())
     }
 
     fn read(&mut self, number: PageNumber) -> Result<Page, Refusal> {

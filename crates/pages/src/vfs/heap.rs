@@ -115,7 +115,6 @@ pub fn release_own_pages() {
 
 /// Gives the system all the memory that has been freed, without waiting for the allocator's own delay.
 pub fn release_free_memory() {
-    recent::empty_depots();
     // SAFETY: any thread may call these at any time. A thread that has no heap yet would collect nothing.
     unsafe {
         mi_thread_init();

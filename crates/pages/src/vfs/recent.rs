@@ -5,30 +5,19 @@
 //! the processor's cache. A block that was freed a moment ago is still there.
 //!
 //! Transactions end in crowds, when a log write returns, and begin one by one. So a worker keeps enough
-//! blocks to carry over from one crowd to the next. The thread that ends a crowd frees what all the others
-//! have allocated, so it passes its surplus on to them, through a *depot* and many blocks at a time.
+//! blocks to carry over from one crowd to the next.
 //!
 //! Small blocks are always allocated at the full size of their class, so that any block of a class can
 //! stand in for any other, whichever thread made it.
 
-use std::{
-    alloc::Layout,
-    cell::Cell,
-    ptr,
-    sync::{
-        Mutex,
-        atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed},
-    },
-};
+use std::{alloc::Layout, cell::Cell, ptr};
 
 /// A page of a database, with what is kept beside it.
 const LARGEST_BYTES: usize = 5 << 10;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).index + 1;
-/// A stack then takes one cache line less than 4 KiB. Otherwise the heads of all would compete for one set of the cache.
-const MOST_BLOCKS: usize = 503;
-const FEW_BLOCKS: usize = 15;
-/// The pages that one crowd of writes frees. All depots together hold 32 MiB at most, and usually a quarter of that.
-const BLOCKS_IN_A_DEPOT: usize = 1024;
+const MOST_BLOCKS: usize = 511;
+/// How much of the next block is fetched into the cache, while the caller fills the one that it was given.
+const PREFETCHED_BYTES: usize = 512;
 
 /// How much a thread keeps.
 #[derive(Clone, Copy)]
@@ -42,7 +31,7 @@ pub enum Keep {
 impl Keep {
     fn blocks_of(self, class: Class) -> usize {
         match self {
-            Self::Little => ((16 << 10) / class.bytes).min(FEW_BLOCKS),
+            Self::Little => ((16 << 10) / class.bytes).min(15),
             Self::Much => ((256 << 10) / class.bytes).min(MOST_BLOCKS),
         }
     }
@@ -81,56 +70,6 @@ struct Stack {
     blocks: [Cell<*mut u8>; MOST_BLOCKS],
 }
 
-struct Depot {
-    /// It changes only under the lock.
-    length: AtomicUsize,
-    blocks: Mutex<[AtomicPtr<u8>; BLOCKS_IN_A_DEPOT]>,
-}
-
-static DEPOTS: [Depot; CLASSES] = [const {
-    Depot {
-        length: AtomicUsize::new(0),
-        blocks: Mutex::new([const { AtomicPtr::new(ptr::null_mut()) }; BLOCKS_IN_A_DEPOT]),
-    }
-}; CLASSES];
-
-impl Stack {
-    /// Makes an empty or a full stack half full, as far as the depot allows. It never waits.
-    #[cold]
-    fn trade_with(&self, depot: &Depot) {
-        let (mut length, capacity) = (self.length.get() as usize, self.capacity.get() as usize);
-        if capacity <= FEW_BLOCKS
-            || depot.length.load(Relaxed) == if length == 0 { 0 } else { BLOCKS_IN_A_DEPOT }
-        {
-            return;
-        }
-        let Ok(blocks) = depot.blocks.try_lock() else { return };
-        let mut stored = depot.length.load(Relaxed);
-        while length > capacity / 2 && stored < BLOCKS_IN_A_DEPOT {
-            blocks[stored].store(self.blocks[length - 1].get(), Relaxed);
-            (length, stored) = (length - 1, stored + 1);
-        }
-        while length < capacity / 2 && stored > 0 {
-            self.blocks[length].set(blocks[stored - 1].load(Relaxed));
-            (length, stored) = (length + 1, stored - 1);
-        }
-        self.length.set(length as u32);
-        depot.length.store(stored, Relaxed);
-    }
-}
-
-pub fn empty_depots() {
-    for depot in &DEPOTS {
-        let Ok(blocks) = depot.blocks.lock() else { continue };
-        blocks[..depot.length.swap(0, Relaxed)].iter().for_each(|block| release(block.load(Relaxed)));
-    }
-}
-
-fn release(kept: *mut u8) {
-    // SAFETY: it is mimalloc's, and was kept in place of being freed.
-    unsafe { libmimalloc_sys::mi_free(kept.cast()) }
-}
-
 thread_local! {
     /// It has no destructor, so that the allocator can reach it at any point in a thread's life.
     static STACKS: [Stack; CLASSES] = const {
@@ -148,24 +87,29 @@ thread_local! {
 pub fn take(class: Class) -> Option<*mut u8> {
     STACKS.with(|stacks| {
         let stack = &stacks[class.index];
-        if stack.length.get() == 0 {
-            stack.trade_with(&DEPOTS[class.index]);
-        }
         let top = stack.length.get().checked_sub(1)?;
         stack.length.set(top);
+        prefetch(stack.blocks[top.saturating_sub(1) as usize].get(), class.bytes.min(PREFETCHED_BYTES));
         Some(stack.blocks[top as usize].get())
     })
+}
+
+#[inline]
+fn prefetch(block: *const u8, bytes: usize) {
+    for _line in (0..bytes).step_by(64).map(|offset| block.wrapping_add(offset)) {
+        // SAFETY: a prefetch reads nothing that the program can see, and never faults.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0);
+        }
+    }
 }
 
 /// Whether there was room for it.
 #[inline]
 pub fn keep(class: Class, block: *mut u8) -> bool {
     STACKS.with(|stacks| {
-        let stack = &stacks[class.index];
-        if stack.length == stack.capacity {
-            stack.trade_with(&DEPOTS[class.index]);
-        }
-        let length = stack.length.get();
+        let (stack, length) = (&stacks[class.index], stacks[class.index].length.get());
         let has_room = length < stack.capacity.get();
         if has_room {
             stack.blocks[length as usize].set(block);
@@ -186,7 +130,10 @@ pub fn start_keeping_blocks(keep: Keep) {
 pub fn stop_keeping_blocks() {
     for class in classes() {
         STACKS.with(|stacks| stacks[class.index].capacity.set(0));
-        std::iter::from_fn(|| take(class)).for_each(release);
+        while let Some(block) = take(class) {
+            // SAFETY: it is mimalloc's, and was kept in place of being freed.
+            unsafe { libmimalloc_sys::mi_free(block.cast()) }
+        }
     }
 }
 
@@ -214,24 +161,6 @@ mod tests {
             assert!(bytes <= class.bytes && class.bytes.is_multiple_of(16));
             assert_eq!(all[class.index].bytes, class.bytes);
         }
-    }
-
-    #[test]
-    fn blocks_that_pass_between_threads_have_one_user_at_a_time() {
-        let crowds = Mutex::new(Vec::<Vec<Vec<u64>>>::new());
-        let work = |thread: u64| {
-            start_keeping_blocks(Keep::Much);
-            for round in 0..200 {
-                let first = thread << 32 | round << 16;
-                let crowd = Vec::from_iter((first..first + 7 * round).map(|mark| vec![mark; 520]));
-                crowds.lock().unwrap().insert(0, crowd);
-                let crowd = crowds.lock().unwrap().pop().unwrap();
-                assert!(crowd.iter().zip(0..).all(|(block, at)| block[..] == [crowd[0][0] + at; 520]));
-            }
-            stop_keeping_blocks();
-            empty_depots();
-        };
-        std::thread::scope(|scope| (0..4).for_each(|thread| drop(scope.spawn(move || work(thread)))));
     }
 
     #[test]
