@@ -6,3 +6,5 @@ Kind: bug. Area: speed. Status: open.
 It happened in three of four runs of 7aed8a29, and in one of five of a build that gave the database a lane. Every answer was right.
 
 The cause is not known. Our guess is that runs which lose their processor put the database in debt, that its budget is then too small to plan an invoice in place, and that those invoices queue for threads.
+
+It came again, at about 4 s, in one run each of two later builds on a busy host. One of them also refused 34 writes after 4 s.
