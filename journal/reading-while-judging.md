@@ -45,11 +45,14 @@ At 60,000 the others' p99 was over 250 ms for 1 s, where it had been for 4. On 2
 | The others | 1.50, 1.31, 1.30 s | 0.75, 0.75, **1.02 s** |
 | From the verdict to the final truncation point | 0.70, 0.68, 0.64 s | 0.53, 0.36, 0.44 s |
 
-**The cost** is about twice as many refusals, each under a millisecond. A killed node's databases now get many, where nearly all requests had waited. So does a node that is cut from the bucket for over half a second.
+**At full size on a quiet machine,** a899a4be with `--profile quick` ran `bench --nodes 8 --rate 60000 --duration 22s --fault pause@5s+10s:sequencer` three times. Its databases waited **3.2, 3.3 and 3.0 s,** and the others 0.7 s each time.
+No healthy node was replaced. Of 102,000 to 158,000 refusals, the median took **7 to 9 ms,** where we aim at 5. No logs were kept, so we do not know where the half second beyond the simulator's figure goes.
+
+**The cost** is about twice as many refusals. A killed node's databases now get many, where nearly all requests had waited. So does a node that is cut from the bucket for over half a second.
 
 **Two deliberate mistakes became hidden.** The shared seal hid `no-final-copy`, and the listing that we saved hid `empty-is-nothing`. Each has a new story beside its old one.
 
-**Not tried.** A shorter wait than 1.5 s would give the margin that is still lacking, but busy hosts would then replace more healthy nodes. Heirs could read every database that the log names, and not only those that are asked for, but with a million most would not be wanted.
+**Not tried.** A shorter wait than 1.5 s would give the margin that is still lacking, but busy hosts would then replace more healthy nodes. Once the log is recovered, a whole crowd could wait for the opening, which would save it one pause of up to 0.3 s. Heirs could read every database that the log names, and not only those that are asked for, but with a million most would not be wanted.
 
 ## A tenth of requests get 503
 

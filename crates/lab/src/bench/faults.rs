@@ -3,7 +3,10 @@
 use std::{
     ops::Range,
     str::FromStr,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -99,6 +102,9 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
             outage_micros,
             stall_micros,
             client_micros,
+            limit: stage.options.traffic.limit,
+            others: (0..=(stage.measured.end - since).as_secs()).map(|_| Default::default()).collect(),
+            replaced_after: OnceLock::new(),
         };
         stage.outages.0.write().push(watch);
         match fault.harm {
@@ -132,9 +138,16 @@ pub async fn inject(bench: &Bench, stage: &Stage) -> Result<()> {
                 cluster.set_faults(Some(node.index), Faults::default()).await?;
             }
             Harm::Limp(length) => {
+                let (fences, mut is_replaced) = (node.fences()?, false);
                 while since.elapsed() < length {
                     node.pause().await;
-                    sleep(Duration::from_millis(180)).await;
+                    let paused = sleep(Duration::from_millis(180));
+                    if !is_replaced && node.fences()? > fences {
+                        let watches = stage.outages.0.read();
+                        let ours = watches.iter().find(|it| it.since == since);
+                        is_replaced = ours.is_some_and(|it| it.replaced_after.set(since.elapsed()).is_ok());
+                    }
+                    paused.await;
                     node.resume();
                     sleep(Duration::from_millis(20)).await;
                 }
@@ -162,6 +175,10 @@ struct Watch {
     outage_micros: AtomicU64,
     stall_micros: AtomicU64,
     client_micros: AtomicU64,
+    limit: Duration,
+    /// By the second in which they were due: how many transactions it did not touch, and how many of those were late.
+    others: Vec<[AtomicU64; 2]>,
+    replaced_after: OnceLock<Duration>,
 }
 
 impl Outages {
@@ -192,6 +209,10 @@ impl Outages {
             watch.outage_micros.fetch_max(waited, Relaxed);
         } else if !through_victim {
             watch.stall_micros.fetch_max(waited, Relaxed);
+            if let Some([all, late]) = watch.others.get((life.start - watch.since).as_secs() as usize) {
+                all.fetch_add(1, Relaxed);
+                late.fetch_add(u64::from(life.end - life.start >= watch.limit), Relaxed);
+            }
         }
     }
 
@@ -221,6 +242,12 @@ impl Outages {
                 outage_seconds: seconds(&watch.outage_micros),
                 stall_seconds: seconds(&watch.stall_micros),
                 own_clients_seconds: seconds(&watch.client_micros),
+                others_late_seconds: watch
+                    .others
+                    .iter()
+                    .filter(|[all, late]| 100 * late.load(Relaxed) > all.load(Relaxed))
+                    .count(),
+                replaced_seconds: watch.replaced_after.get().map(Duration::as_secs_f64),
                 recovery_seconds: match after.iter().rposition(is_bad) {
                     None => Some(0.0),
                     Some(last_bad) => (last_bad + 1 < after.len()).then(|| after[last_bad].second - second),

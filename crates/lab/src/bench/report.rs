@@ -140,6 +140,12 @@ pub struct FaultReport {
     /// The same of those that were sent to the node itself, if it kept their connections open. They count in neither of those.
     #[serde(default)]
     pub own_clients_seconds: f64,
+    /// In how many seconds over 1% of those others were later than the limit.
+    #[serde(default)]
+    pub others_late_seconds: usize,
+    /// Until a node that limped was replaced.
+    #[serde(default)]
+    pub replaced_seconds: Option<f64>,
     /// Until every kind's p99 was back under the limit to stay. `None` if it never was.
     pub recovery_seconds: Option<f64>,
 }
@@ -348,6 +354,12 @@ impl fmt::Display for FaultReport {
         let Self { what, second, databases, outage_seconds, stall_seconds, .. } = self;
         write!(out, "{what} at {second:.0} s: its {databases} databases waited up to {outage_seconds:.1} s")?;
         write!(out, ", the others {stall_seconds:.1} s")?;
+        if self.others_late_seconds > 0 {
+            write!(out, " (their p99 was over for {} s)", self.others_late_seconds)?;
+        }
+        if let Some(seconds) = self.replaced_seconds {
+            write!(out, ", it was replaced after {seconds:.1} s")?;
+        }
         if self.own_clients_seconds > 0.0 {
             write!(out, ", its own clients {:.1} s", self.own_clients_seconds)?;
         }

@@ -72,8 +72,9 @@ impl Page<'_> {
             }
         }
         for (case, results) in kept {
-            let stages =
-                results.reports().flat_map(|report| &report.stages).filter(|stage| !stage.faults.is_empty());
+            let has_trouble =
+                |stage: &&StageReport| !stage.faults.is_empty() || results.flags.contains("--throttled");
+            let stages = results.reports().flat_map(|report| &report.stages).filter(has_trouble);
             if let Some(worst) = stages.max_by(|a, b| a.worst_p99_ms().total_cmp(&b.worst_p99_ms())) {
                 self.plot(&format!("{}.svg", case.name), &worst.timeline_figure(case.title))?;
             }
