@@ -2,6 +2,8 @@
 
 Kind: decision. Area: sessions. Status: current.
 
+Dumps now use [streamed results](streaming-results.md). Restoring is still as described here.
+
 ## The problem
 
 A statement's result is made whole on the database's owner, and must fit its memory. `pg_dump` reads each table with one `COPY ... TO STDOUT`, so a

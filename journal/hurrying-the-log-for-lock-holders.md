@@ -2,6 +2,8 @@
 
 Kind: decision. Area: speed. Status: current.
 
+The gap is now [6 ms](the-waits-of-an-interactive-payment.md).
+
 ## The problem
 
 Sixteen workers with SKIP LOCKED did 91 jobs a second, where the goal is 120. A job waits for two writes of the log, and a log with so little to write leaves up to 60 ms between them, to save requests.

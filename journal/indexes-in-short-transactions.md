@@ -1,6 +1,8 @@
 # An index is built in short transactions, and SQLite's triggers watch its table
 
-Kind: decision. Area: sql. Status: current.
+Kind: decision. Area: sql. Status: replaced.
+
+The triggers and the last step remain. The rest is now [done on snapshots](sorting-an-index-on-a-snapshot.md).
 
 ## The problem
 

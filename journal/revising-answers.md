@@ -22,6 +22,7 @@ So the client gets the answers of the run that committed, as it would from a who
 
 | | With precedence | Now |
 |---|---:|---:|
+| 32 clients update one row and fetch from a cursor, commits a second. Three real nodes of dev builds, on a busy machine | 5.6 and 5.5 | 169, in one run |
 | 200 such transactions at once, across two databases, on the simulator's clock | Some got 40001 after 10 s | All commit in 0.5 s |
 | A step of seconds, or a row that the role may only read | 40001 | Commits |
 
