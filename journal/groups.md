@@ -53,6 +53,5 @@ owner by itself. `inherited-snapshot` is caught only by its test, because no suc
 ## What is not built
 
 - **A database with entries in a sealed log** is opened to be listed, since an entry does not say whether it creates or drops.
-- **Packed checkpoints.** [What a transaction uploads](what-a-transaction-uploads.md) says what they would and would not save.
 
-[A million databases](a-million-databases.md) goes on from here.
+[A million databases](a-million-databases.md) and [packs](packs.md) go on from here.

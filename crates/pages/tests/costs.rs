@@ -569,3 +569,21 @@ async fn a_node_stands_by_only_once_its_own_databases_have_stopped_missing() {
     world.host.sleep(Duration::from_secs(60)).await;
     assert!(node.stand_by(PREFIX, head, None).await.is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn frequent_snapshots_of_a_fair_size_are_not_merged() {
+    let written = async |tuning| {
+        let world = loaded(60_000, Tuning { object_bytes: MIB, ..tuning }).await;
+        let node = world.node(256 * MIB);
+        let mut owner = world.open(&node, 2).await.unwrap();
+        for round in 0..24 {
+            let ids = Vec::from_iter((0..80).map(|it| (1 + it * 750 + round * 30).to_string())).join(",");
+            owner.write(&format!("DELETE FROM t WHERE id IN ({ids})")).await;
+            owner.publish().await;
+        }
+        node.stats().bucket_bytes_written
+    };
+    let merging = written(Tuning { fair_objects: 0, ..Tuning::default() }).await;
+    let sparing = written(Tuning::default()).await;
+    assert!(sparing < merging * 19 / 20, "{sparing} bytes, and {merging} if they are merged");
+}

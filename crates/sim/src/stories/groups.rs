@@ -32,11 +32,13 @@ pub async fn a_deposed_owner_is_asked_for_a_new_name(cluster: &Cluster) -> Step 
     cluster.machines().for_each(|node| cluster.kill(node));
     futures::future::join_all(cluster.machines().map(|node| cluster.join(node))).await;
     cluster.sleep(secs(4)).await;
+    // A list claims the group only if it must open a database. Otherwise a node does so unasked, within a minute or so.
     let claim = cluster.traps.stall(Point::after(Verb::Create, crate::leases_of("d0")));
-    let claimed = async move { cluster.reach(&claim).await };
+    let claimed = async move { cluster.world.timeout(secs(120), claim.sprung()).await.ok_or(Halt::Astray) };
     let (listed, owner) = futures::join!(ask(0, "SELECT datname FROM pg_database"), claimed);
     let (before, owner) = (listed.map_err(|_| Halt::Astray)?[0].rows.len(), owner?);
     let mut client = cluster.log_in(owner).await.map_err(|_| Halt::Astray)?;
+    client.query("SELECT FROM pg_database").await.map_err(|_| Halt::Astray)?;
 
     let _ignorance = cluster.make_zombie(owner);
     cluster.slow_clock(owner);

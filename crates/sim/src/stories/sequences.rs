@@ -196,6 +196,13 @@ pub async fn a_redefinition_outlasts_a_rewound_reservation(cluster: &Cluster) ->
         cluster.reach(&decision).await?;
         let drawn = clerk.query(&draw).await.map_err(|_| Halt::Astray)?;
         clerk.query("ROLLBACK").await.map_err(|_| Halt::Astray)?;
+        // A payment that ran again would move the tip on. It does not if its node is gone, or its abort comes late.
+        if cluster.dice.chance(0.5) {
+            cluster.kill(payment.coordinator);
+        } else {
+            let _seals = cluster.traps.stall(crate::Point::before(crate::Verb::Create, "/decision/"));
+            cluster.sleep(secs(1)).await;
+        }
         cluster.sleep(secs(2)).await;
         drop(decision);
         Ok(drawn)
