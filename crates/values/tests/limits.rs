@@ -63,7 +63,7 @@ fn random_values_follow_the_seed() {
 /// Once a statement has been stopped, long arithmetic gives zeros, whose logarithm once overflowed a scale.
 #[test]
 fn logarithms_and_powers_may_be_stopped_at_any_step() {
-    let numbers = ["12345678901234567890123456789.5", "0.000000000000000000000000000007", "2.5"];
+    let numbers = ["12345678901234567890123456789", "0.000000000000000000000000000007", "2.5"];
     for (number, steps) in numbers.into_iter().flat_map(|number| (0..200).map(move |steps| (number, steps))) {
         for (name, count) in [("ln", 1), ("log", 1), ("sqrt", 1), ("exp", 1), ("log", 2), ("^", 2), ("/", 2)]
         {

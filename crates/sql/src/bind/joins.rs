@@ -39,13 +39,19 @@ pub struct Joins {
     pub is_for_every_row: bool,
     pub tests_every_row: bool,
     /// See [`Binder::implied_outside`]. It is that of the latest subquery.
-    pub implied: Option<String>,
+    pub implied: Option<Implied>,
     /// The alias of the entry that SQLite must read in its outermost loop.
     pub outermost: Option<String>,
     /// No other query, and no other clause, puts a condition on these rows.
     pub is_whole_statement: bool,
     /// For each key of a FULL JOIN, the SQL of whichever side is not NULL, and of a plain column that equals it.
     merged_keys: Vec<(String, String)>,
+}
+
+pub struct Implied {
+    pub sql: String,
+    /// Whether the subquery, short of any LIMIT, has rows wherever this holds.
+    pub is_enough: bool,
 }
 
 pub struct Entry {

@@ -175,7 +175,7 @@ impl Binder<'_> {
         if is_bare && order.is_empty() && self.look_at_ends(&mut outputs) {
             (from, outputs_aggregate) = (Vec::new(), false);
         }
-        let implied = if self.scopes.len() > 2 { self.implied_outside() } else { None };
+        let implied = if self.scopes.len() > 2 { self.implied_outside(&from, &filter) } else { None };
         let idle = if order.is_empty() { Vec::new() } else { self.idle_equalities() };
         self.joins.is_whole_statement &= !generates;
         self.speed_up_joins(from.iter_mut().chain([&mut filter]).collect())?;
@@ -246,7 +246,7 @@ impl Binder<'_> {
             // There is one group whatever the rows are, and PostgreSQL does not read them.
             (from, filter) = Default::default();
         }
-        self.joins.implied = implied.filter(|_| !grouped);
+        self.joins.implied = implied.filter(|_| !grouped && self.scope().generators.is_none());
         let at_most_one_row = from.is_empty() || (grouped && !has_keys);
         if !distinct && distinct_on.is_empty() {
             // Without an aggregate among the outputs, SQLite would not make the rows one group.

@@ -2,12 +2,14 @@
 
 use super::{
     Binder, Field,
-    joins::{Entry, is_column, reads_a_row},
+    joins::{Entry, Implied, alias, is_column, is_of, reads_a_row},
 };
 use crate::{
     plan::{Direct, Slot},
     sqlite::{estimates, names},
 };
+
+const MOST_CONDITIONS: usize = 8;
 
 impl Binder<'_> {
     /// The equalities that all rows of their tables meet, each with the first keys of that table's indexes. SQLite would
@@ -37,11 +39,11 @@ impl Binder<'_> {
 
     /// What must hold of an outer query's row if the FROM and WHERE at hand give any rows for it. It is worth saying if
     /// an index finds those by a constant: SQLite can then begin with them, which it never does with an EXISTS.
-    pub(super) fn implied_outside(&self) -> Option<String> {
+    pub(super) fn implied_outside(&self, from: &[String], filter: &str) -> Option<Implied> {
         let [entry @ Entry { table: Some(_), .. }] = &self.joins.entries[..] else { return None };
         let mut keys = self.keys_of(entry, &self.joins);
         keys.retain(|(condition, own, _)| is_column(own) && !condition.sql.contains(names::PREFIX));
-        let (_, inner, outer) =
+        let (link, inner, outer) =
             keys.iter().find(|(.., other)| is_column(other) && reads_a_row(&other.sql))?;
         let (finder, ..) = keys.iter().filter(|_| entry.sql.starts_with('"')).find(|(_, own, other)| {
             matches!(other.direct, Some(Direct::Constant(_) | Direct::Slot(Slot::Argument(_))))
@@ -49,7 +51,17 @@ impl Binder<'_> {
                 && (self.joins.is_for_every_row || !self.is_category_of(entry, own))
         })?;
         let (outer, inner) = (outer.collated(), inner.collated());
-        Some(format!("({outer} IN (SELECT {inner} FROM {} WHERE {}))", entry.sql, finder.sql))
+        let is_plain = |sql: &&str| {
+            is_of(sql, alias(&entry.sql)) && !sql.contains(names::PREFIX) && !sql.contains("SELECT ")
+        };
+        let others = self.joins.filters_of(entry).filter(is_plain).filter(|sql| *sql != finder.sql);
+        let own = Vec::from_iter(others.take(MOST_CONDITIONS).chain([&*finder.sql]));
+        let rest = own.iter().fold(filter.replacen(&link.sql, "", 1), |rest, sql| rest.replacen(sql, "", 1));
+        let is_all = rest.split([' ', '(', ')']).all(|word| ["", "WHERE", "AND"].contains(&word));
+        Some(Implied {
+            sql: format!("({outer} IN (SELECT {inner} FROM {} WHERE {}))", entry.sql, own.join(" AND ")),
+            is_enough: is_all && from == [&*entry.sql] && self.joins.clauses.is_empty(),
+        })
     }
 
     /// SQLite looks at the end of an index for one `min` or `max`, but scans for two. So each becomes a subquery.

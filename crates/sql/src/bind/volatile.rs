@@ -171,12 +171,15 @@ impl Binder<'_> {
             self.joins.implied = None;
             let mut condition = if at < conjuncts.len() { bind(self) } else { self.unlisted(bind) }?.tested();
             if !condition.volatility.is_volatile() {
-                self.note_condition(&mut condition);
                 if let Expr::Exists { subquery, negated: false } = conjunct
-                    && is_lone_select(subquery)
+                    && let Some(implied) = self.joins.implied.take().filter(|_| is_lone_select(subquery))
                 {
-                    steady.extend(self.joins.implied.take().map(boolean));
+                    match implied.is_enough && subquery.limit_clause.is_none() {
+                        true => condition = boolean(implied.sql),
+                        false => steady.push(boolean(implied.sql)),
+                    }
                 }
+                self.note_condition(&mut condition);
                 if self.row_calls > row_calls {
                     computing.push((condition, self.used[used..].to_vec()));
                 } else {

@@ -246,6 +246,11 @@ pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
 }
 
 fn read_any(ty: Type, cell: ValueRef) -> Result<Value> {
+    if let (Type::Numeric, ValueRef::Text(text)) = (ty, cell)
+        && let Some(amount) = values::Numeric::parse_short(text)
+    {
+        return Ok(Value::Numeric(amount));
+    }
     if let ValueRef::Text(bytes) | ValueRef::Blob(bytes) = cell {
         account::afford(bytes.len())?;
     }

@@ -4,6 +4,13 @@
 use super::{BYTES_SCANNED_PER_STEP, Json};
 use crate::Result;
 
+/// How far it is to the next quote or backslash. Most strings end sooner than a search by vectors could begin.
+#[inline]
+fn plain_length(text: &[u8]) -> usize {
+    let near = text.iter().take(12).position(|byte| matches!(byte, b'"' | b'\\'));
+    near.or_else(|| memchr::memchr2(b'"', b'\\', text)).unwrap_or(text.len())
+}
+
 /// The length of the value that `text` begins with. Zero if the account refuses.
 fn value_length(text: &[u8]) -> usize {
     let (mut at, mut depth) = (0, 0usize);
@@ -15,7 +22,7 @@ fn value_length(text: &[u8]) -> usize {
             b'}' | b']' => depth -= 1,
             b'"' => loop {
                 let rest = text.get(at + 1..).unwrap_or_default();
-                let plain = memchr::memchr2(b'"', b'\\', rest).unwrap_or(rest.len());
+                let plain = plain_length(rest);
                 at += 1 + plain;
                 if account::spend(1 + plain / BYTES_SCANNED_PER_STEP).is_err() {
                     return 0;
@@ -35,7 +42,11 @@ fn value_length(text: &[u8]) -> usize {
 fn members(document: &str) -> impl Iterator<Item = (&str, &str)> {
     let mut rest = document.strip_prefix('{').unwrap_or_default();
     std::iter::from_fn(move || {
-        let (key, after) = rest.split_at_checked(value_length(rest.as_bytes()))?;
+        let end = 1 + plain_length(rest.as_bytes().get(1..)?);
+        account::spend(1 + end / BYTES_SCANNED_PER_STEP).ok()?;
+        let is_plain = rest.as_bytes().get(end) == Some(&b'"');
+        let (key, after) =
+            rest.split_at_checked(if is_plain { end + 1 } else { value_length(rest.as_bytes()) })?;
         let after = after.strip_prefix(": ")?;
         let (value, after) = after.split_at_checked(value_length(after.as_bytes()))?;
         rest = after.strip_prefix(", ").unwrap_or_default();

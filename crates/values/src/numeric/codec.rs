@@ -25,8 +25,9 @@ fn parse_digits(digits: &str) -> BigInt {
 }
 
 /// Nearly every amount is a few digits and perhaps a point, and is read again for each use.
-fn parse_short(text: &str) -> Option<Decimal> {
-    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+#[inline]
+fn parse_short(text: &[u8]) -> Option<Decimal> {
+    let digits = text.strip_prefix(b"-").unwrap_or(text);
     if digits.len() > 18 || !digits.first()?.is_ascii_digit() {
         return None;
     }
@@ -45,7 +46,13 @@ fn parse_short(text: &str) -> Option<Decimal> {
 impl Numeric {
     #[inline]
     pub fn parse(input: &str) -> Result<Self> {
-        parse_short(input).map_or_else(|| Self::parse_any(input), |decimal| Ok(Self::Finite(decimal)))
+        Self::parse_short(input.as_bytes()).map_or_else(|| Self::parse_any(input), Ok)
+    }
+
+    /// `None` unless it is a few digits and perhaps a point. They need not be known to be UTF-8.
+    #[inline]
+    pub fn parse_short(text: &[u8]) -> Option<Self> {
+        parse_short(text).map(Self::Finite)
     }
 
     pub fn spell(&self) -> String {

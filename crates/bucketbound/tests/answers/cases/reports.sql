@@ -70,6 +70,12 @@ SELECT count(*) FROM a WHERE EXISTS (SELECT 1 WHERE a.id = 9 UNION ALL SELECT 1 
 SELECT count(*) FROM a WHERE EXISTS (SELECT (SELECT 1 FROM b WHERE b.k = a.k AND b.t = 'y'))
 SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b c WHERE NOT EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x'))
 SELECT count(*), count(c.t) FROM a LEFT JOIN b c ON EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'y')
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x' LIMIT 0)
+SELECT count(*) FROM a WHERE EXISTS (SELECT generate_series(1, b.k - 1) FROM b WHERE b.k = a.k AND b.t = 'x')
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x' AND b.n > 5.0)
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x' AND b.n + 1 > 5)
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x' AND b.k = a.id)
+SELECT count(*) FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k AND b.t = 'x' AND a.id > 800 AND 1 = 1)
 SELECT * FROM b WHERE EXISTS (SELECT FROM a WHERE a.k = b.k AND status = 'open')
 SELECT k FROM a WHERE book = 1 ORDER BY k DESC LIMIT 8
 SELECT k FROM a WHERE book = 2 ORDER BY k DESC LIMIT 8
