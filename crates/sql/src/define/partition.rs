@@ -276,6 +276,16 @@ impl Definer<'_> {
                 }
                 AddConstraint(constraint) => match constraint.rule {
                     Rule::Check { .. } if left_out().next().is_some() => return apart(),
+                    Rule::Key(ref key)
+                        if key.kind == crate::catalog::IndexKind::PrimaryKey
+                            && left_out().any(|it| {
+                                key.columns
+                                    .iter()
+                                    .any(|name| it.position(name).is_ok() && !is_not_null(it, name))
+                            }) =>
+                    {
+                        return apart();
+                    }
                     Rule::Foreign(_) if table.is_partitioned() && (self.is_only || constraint.not_valid) => {
                         fail!(
                             WRONG_OBJECT_TYPE,

@@ -87,3 +87,14 @@ CREATE TABLE keyed (a int NOT NULL, n int) PARTITION BY LIST (a)
 CREATE TABLE keyed_rest PARTITION OF keyed DEFAULT
 SELECT attname, attislocal, attinhcount FROM pg_attribute WHERE attrelid = 'keyed_rest'::regclass AND attnum > 0 ORDER BY 1
 CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (a * 2) STORED) PARTITION BY RANGE (b)
+
+## a primary key on the parent alone needs partitions without NULLs
+CREATE TABLE p (a int) PARTITION BY RANGE (a)
+CREATE TABLE rest PARTITION OF p DEFAULT
+INSERT INTO p VALUES (NULL), (1)
+ALTER TABLE ONLY p ADD PRIMARY KEY (a)
+SELECT a FROM p ORDER BY a LIMIT 1
+DELETE FROM p
+ALTER TABLE rest ALTER a SET NOT NULL
+ALTER TABLE ONLY p ADD PRIMARY KEY (a)
+INSERT INTO p VALUES (NULL)
