@@ -61,6 +61,4 @@ a row, against 20 to 39 for a fixed number, so we left them alone.
 
 ## Still slow
 
-- `min` and `max` in one select list scan (5 ms), where PostgreSQL looks at the index's two ends.
-- `WHERE EXISTS (... AND c.no = 7)`, with no other condition, goes through the outer table (45 ms). Write a join, or `IN`.
 - `max` of a `numeric` without a scale scans, since SQLite would choose another spelling among equal values.
