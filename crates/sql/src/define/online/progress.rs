@@ -18,7 +18,8 @@ pub struct Shown {
 
 impl Shown {
     pub fn all(connection: &Connection) -> Result<Vec<Self>> {
-        let show = |Job { process, table, checked, build, .. }: Job| {
+        let show = |job: Job| {
+            let (process, table, checked, build) = (job.process, job.table, job.checked, job.build);
             let command = if build.is_some() { "CREATE INDEX CONCURRENTLY" } else { "VALIDATE CONSTRAINT" };
             let (phase, rows_done) =
                 match build.as_ref().filter(|build| !build.is_loaded).map(|it| it.mark.count) {
