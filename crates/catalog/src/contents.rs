@@ -30,6 +30,11 @@ pub struct Catalog {
     /// encoded after the rest, and only if there are some.
     #[serde(skip)]
     pub new_labels: Vec<Id>,
+    #[serde(deserialize_with = "format::since::<7, _, _>")]
+    pub publications: Vec<crate::publication::Publication>,
+    /// Whether the engine that has loaded it captures every table's changes, whatever its publications.
+    #[serde(skip)]
+    pub captures_all: bool,
 }
 
 /// A relation, or one of its columns.
@@ -58,7 +63,7 @@ pub struct Table {
     pub query: Option<Box<View>>,
     pub is_unpopulated: bool,
     pub on_commit: Option<crate::temporary::OnCommit>,
-    /// As in `pg_class.relreplident`, unless it is the default. It is only shown.
+    /// As in `pg_class.relreplident`, unless it is the default.
     pub replica_identity: Option<char>,
     /// By name, which is the order in which they fire.
     #[serde(deserialize_with = "format::since::<7, _, _>")]
@@ -354,6 +359,7 @@ impl Catalog {
         self.relations().next().is_none()
             && self.defined.is_empty()
             && !self.has_rights
+            && self.publications.is_empty()
             && self.schemas.iter().all(|schema| schema.id == PUBLIC_ID)
     }
 

@@ -18,6 +18,8 @@ pub mod partition;
 pub mod policy;
 pub mod polymorphic;
 pub mod postgres;
+pub mod publication;
+mod published;
 pub mod routine;
 pub mod temporary;
 pub mod trigger;

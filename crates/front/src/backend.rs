@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sql::{Answer, Description, Limits, Statement};
 use values::{SqlError, SqlState};
 
-use crate::{Cancel, Inquiry, Listener, Report};
+use crate::{Cancel, Feed, Inquiry, Listener, Report};
 
 /// A statement and the one database that it touches.
 #[derive(Clone, Debug)]
@@ -220,6 +220,11 @@ pub trait Backend: Send + 'static {
         _database: Option<Arc<str>>,
     ) -> impl Future<Output = Result<Box<dyn Listener>, SqlError>> + Send {
         async { Err(SqlError::unsupported("LISTEN", "This backend has no notifications.")) }
+    }
+
+    /// A reader of the change feed.
+    fn feed(&self) -> Result<Box<dyn Feed>, SqlError> {
+        Err(SqlError::unsupported("logical replication", "This backend keeps no changes."))
     }
 
     /// Whether this node reaches the bucket and at least half of the cluster. A database that does not answer

@@ -128,6 +128,10 @@ impl<'a> Link<'a> {
         (&input[..*due], hang_up)
     }
 
+    pub fn due(&self) -> &[u8] {
+        &self.input[..self.due]
+    }
+
     pub fn consume(&mut self, bytes: usize) {
         self.input.advance(bytes);
         self.framed -= bytes;

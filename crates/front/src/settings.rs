@@ -68,6 +68,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("plpgsql.extra_errors", "none", Kind::Only(&["none"])),
     ("plpgsql.variable_conflict", "error", Kind::Only(&["error"])),
     ("client_min_messages", "notice", Kind::Free),
+    ("data_directory_mode", "0700", Kind::Fixed),
     ("default_statistics_target", "100", Kind::Free),
     ("default_table_access_method", "heap", Kind::Only(&["heap"])),
     ("default_tablespace", "", Kind::Only(&["", "pg_default"])),
@@ -92,6 +93,8 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("max_identifier_length", "63", Kind::Fixed),
     ("max_index_keys", "32", Kind::Fixed),
     ("max_prepared_transactions", "0", Kind::Fixed),
+    ("max_replication_slots", "100", Kind::Fixed),
+    ("max_wal_senders", "100", Kind::Fixed),
     ("password_encryption", "scram-sha-256", Kind::Only(&["scram-sha-256"])),
     ("plan_cache_mode", "auto", Kind::Free),
     ("quote_all_identifiers", "off", Kind::Only(OFF)),
@@ -103,6 +106,9 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("synchronize_seqscans", "on", Kind::Free),
     ("synchronous_commit", "on", Kind::Free),
     ("transform_null_equals", "off", Kind::Only(OFF)),
+    ("wal_level", "logical", Kind::Fixed),
+    ("wal_segment_size", "16MB", Kind::Fixed),
+    ("wal_sender_timeout", "1min", Kind::Fixed),
     ("work_mem", "4MB", Kind::Free),
     ("xmloption", "content", Kind::Free),
 ];
@@ -215,6 +221,8 @@ pub struct Settings {
     search_path: Option<Arc<SearchPath>>,
     /// The client connected to a database other than `postgres`, so its search path is one of schemas in there.
     pub sees_schemas: bool,
+    /// The client has asked for the commands of the replication protocol too.
+    pub is_replication: bool,
     /// Where unqualified names lead. `None` for the database that the client connected to.
     pub database: Option<Arc<str>>,
     /// What the session asks for. Its [`Access`](crate::roles::Access) says what it gets.
@@ -246,6 +254,7 @@ impl Settings {
             application_name: None,
             search_path: None,
             sees_schemas: false,
+            is_replication: false,
             channels: None,
             database: None,
             limits: Amounts::default(),

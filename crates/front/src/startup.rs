@@ -235,6 +235,13 @@ fn initial_settings(front: &Front, access: &Access, startup: &Startup, now: i64)
     }
     for (name, value) in &startup.settings {
         let name = name.to_ascii_lowercase();
+        if name == "replication" {
+            settings.is_replication = value == "database";
+            if !settings.is_replication && values::Type::Bool.parse_text(value, &Default::default())?.bool() {
+                return Err(sql::feed::ReplicationCommand::no_physical());
+            }
+            continue;
+        }
         access.check_setting(&name, value, database)?;
         settings.set_at(&name, value, now)?;
     }

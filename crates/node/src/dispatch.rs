@@ -112,6 +112,16 @@ impl Handler for Incarnation {
                 let news = async { Ok(Reply::News(self.notifier.answer(*poll).await)) };
                 plain(self.health.unless_canceled(&cancel.unwrap_or_default(), news).await)
             }),
+            Request::Changes(asked) => Box::pin(async move {
+                plain(
+                    self.health
+                        .unless_canceled(&cancel.unwrap_or_default(), self.feeder.of_groups(*asked))
+                        .await,
+                )
+            }),
+            Request::Capture => Box::pin(async move {
+                plain(self.timekeeper.consult(self.capture.heed_newest()).await.map(|()| Reply::Done))
+            }),
             Request::RecoverLog(dead) => {
                 Box::pin(async move { plain(self.recovery.recover_for_peer(dead).await) })
             }
@@ -307,6 +317,9 @@ impl Incarnation {
             Task::Vouch(moment, pinned) => Box::pin(self.lending.vouch(&shard, moment, &pinned)).await,
             Task::BackUp { part, moment, known } => {
                 Box::pin(self.lending.back_up(&shard, &part, moment, known)).await
+            }
+            Task::Changes(asked) => {
+                Box::pin(self.health.unless_canceled(cancel, self.feeder.of_shard(&shard, asked))).await
             }
             Task::Existed(moment) => {
                 Box::pin(self.health.unless_canceled(cancel, self.past.existed(&shard, moment))).await

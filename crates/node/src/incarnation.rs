@@ -35,14 +35,15 @@ use crate::{
         server::Server,
     },
     shard::{
-        backpressure::Backpressure, claims::Groups, closing::Closer, expiry::Expirer, filing::Filer,
-        handover::Handovers, heir::Heir, locker::Locker, notifier::Notifier, open::Shards, pins::Pins,
-        placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter, standby::Standbys,
-        unowned::UnownedGroups, uploads::Uploads, write::Writer,
+        backpressure::Backpressure, capture::Capture, claims::Groups, closing::Closer, expiry::Expirer,
+        filing::Filer, handover::Handovers, heir::Heir, locker::Locker, notifier::Notifier, open::Shards,
+        pins::Pins, placement::Placement, purge::Purger, run::Runner, snapshots::Snapshotter,
+        standby::Standbys, unowned::UnownedGroups, uploads::Uploads, write::Writer,
     },
     shared::{Context, Shared},
     txn::{
         catalog::Catalog,
+        changes::Feeder,
         coordinator::Coordinator,
         copy::Copies,
         joint_snapshot::JointSnapshots,
@@ -97,6 +98,8 @@ pub struct Incarnation {
     pub joint_snapshots: Arc<JointSnapshots>,
     pub past: Arc<Past>,
     pub catalog: Catalog,
+    pub feeder: Feeder,
+    pub capture: Arc<Capture>,
     pub copies: Arc<Copies>,
     pub lending: Arc<Lending>,
     pub views: Arc<Views>,
@@ -206,6 +209,8 @@ impl Incarnation {
             resolver,
             heir: Heir::new(cx, &router, &recovery, &shards),
             standbys: Standbys::new(cx, &peers, &shards),
+            feeder: Feeder::new(cx, &health, &prover, &shards, &past),
+            capture: Capture::new(cx, &shards),
             admission: Arc::default(),
             pacing: Pacing::new(host),
             lanes: Lanes::new(crate::shard::state::LONGEST_QUEUE),
@@ -252,6 +257,7 @@ impl Incarnation {
         host.duty(self.court.clone().sit(move |suspects| heir.suspect(suspects)));
         host.duty(self.clone().watch_ourselves(probation));
         host.duty(self.timekeeper.clone().keep_marking());
+        host.duty(self.capture.clone().keep_in_step());
         host.duty(self.snapshotter.clone().keep_snapshots());
         host.duty(Expirer::new(&cx, &self.snapshotter, &self.shards, &self.router, &self.purger).go_round());
         host.duty(UnownedGroups::new(&cx, &self.recovery, &self.shards).keep_claiming());
@@ -334,6 +340,7 @@ impl Incarnation {
                 self.shared.metrics.log_events(&self.resolver);
                 self.pins.lapse_pins();
                 self.notifier.lapse(now);
+                self.feeder.lapse(now);
             }
         }
     }

@@ -8,6 +8,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::rows::Rows;
+
 /// When a change took effect. Here it is only a number that rises.
 pub type Stamp = u64;
 
@@ -55,18 +57,40 @@ impl Changes {
         self.open_block = self.open_block[len..].to_vec();
     }
 
+    /// Reads only the blocks that have later changes, and the one before.
+    pub(crate) fn rows_after(&self, moment: Stamp) -> Vec<Rows> {
+        let earlier =
+            self.blocks.partition_point(|block| each(block).next().is_some_and(|it| it.0 <= moment));
+        let later = |block| each(block).filter(|(stamp, _)| *stamp > moment);
+        let closed = self.blocks[earlier.saturating_sub(1)..].iter().flat_map(|block| {
+            later(block).filter_map(|(stamp, logged)| Rows::of(stamp, logged, |part| block.slice_ref(part)))
+        });
+        let open = later(&self.open_block)
+            .filter_map(|(stamp, logged)| Rows::of(stamp, logged, Bytes::copy_from_slice));
+        closed.chain(open).collect()
+    }
+
     pub fn packed(&self) -> Bytes {
         let blocks = self.blocks.iter().map(|block| &block[..]).chain([&self.open_block[..]]);
         blocks.collect::<Vec<_>>().concat().into()
     }
 }
 
+fn take<'p>(packed: &mut &'p [u8]) -> Option<(Stamp, &'p [u8])> {
+    let (stamp, length) = (packed.try_get_u64_le().ok()?, packed.try_get_u32_le().ok()? as usize);
+    Some((stamp, packed.split_off(..length)?))
+}
+
+fn each(mut packed: &[u8]) -> impl Iterator<Item = (Stamp, &[u8])> {
+    std::iter::from_fn(move || take(&mut packed))
+}
+
 /// `None` if they are malformed.
-pub fn unpack(mut packed: Bytes) -> Option<Vec<(Stamp, Bytes)>> {
-    let mut changes = Vec::new();
-    while !packed.is_empty() {
-        let (stamp, length) = (packed.try_get_u64_le().ok()?, packed.try_get_u32_le().ok()? as usize);
-        changes.push((stamp, (length <= packed.len()).then(|| packed.split_to(length))?));
+pub fn unpack(packed: Bytes) -> Option<Vec<(Stamp, Bytes)>> {
+    let (mut changes, mut rest) = (Vec::new(), &packed[..]);
+    while !rest.is_empty() {
+        let (stamp, logged) = take(&mut rest)?;
+        changes.push((stamp, packed.slice_ref(logged)));
     }
     changes.is_sorted_by_key(|(stamp, _)| *stamp).then_some(changes)
 }

@@ -14,7 +14,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of};
+use crate::{
+    page::{HEADER_SIZE, PAGE_SIZE, Page, PageNumber, copy_of},
+    rows::Attached,
+};
 
 /// The page number under which the file header is patched.
 pub const HEADER: PageNumber = 0;
@@ -31,29 +34,45 @@ fn checksum(bytes: &[u8]) -> u32 {
 #[derive(Clone, Default)]
 pub struct Difference {
     pub(crate) bytes: Bytes,
+    pub(crate) rows: Option<Box<Attached>>,
     left_out: usize,
 }
 
 impl Difference {
     /// That of the whole delta.
     pub fn len(&self) -> usize {
-        self.bytes.len() + self.left_out
+        self.bytes.len() + self.left_out + self.rows.as_ref().map_or(0, |rows| rows.len())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.bytes.is_empty() && self.rows.is_none()
+    }
+
+    /// Has these [rows](crate::Rows) logged with it. `identity` is that of the image that it gives.
+    pub fn attach_rows(&mut self, identity: u64, pieces: Vec<Bytes>) {
+        self.rows = Some(Box::new(Attached { transaction: 0, identity, pieces, is_staged: false }));
+    }
+
+    /// See [`Rows::transaction`](crate::Rows::transaction). Returns the number, or zero if it has no rows.
+    pub fn set_transaction(&mut self, number: impl FnOnce() -> u64) -> u64 {
+        let Some(rows) = &mut self.rows else { return 0 };
+        rows.transaction = number();
+        rows.transaction
     }
 
     /// For one that is too small to be staged.
     pub fn into_delta(self) -> Bytes {
         assert_eq!(self.left_out, 0, "a delta that lacks its pages can only be staged");
-        self.bytes
+        match self.rows {
+            Some(rows) => rows.before(&self.bytes),
+            None => self.bytes,
+        }
     }
 }
 
 impl From<Bytes> for Difference {
     fn from(bytes: Bytes) -> Self {
-        Self { bytes, left_out: 0 }
+        Self { bytes, rows: None, left_out: 0 }
     }
 }
 
@@ -138,7 +157,7 @@ impl Encoder {
     }
 
     pub fn into_difference(self) -> Difference {
-        Difference { left_out: self.left_out, bytes: self.finish().into() }
+        Difference { left_out: self.left_out, rows: None, bytes: self.finish().into() }
     }
 }
 

@@ -29,6 +29,7 @@ use crate::{
     manifest::{self, Object, ObjectNumber, Origin},
     page::{PAGE_SIZE, Page, PageNumber, ZEROS, copy_of},
     pin::{Pin, Pinned},
+    rows::{self, Attached},
     snapshot::Snapshot,
     store::{Urgency, Wanted},
 };
@@ -48,7 +49,7 @@ struct Pointer {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Rest {
+pub(crate) enum Rest {
     Inline(Bytes),
     /// This many bytes, cut into pieces that are stored as if they were pages.
     Stored(usize, Vec<Object>),
@@ -148,15 +149,42 @@ impl Staging {
         let kept = delta.split_to(fork::split(&delta).0.len());
         let (pages, rest) = store.compute(bytes - kept.len(), move || split(&whole, &delta)).await;
         let rest = async {
-            if rest.len() < store.tuning.staged_bytes {
-                return Rest::Inline(rest.into());
+            match store.should_stage(rest.len()) {
+                true => self.upload_rest(image, vec![rest.into()], origin).await,
+                false => Rest::Inline(rest.into()),
             }
-            let piece = |bytes: &[u8]| copy_of(&[bytes, &ZEROS[bytes.len()..]].concat());
-            let pieces = (1..).zip(rest.chunks(PAGE_SIZE).map(piece)).collect();
-            Rest::Stored(rest.len(), self.upload(image, pieces, origin, false).await)
         };
-        let (pages, rest) = futures::join!(self.upload(image, pages, origin, true), rest);
-        [&kept[..], &MARK, &envelope::wrap(&Pointer { pages, rest })].concat().into()
+        let rows = async {
+            let rows = *difference.rows?;
+            if !store.should_stage(rows.len()) {
+                return Some(rows);
+            }
+            let stored = envelope::wrap(&self.upload_rest(image, rows.pieces, origin).await);
+            Some(Attached { pieces: vec![stored], is_staged: true, ..rows })
+        };
+        let (pages, rest, rows) = futures::join!(self.upload(image, pages, origin, true), rest, rows);
+        let logged = [&kept[..], &MARK, &envelope::wrap(&Pointer { pages, rest })].concat();
+        match rows {
+            Some(rows) => rows.before(&logged),
+            None => logged.into(),
+        }
+    }
+
+    async fn upload_rest(&self, image: &Image, parts: Vec<Bytes>, origin: Origin) -> Rest {
+        let length = parts.iter().map(Bytes::len).sum();
+        let piece = |bytes: &[u8]| copy_of(&[bytes, &ZEROS[bytes.len()..]].concat());
+        let cut = move || {
+            let (mut pieces, mut rest) = (Vec::new(), Vec::new());
+            for part in parts.iter().flat_map(|part| part.chunks(PAGE_SIZE)) {
+                rest.extend_from_slice(part);
+                if rest.len() >= PAGE_SIZE {
+                    pieces.push(copy_of(rest.drain(..PAGE_SIZE).as_slice()));
+                }
+            }
+            (1..).zip(pieces.into_iter().chain(rest.chunks(PAGE_SIZE).map(piece))).collect()
+        };
+        let pieces = self.shelf.store.compute(length, cut).await;
+        Rest::Stored(length, self.upload(image, pieces, origin, false).await)
     }
 
     async fn upload(
@@ -259,6 +287,10 @@ impl Staged {
 
 /// The pages that are worth storing whole, and the delta with their patches emptied. The checksums stay.
 fn split(image: &Image, delta: &[u8]) -> (Vec<(PageNumber, Page)>, Vec<u8>) {
+    // An update that changes no value has only its rows.
+    if delta.is_empty() {
+        return Default::default();
+    }
     let delta = Delta::parse(delta).expect("we have just made it");
     let (mut pages, mut rest) = (Vec::new(), Encoder::new(delta.pages_before, delta.pages_after));
     for patch in delta.patches {
@@ -278,12 +310,16 @@ fn split(image: &Image, delta: &[u8]) -> (Vec<(PageNumber, Page)>, Vec<u8>) {
 
 /// Whether a logged delta only points to the real one.
 pub fn is_staged(logged: &[u8]) -> bool {
-    fork::split(logged).1.starts_with(&MARK)
+    pointer_in(logged).is_some()
+}
+
+fn pointer_in(logged: &[u8]) -> Option<&[u8]> {
+    fork::split(&logged[rows::length(logged)..]).1.strip_prefix(&MARK)
 }
 
 /// About how long the delta is that a log entry stands for.
 pub(crate) fn unstaged_bytes(logged: &[u8]) -> usize {
-    let pointer = fork::split(logged).1.strip_prefix(&MARK).and_then(|it| envelope::unwrap("", it).ok());
+    let pointer = pointer_in(logged).and_then(|it| envelope::unwrap("", it).ok());
     let Some(Pointer { pages, rest }) = pointer else { return logged.len() };
     let pieces = if let Rest::Stored(_, pieces) = rest { pieces } else { Vec::new() };
     logged.len() + pages.iter().chain(&pieces).map(|object| object.pages as usize * PAGE_SIZE).sum::<usize>()
@@ -310,20 +346,15 @@ impl PageStore {
         logged: Bytes,
         urgency: Urgency,
     ) -> Result<Bytes, PageError> {
+        let logged = rows::without_rows(logged);
         let (kept, pointer) = fork::split(&logged);
         let (kept, Some(pointer)) = (kept.to_vec(), pointer.strip_prefix(&MARK)) else { return Ok(logged) };
         let Pointer { pages, rest } = envelope::unwrap(prefix, pointer)?;
-        let rest = async {
-            match rest {
-                Rest::Inline(rest) => Ok(rest),
-                Rest::Stored(length, objects) => {
-                    let pieces = self.fetch_staged(prefix, &objects, urgency).await?;
-                    let rest = pieces.iter().flat_map(|(_, piece)| piece.iter().copied());
-                    Ok(rest.take(length).collect())
-                }
-            }
-        };
+        let rest = self.fetch_rest(prefix, rest, urgency);
         let (pages, rest) = futures::try_join!(self.fetch_staged(prefix, &pages, urgency), rest)?;
+        if rest.is_empty() {
+            return Ok(rest);
+        }
         let size = pages.len() * PAGE_SIZE + rest.len();
         let join = move || {
             let (pages, delta) = (Map::from_iter(pages), Delta::parse(&rest)?);
@@ -336,6 +367,23 @@ impl PageStore {
         };
         let joined = self.compute(size, join).await;
         joined.ok_or_else(|| Corrupt::new(prefix, "a staged delta is malformed").into())
+    }
+
+    pub(crate) async fn fetch_rest(
+        &self,
+        prefix: &str,
+        rest: Rest,
+        urgency: Urgency,
+    ) -> Result<Bytes, PageError> {
+        match rest {
+            Rest::Inline(rest) => Ok(rest),
+            Rest::Stored(length, objects) => {
+                let pieces = self.fetch_staged(prefix, &objects, urgency).await?;
+                let mut rest = Vec::from_iter(pieces.iter().map(|(_, piece)| &piece[..])).concat();
+                rest.truncate(length);
+                Ok(rest.into())
+            }
+        }
     }
 
     async fn fetch_staged(

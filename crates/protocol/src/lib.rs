@@ -51,7 +51,7 @@ pub use ownership::{
     Succession, all_groups, convert, found_groups, groups_in,
 };
 pub use recovery::{LogRecovery, Preview, RecoveryPeers, SealedLog};
-pub use retention::{Policy, Retention};
+pub use retention::{Following, Policy, Retention};
 pub use stored::{Damage, Stored};
 pub use tuning::Tuning;
 pub use wal::{

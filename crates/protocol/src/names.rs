@@ -191,6 +191,13 @@ pub struct TxnId {
     pub serial: u64,
 }
 
+impl TxnId {
+    /// Never zero. It differs from those of the other transactions with its stamp, since they have other coordinators.
+    pub fn digest(self) -> u64 {
+        self.coordinator.0 | 1
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     Commit,

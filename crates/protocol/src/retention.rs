@@ -7,6 +7,8 @@
 //! Nothing else speaks of the newest record, so a change counts as made only once a later record repeats it. The bucket
 //! may then lose or damage either.
 
+mod following;
+
 use std::{sync::Arc, time::Duration};
 
 use bucket::{
@@ -17,6 +19,8 @@ use host::{Host, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::following::Following;
+use self::following::Roll;
 use crate::{clock::Clock, keys, names::Timestamp, tuning::Tuning};
 
 /// How long a reader goes by what we last read. At worst it tries a moment that has expired, and finds an object gone.
@@ -31,6 +35,7 @@ pub(crate) struct Record {
     pub horizon: Timestamp,
     fixed: Timestamp,
     turn: Turn,
+    following: Option<Following>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +82,8 @@ pub struct Retention {
     shared_turns: tokio::sync::Semaphore,
     /// How many shared readings have begun, and the number of the last to begin that has ended.
     shared: Mutex<(u64, u64)>,
+    /// The groups that we have asked to [enrol](Retention::enrol).
+    newcomers: Mutex<Roll>,
 }
 
 impl Retention {
@@ -91,13 +98,21 @@ impl Retention {
             changing: Default::default(),
             shared_turns: tokio::sync::Semaphore::new(SHARED_AT_ONCE),
             shared: Mutex::default(),
+            newcomers: Mutex::default(),
         })
     }
 
     /// Gives a bucket that holds nothing before `moment` its first records, unless it has them.
     pub async fn begin_at(bucket: &Bucket, moment: Timestamp, period: Duration) {
         for (number, turn) in [(1, Turn::First), (2, Turn::Repeat)] {
-            let record = Record { number, period: Some(period), horizon: moment, fixed: moment, turn };
+            let record = Record {
+                number,
+                period: Some(period),
+                horizon: moment,
+                fixed: moment,
+                turn,
+                following: None,
+            };
             bucket.create(&keys::retention(number), envelope::wrap(&record)).await;
         }
     }

@@ -54,7 +54,7 @@ async fn look_back(cluster: &Cluster, readers: usize, copiers: usize) -> Result<
 }
 
 /// A process starts with a true clock, so wall clocks are set anew throughout.
-async fn skewed_storm(cluster: &Cluster) -> Result<(), Halt> {
+pub async fn skewed_storm(cluster: &Cluster) -> Result<(), Halt> {
     let (dice, length) = (&cluster.dice, cluster.setup.storm);
     let worst = dice.pick(&[millis(20), millis(500), secs(8), secs(600)]);
     let skew = async {

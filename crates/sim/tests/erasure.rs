@@ -105,6 +105,22 @@ fn a_deleted_row_leaves_a_database_of_any_size_however_it_was_deleted() {
     }
 }
 
+/// Its deletion is logged with the whole row, and the slot is never read.
+#[test]
+fn a_deleted_row_leaves_the_change_feed() {
+    for others in [2, 10_000] {
+        with_a_short_retention(async |cluster| {
+            let slot = "SELECT FROM pg_create_logical_replication_slot('idle', 'pgoutput')";
+            run(cluster, &["ALTER TABLE shop.payments REPLICA IDENTITY FULL", slot, &payments(others)]).await;
+            let_history_expire(cluster).await;
+            run(cluster, &["DELETE FROM shop.payments"]).await;
+            assert!(is_in(cluster, ""));
+            let_rows_be_purged(cluster).await;
+            assert!(!is_in(cluster, ""), "{others}");
+        });
+    }
+}
+
 /// No restart makes it wait afresh.
 #[test]
 fn a_purge_that_nobody_asks_for_waits_for_a_day() {

@@ -41,7 +41,7 @@ pub const IDENTIFY: &str = "-- which one";
 
 /// Tells a database from every other that has had its name, or will. It is a random number in the file's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatabaseId(u64);
+pub struct DatabaseId(pub u64);
 
 impl DatabaseId {
     /// Stands for a database that does not exist, and for `postgres`, which was never created.

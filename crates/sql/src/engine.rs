@@ -106,6 +106,7 @@ pub struct Engine {
     pool: Arc<Pool>,
     fingerprint_key: FingerprintKey,
     planted_bug: Option<PlantedBug>,
+    pub capture: crate::feed::Switch,
 }
 
 /// For tests of what a panic costs. It is shown each statement of a run, once they have all made their changes.
@@ -125,6 +126,7 @@ impl Engine {
             pool,
             fingerprint_key: FingerprintKey::default(),
             planted_bug: None,
+            capture: Default::default(),
         }
     }
 
@@ -216,6 +218,12 @@ impl Engine {
         work: impl FnOnce(&mut Worker) -> Result<T, Stop>,
     ) -> Result<T, Stop> {
         self.seats.lend(|worker| {
+            let captures_all = self.capture.round().captures_all();
+            // All its plans were made for the other case.
+            if worker.caches.captures_all != captures_all {
+                *worker = Worker::default();
+                worker.caches.captures_all = captures_all;
+            }
             worker.caches.fingerprint_key = self.fingerprint_key;
             let done = self.on_account(options, || work(worker));
             if account::panics() > 0 {

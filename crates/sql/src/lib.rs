@@ -26,6 +26,7 @@ mod cache;
 mod database;
 mod define;
 mod engine;
+pub mod feed;
 pub mod file;
 mod folding;
 mod limits;

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use pages::Image;
 
-use crate::{Arguments, Notifications, Statement};
+use crate::{Arguments, Notifications, Statement, feed::Captured};
 
 #[derive(Clone, Default)]
 pub struct Owed {
     pub notifications: Option<Notifications>,
+    /// For the change feed. Its committer logs them with its delta.
+    pub rows: Option<Captured>,
     /// The last statement that has deferred a trigger. COMMIT brings no rights, settings or time for one to run with.
     pub(crate) deferred_by: Option<Arc<Statement>>,
 }
@@ -22,12 +24,14 @@ impl Owed {
     }
 
     pub fn size_in_bytes(image: &Image) -> usize {
-        Self::of(image).and_then(|owed| owed.notifications.as_ref()).map_or(0, Notifications::size_in_bytes)
+        let Some(Self { notifications, rows, deferred_by: _ }) = Self::of(image) else { return 0 };
+        notifications.as_ref().map_or(0, Notifications::size_in_bytes)
+            + rows.as_ref().map_or(0, Captured::size_in_bytes)
     }
 
     pub(crate) fn put_on(self, image: Image) -> Image {
         match self {
-            Self { notifications: None, deferred_by: None } => image,
+            Self { notifications: None, rows: None, deferred_by: None } => image,
             owed => image.with_note(Some(Arc::new(owed))),
         }
     }

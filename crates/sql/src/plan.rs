@@ -391,6 +391,7 @@ pub struct Writer {
     pub reads_itself: bool,
     /// Whether something must see each changed row whole. All of them then pass through `Changer::apply`.
     pub is_watched: bool,
+    pub published: Option<Box<crate::feed::Published>>,
     pub triggered: Option<Triggered>,
     /// If it is partitioned. All its changes are then [routed](crate::run) to the tables that hold its rows.
     pub router: Option<Router>,

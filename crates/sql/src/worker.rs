@@ -96,7 +96,7 @@ impl Pooled {
 impl Worker {
     /// Roughly what it keeps between runs.
     pub fn bytes(&self) -> usize {
-        let Caches { schemas, trees, plans, writer_bytes, fingerprint_key: _ } = &self.caches;
+        let Caches { schemas, trees, plans, writer_bytes, .. } = &self.caches;
         let connection = |pooled: &Pooled| NEW_CONNECTION_BYTES.saturating_add_signed(pooled.bytes);
         let connections: usize = self.connections.iter().map(connection).sum();
         let cached = schemas.bytes() + trees.bytes() + plans.bytes() + writer_bytes.load(Relaxed);
@@ -214,6 +214,8 @@ pub struct Caches {
     writer_bytes: Arc<AtomicUsize>,
     /// For the fingerprints by which connections are found.
     pub fingerprint_key: FingerprintKey,
+    /// See [`Catalog::captures_all`].
+    pub captures_all: bool,
 }
 
 pub struct Cached {
@@ -232,6 +234,7 @@ impl Default for Caches {
             plans: Cache::new(CACHE_BYTES),
             writer_bytes: Arc::default(),
             fingerprint_key: FingerprintKey::default(),
+            captures_all: false,
         }
     }
 }
@@ -274,7 +277,9 @@ impl Caches {
             return Ok(schema);
         }
         let bytes = 1024 + encoded.len() * BYTES_PER_CATALOG_BYTE;
-        let schema = Arc::new(Schema::new(catalog()?, digest, bytes, self.writer_bytes.clone()));
+        let mut catalog = catalog()?;
+        catalog.captures_all = self.captures_all;
+        let schema = Arc::new(Schema::new(catalog, digest, bytes, self.writer_bytes.clone()));
         self.schemas.insert(digest, schema.clone(), schema.bytes);
         Ok(schema)
     }

@@ -53,6 +53,7 @@ pub enum Object {
     Procedure,
     Trigger,
     Policy,
+    Publication,
 }
 
 impl Object {
@@ -72,6 +73,7 @@ impl Object {
             Self::Procedure => "PROCEDURE",
             Self::Trigger => "TRIGGER",
             Self::Policy => "POLICY",
+            Self::Publication => "PUBLICATION",
         }
     }
 }

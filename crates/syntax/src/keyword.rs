@@ -122,9 +122,9 @@ impl Keyword {
             | b"col_description" | b"regtype" | b"to_regtype" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,
-            b"pg_backend_pid" | b"pg_stat_statements_reset" => Self::BackendPid,
+            b"pg_backend_pid" | b"pg_current_xact_id" | b"pg_stat_statements_reset" => Self::BackendPid,
             b"pg_blocking_pids" | b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
-            [b'p', b'g', b'_', ..] if Self::of_long(word) == Self::Advisory => Self::Advisory,
+            [b'p', b'g', b'_', ..] if Self::of_long(word) != Self::None => Self::of_long(word),
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
             b"regnamespace" | b"to_regnamespace" => Self::Regnamespace,
             b"regproc" | b"regprocedure" | b"regrole" | b"to_regrole" | b"row_security_active" => {
@@ -137,7 +137,20 @@ impl Keyword {
     fn of_long(word: &[u8]) -> Self {
         let starts =
             |prefix: &[u8]| word.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
-        if starts(b"pg_advisory_") || starts(b"pg_try_advisory_") { Self::Advisory } else { Self::None }
+        let of_slots: [&[u8]; 5] = [
+            b"pg_create_logical_",
+            b"pg_drop_replication_",
+            b"pg_replication_slot_",
+            b"pg_logical_slot_",
+            b"pg_current_wal_",
+        ];
+        if of_slots.into_iter().any(starts) {
+            Self::BackendPid
+        } else if starts(b"pg_advisory_") || starts(b"pg_try_advisory_") {
+            Self::Advisory
+        } else {
+            Self::None
+        }
     }
 }
 

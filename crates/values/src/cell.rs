@@ -32,8 +32,17 @@ impl Type {
 
     #[inline]
     pub fn is_stored_as_integer(self) -> bool {
-        matches!(self, Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid | Self::Money)
-            || matches!(self, Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz)
+        matches!(
+            self,
+            Self::Bool
+                | Self::Int2
+                | Self::Int4
+                | Self::Int8
+                | Self::Oid
+                | Self::Money
+                | Self::Lsn
+                | Self::Xid8
+        ) || matches!(self, Self::Date | Self::Time | Self::Timestamp | Self::Timestamptz)
     }
 
     /// Whether a cell of text is the value's text in every session.

@@ -25,6 +25,9 @@ pub enum Type {
     Float8,
     /// A count of cents, written as the C locale writes dollars.
     Money,
+    /// A position in the change feed, and a transaction's number. Only the lower half of their range is known.
+    Lsn,
+    Xid8,
     Text,
     Varchar,
     /// `char(n)`: padded with blanks, which comparisons ignore.
@@ -178,6 +181,8 @@ facts! {
     Json        114  199 -1 User     "json"        "json";
     JsonPath   4072 4073 -1 User     "jsonpath"    "jsonpath";
     Money       790  791  8 Number   "money"       "money";
+    Lsn        3220 3221  8 User     "pg_lsn"      "pg_lsn";
+    Xid8       5069  271  8 User     "xid8"        "xid8";
     Oid          26 1028  4 Number   "oid"         "oid";
     Name         19 1003 64 String   "name"        "name";
     Char         18 1002  1 Internal "char"        "\"char\"";

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::{
     authentication::{md5_hash, sasl},
@@ -220,10 +220,7 @@ async fn send(
 
 async fn report(mut writer: Writer, confirmed: Arc<AtomicU64>) -> io::Result<()> {
     loop {
-        let (mut status, position) = (vec![b'r'], confirmed.load(Relaxed));
-        // What is written, flushed and applied; the time; and a request for an answer.
-        [position, position, position, 0].into_iter().for_each(|field| status.put_u64(field));
-        status.put_u8(1);
+        let status = lab::client::status_report(confirmed.load(Relaxed), true);
         send(&mut writer, |out| frontend::CopyData::new(&status[..]).map(|it| it.write(out))).await?;
         sleep(REPORT_EVERY).await;
     }

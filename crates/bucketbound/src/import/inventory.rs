@@ -36,6 +36,7 @@ pub struct Relation {
     pub is_readable: bool,
     /// Whether the source's log says which row was changed.
     pub has_identity: bool,
+    pub is_logged: bool,
     /// Without the generated ones.
     pub columns: Vec<Column>,
 }
@@ -96,6 +97,7 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
              'oid', c.oid::int8, 'kind', relkind, 'schema', nspname, 'new_schema', {new_schema}, 'name', relname,
              'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
              'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
+             'is_logged', relpersistence = 'p',
              'has_identity', relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indkey::int2[] <@ sent
                  AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),

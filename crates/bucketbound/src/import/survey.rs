@@ -61,6 +61,9 @@ impl Tenant {
                 table.in_cluster()
             ));
         }
+        for table in self.tables.iter().filter(|table| !table.is_logged) {
+            self.refusals.push(format!("to be followed, {} needs SET LOGGED", table.in_cluster()));
+        }
         let again = self
             .definitions
             .replica_triggers

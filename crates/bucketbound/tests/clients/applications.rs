@@ -20,7 +20,7 @@ pub fn application(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients/applications").join(name)
 }
 
-fn installed(name: &str) -> PathBuf {
+pub fn installed(name: &str) -> PathBuf {
     let folder =
         std::env::var_os("BUCKETBOUND_APPLICATIONS").expect("the folder that applications/install filled");
     PathBuf::from(folder).join(name)
@@ -34,13 +34,15 @@ pub struct Both {
 }
 
 pub struct Server {
-    port: String,
+    pub port: String,
     pub dir: TempDir,
 }
 
 impl Both {
     pub async fn start() -> Self {
-        let (dir, postgres) = (tempfile::tempdir().unwrap(), Postgres::start(&Default::default()).unwrap());
+        let logical =
+            lab::postgres::Options { settings: vec!["wal_level=logical".into()], ..Default::default() };
+        let (dir, postgres) = (tempfile::tempdir().unwrap(), Postgres::start(&logical).unwrap());
         let mut options = Options::new(env!("CARGO_BIN_EXE_bucketbound"), dir.path(), 2);
         options.storage = Storage::Local { latency: Latency::NONE, capacity: Default::default() };
         let cluster = Cluster::start(options).await.unwrap();
@@ -83,7 +85,7 @@ pub fn assert_same(ours: &str, real: &str) {
     assert!(!ours.is_empty());
 }
 
-async fn prints_the_same(prepare: impl Fn(&Server) -> Command) {
+pub async fn prints_the_same(prepare: impl Fn(&Server) -> Command) {
     let Both { ours, real, _running } = Both::start().await;
     let (mut here, mut there) = (prepare(&ours), prepare(&real));
     let (here, there) = tokio::join!(ours.output(&mut here), real.output(&mut there));

@@ -6,6 +6,7 @@ mod applications;
 mod certificates;
 mod drivers;
 mod dumps;
+mod feed;
 mod security;
 mod tools;
 

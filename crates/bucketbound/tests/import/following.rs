@@ -131,6 +131,9 @@ async fn each_payment_arrives_whole_and_once_whatever_is_killed() -> Result<()> 
 #[tokio::test]
 async fn what_the_slot_cannot_carry_stops_it_before_the_cutover() -> Result<()> {
     let both = Move::with_merchants(2).await?;
+    both.there("CREATE UNLOGGED TABLE m1.scratch (id int PRIMARY KEY)").await?;
+    both.import(&format!("{FOLLOW} --check")).await.exits(1).says("needs SET LOGGED");
+    both.there("DROP TABLE m1.scratch").await?;
     both.import(FOLLOW).await.exits(1).says("needs a primary key");
     assert_eq!(both.there(LEFT_AT_SOURCE).await?, "0,0");
     both.there(&for_merchants(2, "ALTER TABLE @.entries ADD PRIMARY KEY (id)")).await?;

@@ -6,7 +6,7 @@ from pathlib import Path
 
 # We hold a value of each of these types as one of another.
 HELD_AS = {
-    "xid": "oid", "cid": "oid", "pg_node_tree": "text", "pg_lsn": "text", "aclitem[]": "text[]", "anyarray": "text[]",
+    "xid": "oid", "cid": "oid", "pg_node_tree": "text", "aclitem[]": "text[]", "anyarray": "text[]",
     "pg_ndistinct": "text", "pg_dependencies": "text", "pg_mcv_list": "text", "pg_statistic[]": "text[]", "inet": "text",
     "sql_identifier": "name", "character_data": "varchar", "cardinal_number": "int4", "time_stamp": "timestamptz",
 }

@@ -247,6 +247,10 @@ impl<'a> Access<'a> {
         Some(if held == Privileges::SELECT { Right::Read } else { Right::Write })
     }
 
+    pub fn privileges_on_all(&self) -> Privileges {
+        self.privileges(ALL)
+    }
+
     /// The error depends on nothing but the name, so it cannot tell whether such a database exists.
     fn require(&self, database: &str, right: Right, over: &str) -> Result<()> {
         if !(1..=MAX_NAME_BYTES).contains(&database.len()) {

@@ -134,7 +134,7 @@ pub async fn ask(backend: &mut impl Backend, reads: Vec<Routed>) -> Result<Vec<A
 }
 
 /// Rows as text, with NULL as the empty string.
-pub(super) fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]> {
+pub fn rows<const N: usize>(answer: &Answer) -> impl Iterator<Item = [String; N]> {
     answer.rows().map(|row| {
         let mut fields = row.fields();
         std::array::from_fn(|_| String::from_utf8_lossy(fields.next().flatten().unwrap_or_default()).into())
@@ -147,7 +147,7 @@ pub(super) fn names_in(array: &str) -> Vec<String> {
     parsed.iter().flat_map(Value::array).map(|name| name.text().into()).collect()
 }
 
-pub(super) fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
+pub fn statement(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
     let mut arguments = Arguments::default();
     for parameter in parameters {
         arguments.push_parameter(0, Format::Text, Some(parameter.as_bytes()));

@@ -135,11 +135,25 @@ impl<B: Backend> Session<'_, B> {
             if query.names.lists_totals { self.visible_totals().await } else { Default::default() };
         // A slow query of a short list must not keep the role from finding it and cancelling it.
         turn.take_if(|_| visible.len() + usage.len() + databases.len() < LONG_LIST);
-        let sessions =
-            Arc::new(Sessions { usage, usage_losses, databases, can_act: true, ..self.among(visible) });
+        let slots = Some(self.slots_for(query).boxed().await?);
+        let sessions = Arc::new(Sessions {
+            usage,
+            usage_losses,
+            databases,
+            slots,
+            can_act: true,
+            ..self.among(visible)
+        });
         statement.sessions = Some(sessions.clone());
         let answer = loop {
             let evaluated = self.evaluate_locally(statement.clone()).await;
+            if let Some((slots, call)) =
+                sessions.slots.as_ref().and_then(|it| Some((it, it.next.lock().take()?)))
+            {
+                let rows = self.call_slot_function(&call).boxed().await?;
+                slots.made.lock().push((call, rows));
+                continue;
+            }
             let Some(call) = sessions.lock_calls.lock().next.take() else { break evaluated? };
             // Erasing its type keeps the session's future within the compiler's limit on nesting.
             let result = self.call_lock_function(call).boxed().await?;

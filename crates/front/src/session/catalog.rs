@@ -157,6 +157,7 @@ impl<B: Backend> Session<'_, B> {
         self.settings.current.places().next().is_none()
             && matches!(self.block.status, Status::Open)
             && self.is_read_only()
+            && !self.initial.is_replication
     }
 
     /// Gives a statement that will run on `database` what it reads of other databases and of roles:

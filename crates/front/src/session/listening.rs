@@ -146,7 +146,7 @@ impl<B: Backend> Session<'_, B> {
         let interest = self.interest();
         for heard in std::mem::take(&mut listening.heard) {
             let Heard { database, channel, .. } = &heard;
-            if interest.wants(database, channel) && self.may_hear(&heard).await? {
+            if interest.wants(database, channel) && self.may_hear(database, heard.identity).await? {
                 let is_own = self.sees_schemas() || **database == *ALWAYS_THERE;
                 let channel = if is_own { channel.to_string() } else { format!("{database}.{channel}") };
                 self.replies.notification(heard.process, &channel, &heard.payload);
@@ -159,8 +159,8 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// It takes the right to read the very database that the notification came from.
-    async fn may_hear(&mut self, Heard { database, identity, .. }: &Heard) -> Result<bool> {
+    /// It takes the right to read the very database that a notification or a change came from.
+    pub(super) async fn may_hear(&mut self, database: &Arc<str>, identity: sql::DatabaseId) -> Result<bool> {
         let (statement, terms) = (Statement::identify(), self.terms(database));
         let mut routed = Routed { database: database.clone(), statement, terms };
         let confined = async {
@@ -173,7 +173,7 @@ impl<B: Backend> Session<'_, B> {
         };
         match confined.await {
             Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => Ok(false),
-            confined => confined.map(|()| routed.statement.confined_to.is_none_or(|own| own == *identity)),
+            confined => confined.map(|()| routed.statement.confined_to.is_none_or(|own| own == identity)),
         }
     }
 }

@@ -38,10 +38,13 @@ mod portal;
 mod prepared;
 mod presumed;
 pub mod procedure;
+mod publications;
+mod replication;
 mod rerun;
 mod revision;
 mod rewind;
 mod savepoint;
+mod slots;
 mod snapshot;
 mod staging;
 mod totals;
@@ -139,6 +142,7 @@ struct Session<'a, B: Backend> {
     copying: Option<Box<CopyIn>>,
     outflow: Option<Box<Outflow>>,
     listening: Option<Box<Listening>>,
+    replication: replication::Replication,
     origins: oids::Origins,
 
     position: Position,
@@ -190,6 +194,9 @@ impl<'a, B: Backend> Connection<'a, B> {
         (session.block, session.launched) = Default::default();
         Box::pin(session.front.host.timeout(PARTING, link.close(why))).await;
         Box::pin(session.leave_no_locks()).await;
+        if session.replication.may_hold_slots {
+            session.drop_temporary_slots().boxed().await;
+        }
         session.count_transaction(false);
         session.forget_dropped().await;
     }
@@ -216,6 +223,7 @@ impl<'a, B: Backend> Session<'a, B> {
             copying: None,
             outflow: None,
             listening: None,
+            replication: Default::default(),
             origins: Default::default(),
             position: Position { origin: Origin::Sync, ..Position::default() },
             skipping: false,
@@ -260,6 +268,9 @@ impl<'a, B: Backend> Session<'a, B> {
             }
             if let Some(why) = self.closed.take() {
                 return Err(why);
+            } else if self.replication.stream.is_some() {
+                self.stream_changes(link).boxed().await?;
+                continue;
             }
             self.show_waiting();
             self.forget_dropped().await;
@@ -432,6 +443,11 @@ impl<'a, B: Backend> Session<'a, B> {
                 let done = std::mem::take(&mut self.position.done);
                 let start = Position { next: self.position.next - frame.size(), done, ..self.position };
                 let text = frame.body.query()?;
+                if self.initial.is_replication
+                    && let Some(command) = sql::feed::ReplicationCommand::parse(text)?
+                {
+                    return self.replication_command(command, text).boxed().await;
+                }
                 self.query(text, start).await.map_err(|error| sql::scan::locate(error, text))
             }
             b'F' => {
@@ -641,6 +657,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 }
                 if query.names.lists_locks || query.names.asks_own_process {
                     self.supply_sessions(query, &mut statement).boxed().await?;
+                }
+                if query.names.lists_published && *database == *sql::ALWAYS_THERE {
+                    self.supply_published(&mut statement).boxed().await?;
                 }
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;

@@ -10,6 +10,10 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{Session, modes::ISOLATION};
 use crate::Backend;
 
+pub(super) fn name_of(moment: i64) -> String {
+    format!("{:08X}-{:08X}-1", moment >> 32, moment as u32)
+}
+
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn export_snapshot(&mut self) -> Result<()> {
         if self.block.savepoint.is_some() {
@@ -31,8 +35,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Of the snapshot that has just been exported.
     pub(super) fn snapshot_name(&self) -> String {
-        let moment = self.as_of().unwrap_or_default();
-        format!("{:08X}-{:08X}-1", moment >> 32, moment as u32)
+        name_of(self.as_of().unwrap_or_default())
     }
 
     pub(super) async fn import_snapshot(&mut self, name: &str) -> Result<()> {

@@ -204,6 +204,10 @@ impl Replies {
         self.copy_response(b'H', format, width);
     }
 
+    pub fn copy_both(&mut self) {
+        self.copy_response(b'W', Format::Text, 0);
+    }
+
     fn copy_response(&mut self, tag: u8, format: Format, width: usize) {
         let code = u8::from(format == Format::Binary);
         self.message(tag, |body| {

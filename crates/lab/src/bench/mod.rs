@@ -9,6 +9,7 @@
 mod archive;
 mod audit;
 mod faults;
+mod feed;
 mod gauge;
 mod lane;
 mod ledger;
@@ -62,6 +63,7 @@ pub struct Bench {
     seeds: Mutex<SmallRng>,
     stages_begun: AtomicU32,
     stopped: Arc<AtomicBool>,
+    follower: Mutex<Option<feed::Follower>>,
 }
 
 impl Bench {
@@ -84,6 +86,10 @@ impl Bench {
             noise::load(&pool, &ledger).await?;
         }
         let load_time = started.elapsed();
+        let follower = match options.clients.feed {
+            true => Some(feed::Follower::start(&pool, &target.servers, &ledger).await?).into(),
+            false => None.into(),
+        };
         if trouble.cold {
             target.restart_cold().await?;
         }
@@ -93,7 +99,16 @@ impl Bench {
         }
         let seeds = Mutex::new(SmallRng::seed_from_u64(seed ^ u64::from(ledger.generator) << 32));
         let (stages_begun, stopped) = Default::default();
-        Ok(Self { options: Arc::new(options), ledger, target, load_time, seeds, stages_begun, stopped })
+        Ok(Self {
+            options: Arc::new(options),
+            ledger,
+            target,
+            load_time,
+            seeds,
+            stages_begun,
+            stopped,
+            follower,
+        })
     }
 
     /// Loads this generator's share of them, into merchants that were loaded without.
@@ -179,7 +194,11 @@ impl Bench {
         // The other generators may still be loading their shares.
         let is_partial = self.options.data.load_only && self.options.data.generator.is_some();
         let audit = if is_partial { Default::default() } else { audit::audit(&pool, &self.ledger).await? };
-        Ok(self.report(stages, audit))
+        let (follower, mut feed) = (self.follower.lock().take(), None);
+        if let Some(follower) = follower {
+            feed = Some(follower.finish(&pool, &self.ledger, &audit).await?);
+        }
+        Ok(Report { feed, ..self.report(stages, audit) })
     }
 
     pub fn report(&self, stages: Vec<StageReport>, audit: Audit) -> Report {
@@ -191,6 +210,7 @@ impl Bench {
             stages,
             audit,
             violations: self.ledger.violations(),
+            feed: None,
         }
     }
 

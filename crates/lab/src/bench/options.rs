@@ -224,6 +224,9 @@ impl FromStr for Mix {
 #[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Clients")]
 pub struct ClientOptions {
+    /// Also consume the change feed of all merchants, and report how far behind it is
+    #[arg(long, env = "BUCKETBOUND_FEED", conflicts_with = "postgres")]
+    pub feed: bool,
     /// Connections, and in a closed loop clients [default: 0.15 s of the rate, or 0.3 s with --interactive, from 256 to 16,000]
     #[arg(long, env = "BUCKETBOUND_CONNECTIONS", value_parser = value_parser!(u32).range(1..))]
     pub connections: Option<u32>,

@@ -39,7 +39,7 @@ pub struct Servers {
     pub dialect: Dialect,
     /// For `bucketbound.reads`, which PostgreSQL takes and ignores.
     pub reads: Option<String>,
-    login: Login,
+    pub login: Login,
     shunned_until: Mutex<Vec<Instant>>,
 }
 

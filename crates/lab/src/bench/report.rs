@@ -16,6 +16,7 @@ pub struct Report {
     pub stages: Vec<StageReport>,
     pub audit: Audit,
     pub violations: Violations,
+    pub feed: Option<super::feed::FeedReport>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -210,6 +211,7 @@ impl Report {
         parts.extend(stage.machine.server_cpu_us.map(|micros| format!("{micros:.0} us server CPU")));
         parts.extend(stage.bucket.map(|bucket| format!("{:.1} PUTs per thousand", bucket.puts_per_thousand)));
         parts.extend(stage.bucket.map(|bucket| format!("${:.2} per million", bucket.dollars_per_million)));
+        parts.extend(self.feed.as_ref().map(ToString::to_string));
         parts.push(verdict);
         parts.join("; ")
     }

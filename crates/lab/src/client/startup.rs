@@ -38,6 +38,14 @@ impl Connection<TcpStream> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     pub async fn open(stream: S, login: &Login) -> Result<Self, Failure> {
+        Self::open_with(stream, login, None).await
+    }
+
+    pub(super) async fn open_with(
+        stream: S,
+        login: &Login,
+        parameter: Option<(&str, &str)>,
+    ) -> Result<Self, Failure> {
         let mut connection = Self {
             stream,
             input: BytesMut::new(),
@@ -49,7 +57,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             in_transaction: false,
             broken: false,
         };
-        match connection.log_in(login).await {
+        match connection.log_in(login, parameter).await {
             Ok(None) => Ok(connection),
             Ok(Some(refusal)) => Err(Failure::Refused(refusal)),
             Err(error) => Err(Failure::NeverSent(format!("logging in: {error}"))),
@@ -67,9 +75,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         request
     }
 
-    async fn log_in(&mut self, login: &Login) -> io::Result<Option<Refusal>> {
+    async fn log_in(
+        &mut self,
+        login: &Login,
+        parameter: Option<(&str, &str)>,
+    ) -> io::Result<Option<Refusal>> {
         let parameters = [("user", &*login.user), ("database", &login.database), ("client_encoding", "UTF8")];
-        frontend::startup_message(parameters, &mut self.output)?;
+        frontend::startup_message(parameters.into_iter().chain(parameter), &mut self.output)?;
         let mut scram = None;
         loop {
             self.flush().await?;

@@ -147,6 +147,12 @@ impl Router {
         Route { node: roster.home_of(group, answering).unwrap_or(self.me), resolve: true, silent: hint }
     }
 
+    /// Whom to ask about a group, and whether that node must resolve its owner, for a caller that follows redirects itself.
+    pub fn first_call(&self, group: GroupId) -> (IncarnationId, bool) {
+        let Route { node, resolve, .. } = self.route_to(group);
+        (node, resolve)
+    }
+
     /// Gives a task to a shard's owner, following redirects. Also says who replied.
     pub async fn ask_owner(
         self: &Arc<Self>,

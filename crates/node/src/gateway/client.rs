@@ -545,6 +545,10 @@ impl Backend for Client {
         Ok(Box::new(follower.map_err(Refusal::into_error)?))
     }
 
+    fn feed(&self) -> Result<Box<dyn front::Feed>, SqlError> {
+        Ok(Box::new(super::feed::Reader::new(self.node.clone())))
+    }
+
     fn is_in_touch(&self) -> bool {
         let incarnation = self.node.current();
         let live = &incarnation.members.roster().live;

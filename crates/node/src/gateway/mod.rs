@@ -3,6 +3,7 @@
 
 pub mod census;
 pub mod client;
+mod feed;
 mod flight;
 pub mod interactive;
 mod listener;

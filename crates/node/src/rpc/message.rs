@@ -13,6 +13,7 @@ use sql::{Answer, Description, Reservation, Shortage, Statement};
 use values::SqlError;
 
 use super::{
+    changes::{Changes, GroupsWindow, ShardWindow},
     news::{News, Poll},
     place::{LOCK_PATIENCE, Place, Wait},
     plan::{Anchor, Bequest, Claim, Goal, Heat, Packed, Part, Plan, Results, Token},
@@ -117,6 +118,7 @@ pub enum Task {
     /// Run the part as of this moment, and keep nothing.
     ReadPast(Arc<Part>, Timestamp),
     Existed(Timestamp),
+    Changes(ShardWindow),
     /// CREATE DATABASE with a template.
     Copy(Arc<Part>),
     /// Fork this shard for that statement.
@@ -184,6 +186,7 @@ impl Task {
             Self::Step { .. } | Self::Reserve(..) | Self::Copy(_) => false,
             // The transaction may have moved on by the time that the first arrives.
             Self::Repin { .. } => false,
+            Self::Changes(_) => true,
             Self::Window(..) => true,
             Self::Run(part, ..) => !part.may_write(),
             Self::Coordinate(plan, _) => {
@@ -207,6 +210,7 @@ impl Task {
             Self::Reserve(_, shortage) => shortage.sets(),
             Self::Coordinate(plan, _) => plan.may_commit(),
             Self::Copy(_) => true,
+            Self::Changes(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => {
                 false
@@ -259,6 +263,9 @@ pub enum Request {
     },
     Sessions(front::Inquiry),
     Listen(Box<Poll>),
+    Changes(Box<GroupsWindow>),
+    /// Capture changed rows, or not, as the newest retention record says.
+    Capture,
     /// Bring your clock up to date. The reply carries it, as every frame does.
     Time,
     /// Name a moment that holds every commit so far, and fix which names had a history then.
@@ -411,6 +418,7 @@ pub enum Reply {
     BackedUp(Proven<Option<Box<Forked>>>),
     /// Each notification had settled before it was published.
     News(News),
+    Changes(Proven<Box<Changes>>),
 
     // What a client may hear without a proof.
     /// Only counts, which nothing vouches for yet.

@@ -4,6 +4,7 @@
 //! the node itself takes the same path without the network, so no other code asks whether a shard is local.
 
 pub mod call;
+pub mod changes;
 pub mod channel;
 pub mod claims;
 pub mod crowd;

@@ -118,11 +118,16 @@ impl Lock {
     /// must have reached that moment, so that those who come later cannot either.
     pub async fn stamped_through(&self, moment: Timestamp) {
         loop {
-            match (self.stamped.notified(), self.stamp_floor.load(Ordering::SeqCst)) {
-                (stamped, floor) if (1..moment.0).contains(&floor) => stamped.await,
+            match (self.stamped.notified(), self.awaits_stamp_within(moment)) {
+                (stamped, true) => stamped.await,
                 _ => return,
             }
         }
+    }
+
+    pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
+        let floor = self.stamp_floor.load(Ordering::SeqCst);
+        (1..moment.0).contains(&floor)
     }
 
     pub fn waiting(&self) -> usize {

@@ -5,6 +5,7 @@
 
 pub mod backpressure;
 pub mod bequests;
+pub mod capture;
 mod checkpoints;
 pub mod claims;
 pub mod closing;

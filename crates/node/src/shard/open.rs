@@ -340,6 +340,7 @@ impl Shards {
             // Before the name was filed, a reader may have been told that there was none. The retention record moves our
             // clock past its moment.
             self.shared.retention.newest_for_many().await.map_err(|error| unreadable(id, error))?;
+            self.shared.retention.enrol(group.id).await.map_err(|error| unreadable(id, error))?;
         }
         let (entries, logged_bytes) = (changes.len(), changes.iter().map(|it| it.delta.len()).sum::<usize>());
         let waited = changes.first().map(|oldest| self.shared.clock.now().since(oldest.stamp));

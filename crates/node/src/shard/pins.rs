@@ -48,6 +48,7 @@ pub struct Pin {
     pub epoch: Epoch,
     /// The shard's when the pin was made.
     era: u64,
+    round: sql::feed::Round,
     pub base: Tip<Image>,
     pub overlay: Overlay,
     /// All of a transaction's pins on a shard share them, so they end with the last.
@@ -97,6 +98,7 @@ impl Pin {
 
 /// The pins of all our shards.
 pub struct Pins {
+    shared: Arc<crate::shared::Shared>,
     host: Host,
     members: Arc<Members>,
     table: Mutex<Map<Token, Pin>>,
@@ -109,6 +111,7 @@ impl Pins {
     pub fn new(cx: &Context) -> Arc<Self> {
         let (table, readers, streams, bequests) = Default::default();
         let pins = Arc::new(Self {
+            shared: cx.shared.clone(),
             host: cx.host.clone(),
             members: cx.members.clone(),
             table,
@@ -128,6 +131,7 @@ impl Pins {
             database: shard.id.0.clone(),
             epoch,
             era,
+            round: self.shared.engine.capture.round(),
             base,
             overlay,
             locks: None,
@@ -185,8 +189,9 @@ impl Pins {
     /// What the part's earlier steps made of `image`, if they have run on that very content before. A rewind may have
     /// put that content back, but steps from before it know nothing of the sequence values that it lost.
     pub fn overlay_of(&self, part: &Part, shard: &Shard, image: &Image) -> Option<Image> {
-        let Pin { overlay, base, .. } =
+        let Pin { overlay, base, round, .. } =
             self.get(part.ran_on?, shard).ok().filter(|pin| pin.era == shard.era())?;
+        self.shared.engine.capture.accepts(round).then_some(())?;
         let lacks_draws = part.course.from != part.course.steps && !overlay.drawn.is_empty();
         overlay.after(part.course.from, &base.state).filter(|_| !lacks_draws)?.moved(&base.state, image)
     }

@@ -48,6 +48,7 @@ pub struct Ran {
     delta: Option<Difference>,
     /// The first lock that its answers list, with the index of its statement. `None` stands for an earlier step.
     first_lock: Option<Box<(Option<usize>, Wanted)>>,
+    round: sql::feed::Round,
 }
 
 /// A new image, and the delta that gives it.
@@ -56,11 +57,13 @@ pub struct Change {
     pub delta: Difference,
     /// What to log in place of the delta, if that has been uploaded already.
     pub uploaded: Option<(Bytes, UnloggedUploads)>,
+    /// When the statements that made it began to run, if any did. See [`super::capture`].
+    pub round: Option<sql::feed::Round>,
 }
 
 impl Change {
     pub fn new(image: Image, delta: impl Into<Difference>) -> Self {
-        Self { image, delta: delta.into(), uploaded: None }
+        Self { image, delta: delta.into(), uploaded: None, round: None }
     }
 }
 
@@ -68,8 +71,12 @@ impl Ran {
     /// `None` if it has neither changed anything nor notified.
     pub fn change(&self, base: &Image) -> Option<Change> {
         let image = self.image.as_ref()?;
-        let delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
-        (!delta.is_empty() || image.note().is_some()).then(|| Change::new(image.clone(), delta))
+        let mut delta = self.delta.clone().unwrap_or_else(|| image.delta_from(base).into());
+        if let Some(rows) = sql::Owed::of(image).and_then(|owed| owed.rows.as_ref()) {
+            delta.attach_rows(image.identity(), rows.pieces());
+        }
+        (!delta.is_empty() || image.note().is_some())
+            .then(|| Change { round: Some(self.round), ..Change::new(image.clone(), delta) })
     }
 
     /// As if the statement at this index had failed.
@@ -236,6 +243,7 @@ impl Runner {
             self.briefly(part.tenant(), RunOptions { locking, ..inline(shard, goal) }, |options| {
                 perform(
                     &|image, all, options| self.shared.engine.run(image, all, options),
+                    self.shared.engine.capture.round(),
                     image,
                     overlay.as_ref(),
                     part,
@@ -413,6 +421,7 @@ impl Runner {
         let moves_table = effort.moves_table;
         let streaming = effort.ground.clone().map(|ground| (ground, self.pins.clone(), self.shared.clone()));
         let work = move |engine: &Engine, options: RunOptions| {
+            let round = engine.capture.round();
             let engine: Run<'_> = &|image, statements, options| match (&streaming, statements) {
                 (Some((ground, pins, shared)), [only]) => {
                     pins.streams.run(shared, ground, image, only, options)
@@ -421,7 +430,7 @@ impl Runner {
             };
             let options =
                 RunOptions { progress: Some(&progress), moves_table, locking: locking.clone(), ..options };
-            let run = || perform(engine, &base, overlay.as_ref(), &whole, options);
+            let run = || perform(engine, round, &base, overlay.as_ref(), &whole, options);
             let (performed, base) = match spill.lock().take() {
                 Some(spill) => {
                     spill.during(run).map_err(|error| Stop::OverLimit(sql::cannot_sort(&error).into()))?
@@ -553,6 +562,7 @@ type Run<'a> = &'a dyn Fn(&Image, &[&Statement], &RunOptions) -> Result<sql::Run
 /// `overlay` that those steps made of this image, it goes on from there instead.
 fn perform(
     run: Run,
+    round: sql::feed::Round,
     image: &Image,
     overlay: Option<&Image>,
     part: &Part,
@@ -587,5 +597,5 @@ fn perform(
     drop(again);
     drawn.iter_mut().for_each(|drawn| drawn.statement = drawn.statement.saturating_sub(earlier.len()));
     let (image, error) = result.map_or_else(|error| (None, Some(error)), |image| (Some(image), None));
-    Ok(Ran { results: Results { answers, error, revised }, image, drawn, delta: None, first_lock })
+    Ok(Ran { results: Results { answers, error, revised }, image, drawn, delta: None, first_lock, round })
 }

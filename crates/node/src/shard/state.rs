@@ -260,8 +260,12 @@ impl Shard {
 
     /// The way to the image of any moment up to which every entry has settled.
     pub fn past(&self) -> Past {
+        self.with_past(Past::clone)
+    }
+
+    pub fn with_past<T>(&self, read: impl FnOnce(&Past) -> T) -> T {
         let mut state = self.state.lock();
-        let (released, past) = (state.history.advance_fully(), state.past().clone());
+        let (released, past) = (state.history.advance_fully(), read(state.past()));
         drop((state, released));
         past
     }
@@ -342,6 +346,11 @@ impl Shard {
     /// See [`Lock::stamped_through`].
     pub async fn stamped_through(&self, moment: Timestamp) {
         self.lock.stamped_through(moment).await;
+    }
+
+    /// Whether that would have to wait.
+    pub fn awaits_stamp_within(&self, moment: Timestamp) -> bool {
+        self.lock.awaits_stamp_within(moment)
     }
 
     pub fn is_held_slowly(&self) -> bool {

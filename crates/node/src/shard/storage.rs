@@ -53,7 +53,7 @@ impl Snapshots for Snapshotted<'_> {
     async fn unstage(&self, shard: &ShardId, logged: Bytes) -> Result<Bytes, Damage> {
         match pages::is_staged(&logged) {
             true => Box::pin(self.0.unstage(&keys::shard(shard), logged)).await.map_err(trouble),
-            false => Ok(logged),
+            false => Ok(pages::without_rows(logged)),
         }
     }
 }

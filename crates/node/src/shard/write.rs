@@ -58,7 +58,7 @@ impl Writer {
         shard: &Arc<Shard>,
         part: &Part,
         base: &Tip<Image>,
-        Change { image, delta, uploaded }: Change,
+        Change { image, mut delta, uploaded, round }: Change,
         prepare: Option<Outcome>,
         stamp: Option<Timestamp>,
     ) -> Result<Ticket, Refusal> {
@@ -81,13 +81,17 @@ impl Writer {
         part.terms.write_rate.inspect(|&rate| shard.debt.add(delta.len(), rate, self.host.now()));
         // An entry takes room in the log even if its delta is empty.
         let (logged_bytes, mut state) = (delta.len() + 32, shard.state.lock());
+        if !round.is_none_or(|round| self.shared.engine.capture.accepts(round)) {
+            return Err(Cause::Rewound.into());
+        }
+        let transaction = delta.set_transaction(|| prepare.as_ref().map_or(0, |it| it.txn().digest()));
         let changes_existence = image.is_empty() != base.state.is_empty();
         let drops = !base.state.is_empty() && database_in(&image) != database_in(&base.state);
         let image = state.published.take().map(|snapshot| snapshot.rebase(&image)).unwrap_or(image);
         let is_large = self.shared.pages.should_stage(delta.len());
         // A large change that has not been uploaded yet gets a deferred entry, and is uploaded after the lock.
         let (logged, staged) = match &uploaded {
-            Some((pointer, _)) => (Some(pointer.clone()), None),
+            Some((pointer, _)) => (Some(pages::in_transaction(pointer, transaction)), None),
             None if is_large => (None, Some((image.clone(), delta))),
             None => (Some(delta.into_delta()), None),
         };

@@ -10,6 +10,7 @@
 //! - [`copy`] creates a database from another, which [`lending`] gives it.
 
 pub mod catalog;
+pub mod changes;
 pub mod coordinator;
 pub mod copy;
 pub mod holds;

@@ -252,6 +252,10 @@ impl<S: Clone> History<S> {
         &self.last().state
     }
 
+    pub fn tip_stamp(&self) -> Timestamp {
+        self.last().stamp
+    }
+
     fn last(&self) -> &Tip<S> {
         self.unsettled.back().map_or(&self.settled, |last| &last.tip)
     }

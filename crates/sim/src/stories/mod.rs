@@ -22,6 +22,7 @@ mod draws;
 mod errands;
 mod expiry;
 mod failover;
+mod feed;
 mod following;
 mod functions;
 mod gray;
@@ -92,6 +93,17 @@ pub const STORIES: &[Story] = &stories![
     past::storm_of_past_databases in |_| {},
     past::storm_of_copies in |_| {},
     past::storm_of_copies_and_large_transactions in staging::stage_everything,
+    feed::a_storm_is_fed in feed::keep_history,
+    feed::a_storm_of_large_transactions_is_fed in |setup| {
+        feed::keep_history(setup);
+        staging::stage_everything(setup);
+    },
+    feed::aborts_and_late_prepares_are_fed in |setup| {
+        aborts::prepare(setup);
+        feed::keep_history(setup);
+    },
+    feed::a_zombie_is_asked_for_its_changes in watched_trio,
+    feed::a_transaction_is_open_when_the_first_slot_is_made in watched_trio,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
     overload::storm_on_a_finite_bucket in overload::prepare,
     copies::a_copy_of_a_copy_outlives_both in copies::keeping_nothing,

@@ -113,6 +113,9 @@ impl Binder<'_> {
             ("pg_get_viewdef", [view, width]) if width.ty.is_integer() => {
                 self.builtin(name, vec![view.clone(), Typed::constant(true.into(), Type::Bool)])?
             }
+            ("pg_create_logical_replication_slot" | "pg_replication_slot_advance", _) => {
+                self.builtin(&format!("{name}_row"), arguments.to_vec())?
+            }
             ("_pg_expandarray", [array]) => self.expanded(array)?,
             // A vector counts from 0.
             ("array_lower" | "array_upper" | "array_position", [vector, _])

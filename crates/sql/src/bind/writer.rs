@@ -135,6 +135,7 @@ impl Binder<'_> {
             .zip(self.catalog.upwards(table).skip(1))
             .map(within)
             .collect::<Result<_>>()?;
+        let published = crate::feed::Published::of(self.catalog, table);
         Ok(Writer {
             within,
             locked_as: self.catalog.locked_as(table),
@@ -152,7 +153,8 @@ impl Binder<'_> {
             checks,
             early_checks,
             reads_itself: self.reads.contains(&table.id),
-            is_watched,
+            is_watched: is_watched || published.is_some(),
+            published,
             triggered: is_watched.then(|| self.triggered(table)).transpose()?,
             uniques: uniques.map(|index| self.unique(table, index)).collect::<Result<_>>()?,
             parents: table.foreign_keys.iter().map(|key| self.link(table, key)).collect::<Result<_>>()?,

@@ -233,6 +233,7 @@ impl Definer<'_> {
         fire(Moment::BEFORE_STATEMENT)?;
         for &id in &tables {
             self.delete("DELETE FROM", self.catalog.table(id))?;
+            self.publish_truncation(id, restarts, cascade)?;
         }
         let owned = self
             .catalog

@@ -20,6 +20,7 @@ mod ownership;
 mod parameters;
 mod partition;
 mod policy;
+mod publication;
 pub mod read;
 mod regclass;
 mod rename;
@@ -173,6 +174,9 @@ impl<'a> Definer<'a> {
             Definition::Grant(grant) => self.grant(grant),
             Definition::Disown { roles, heir } => self.disown(roles, heir.as_ref()),
             Definition::About(about) => self.about(about),
+            Definition::Publications(names, change) => {
+                names.iter().try_for_each(|name| self.change_publication(name, change))
+            }
             Definition::CreateIndex(index) => self.create_index(index),
             Definition::CreateView(view) => self.create_view(view),
             Definition::CreateSchema { name, owner, if_not_exists } => {
@@ -210,6 +214,7 @@ impl<'a> Definer<'a> {
             Definition::Comment { on, text } => self.comment(on, text.as_deref()),
         }?;
         self.settle_partitions()?;
+        self.check_listed_tables()?;
         self.drop_stray_comments();
         Ok(None)
     }

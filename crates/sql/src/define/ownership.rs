@@ -110,6 +110,7 @@ impl Definer<'_> {
             | Definition::RenameSchema(..)
             | Definition::SetSchemaOwner(..)
             | Definition::Disown { .. }
+            | Definition::Publications(..)
             | Definition::VacuumFull(_) => owns_database(),
             Definition::About(
                 About::CreateEnum(..)

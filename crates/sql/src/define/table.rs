@@ -176,6 +176,7 @@ impl Definer<'_> {
             &format!("INSERT INTO {} {}", layout::table(self.catalog.table(id)), query.sql()),
         )?;
         refusal.map_or(Ok(()), Err)?;
+        self.publish_rows(id)?;
         Ok(Some(Answer::counted(Command::Select, self.runner.connection.sqlite().changes())))
     }
 

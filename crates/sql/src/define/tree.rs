@@ -47,6 +47,7 @@ pub enum Definition {
         roles: Vec<RoleName>,
         heir: Option<RoleName>,
     },
+    Publications(Vec<String>, PublicationChange),
     CreateIndex(NewIndex),
     CreateView(NewView),
     /// Without a name, it is called after its owner.
@@ -122,6 +123,9 @@ impl Definition {
             Self::Disown { roles: _, heir: Some(_) } => Command::ReassignOwned,
             Self::Disown { .. } => Command::DropOwned,
             Self::About(about) => about.command(),
+            Self::Publications(_, PublicationChange::Create(..)) => Command::Create(Object::Publication),
+            Self::Publications(_, PublicationChange::Drop { .. }) => Command::Drop(Object::Publication),
+            Self::Publications(..) => Command::Alter(Object::Publication),
             Self::CreateIndex(_) => Command::Create(Object::Index),
             Self::CreateView(_) => Command::Create(Object::View),
             Self::CreateSchema { .. } => Command::Create(Object::Schema),
@@ -135,6 +139,24 @@ impl Definition {
             Self::VacuumFull(_) => Command::Vacuum,
         }
     }
+}
+
+pub enum PublicationChange {
+    /// With its members, or `None` if it is for all tables.
+    Create(Option<Vec<PublicationMember>>, Vec<Parameter>),
+    Add(Vec<PublicationMember>),
+    Remove(Vec<PublicationMember>),
+    Replace(Vec<PublicationMember>),
+    Set(Vec<Parameter>),
+    Rename(String),
+    Drop {
+        if_exists: bool,
+    },
+}
+
+pub enum PublicationMember {
+    Table(Name),
+    Schema(String),
 }
 
 /// CREATE or DROP, of a database or a schema.

@@ -246,6 +246,13 @@ impl<'a> Changer<'a> {
         assigned: &[usize],
     ) -> Result<()> {
         old.iter().chain(&new).for_each(|row| self.touch(table, row));
+        if let Some(published) = &table.published {
+            let context = &mut *self.runner.connection.context();
+            // The system's databases hold passwords' verifiers, and the feed's own slots.
+            if !context.database.starts_with("pg_") {
+                published.note_row(&mut context.owed.rows, old.as_deref(), new.as_deref())?;
+            }
+        }
         if table.triggered.is_none() {
             return self.note_foreign_keys(table, &old, &new);
         }

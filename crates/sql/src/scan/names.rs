@@ -53,6 +53,10 @@ pub struct Names {
     pub lists_usage: bool,
     /// It reads `pg_stat_database`, and so also counts as asking for its own process.
     pub lists_totals: bool,
+    /// The same for `pg_replication_slots`.
+    pub lists_slots: bool,
+    /// It reads `pg_publication_tables`.
+    pub lists_published: bool,
     /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
     /// It reads some table other than `pg_stat_activity`.
@@ -378,8 +382,11 @@ impl Walk {
         self.names.lists_usage |= is_usage;
         let is_totals = table == "pg_stat_database";
         self.names.lists_totals |= is_totals;
-        self.names.asks_own_process |= is_totals;
-        self.names.other_tables |= !is_of_sessions && !is_usage && !is_totals && !shadowed;
+        let is_slots = table == "pg_replication_slots";
+        self.names.lists_slots |= is_slots;
+        self.names.lists_published |= table == "pg_publication_tables";
+        self.names.asks_own_process |= is_totals || is_slots;
+        self.names.other_tables |= !is_of_sessions && !is_usage && !is_totals && !is_slots && !shadowed;
         match schema {
             Some(schema) => self.names.system_tables |= matches!(schema, "pg_catalog" | "information_schema"),
             None if shadowed => {}

@@ -275,6 +275,8 @@ fn options(
             memberships(&cursor.list(name)?, &[own.into()], true, changes)?;
         } else if cursor.eat_any(&["role", "user"]) {
             memberships(&[own.into()], &cursor.list(role)?, true, changes)?;
+        } else if cursor.eat("replication") {
+            // Any role may follow a database that it may read.
         } else if !cursor.eat_any(&DEFAULTS) {
             let option = format!("the role option {}", cursor.name()?.to_uppercase());
             let hint =

@@ -45,6 +45,7 @@ pub struct Subtransaction {
     touched: usize,
     cursors: u64,
     notifications: Option<crate::Notifications>,
+    rows: Option<crate::feed::Captured>,
     /// Once it has ended, if it has written.
     mark: Option<Option<Mark>>,
 }
@@ -52,6 +53,7 @@ pub struct Subtransaction {
 impl Subtransaction {
     pub fn begin(connection: &Connection) -> Self {
         let mut context = connection.context();
+        let rows = context.owed.rows.clone();
         let (notifications, running) = (context.owed.notifications.clone(), context.running());
         running.guarded += 1;
         let (touched, cursors) = (running.overlap.touched.len(), running.cursors.count);
@@ -61,6 +63,7 @@ impl Subtransaction {
             touched,
             cursors,
             notifications,
+            rows,
             mark: None,
         }
     }
@@ -72,6 +75,7 @@ impl Subtransaction {
 
     pub fn undo(self, connection: &Connection) -> Result<()> {
         connection.context().owed.notifications = self.notifications;
+        connection.context().owed.rows = self.rows;
         connection.context().running().overlap.touched.truncate(self.touched);
         self.mark.map_or(Ok(()), |mark| undo(connection, mark, self.schema))
     }

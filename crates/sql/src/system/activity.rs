@@ -72,6 +72,10 @@ pub struct Sessions {
     pub signals: Mutex<BTreeSet<(u32, Signal)>>,
     #[serde(skip)]
     pub lock_calls: Mutex<crate::advisory::Calls>,
+    #[serde(skip)]
+    pub slots: Option<crate::feed::Slots>,
+    /// The rows of `pg_publication_tables` that are of other databases, as text.
+    pub published: Vec<[String; 4]>,
 }
 
 impl Sessions {

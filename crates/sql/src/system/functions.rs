@@ -81,7 +81,7 @@ impl Builtin {
         Self { shows_rights: true, ..self }
     }
 
-    const fn with_columns(self, columns: &'static str) -> Self {
+    pub(super) const fn with_columns(self, columns: &'static str) -> Self {
         Self { columns: Some(columns), ..self }
     }
 
@@ -106,6 +106,7 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
         super::triggers::BUILTINS,
         super::rights::BUILTINS,
         super::partitions::BUILTINS,
+        super::replication::BUILTINS,
         alias::BUILTINS,
         session::BUILTINS,
     ]
@@ -420,14 +421,13 @@ Ok(describer.constraint(id(arguments)).or_else(|| super::objects::domain_constra
     define("pg_my_temp_schema", &[], Oid, |context, _| Ok(context.temporary_schema().unwrap_or(0).datum())),
     define("pg_is_other_temp_schema", &[Oid], Bool, |context, schema| Ok(context.is_others_temporary(id(schema)).into())),
     define("pg_get_statisticsobjdef_columns", &[Oid], Text, |_, _| Ok(Value::Null)),
-    define("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into())).of_relation(),
 ];
 
 const ACL_COLUMNS: &str = "grantor:oid grantee:oid privilege_type:text is_grantable:bool";
 const OPTION_COLUMNS: &str = "option_name:text option_value:text";
 const KEYWORD_COLUMNS: &str = "word:text catcode:char barelabel:bool catdesc:text baredesc:text";
 
-fn shelved(context: &mut Context, columns: &'static str, rows: Vec<Row>) -> Result<Value> {
+pub(super) fn shelved(context: &mut Context, columns: &'static str, rows: Vec<Row>) -> Result<Value> {
     Ok(context::list(table::shelve_rows(&table::columns(columns), rows, context)?).into())
 }
 

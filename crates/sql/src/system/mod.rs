@@ -13,6 +13,7 @@ mod locks;
 mod objects;
 mod partitions;
 mod pg_catalog;
+mod replication;
 mod rights;
 pub mod row_types;
 mod session;

@@ -63,10 +63,10 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_roles",
-        columns: "rolreplication=f rolpassword=********",
+        columns: "rolpassword=********",
         rows: |context| {
             let of = |(oid, it): (Id, ListedRole)| {
-                row![oid: oid, rolname: it.name, rolcanlogin: it.may_log_in, rolconnlimit: it.connection_limit, rolsuper: it.is_superuser,
+                row![oid: oid, rolname: it.name, rolcanlogin: it.may_log_in, rolconnlimit: it.connection_limit, rolsuper: it.is_superuser, rolreplication: it.is_superuser,
                      rolcreaterole: it.is_superuser, rolcreatedb: it.is_superuser, rolinherit: it.inherits, rolbypassrls: it.bypasses_row_security]
             };
             roles(context).map(of).collect()
@@ -74,9 +74,9 @@ pub const TABLES: &[Table] = &[
     },
     Table {
         name: "pg_user",
-        columns: "userepl=f passwd=********",
+        columns: "passwd=********",
         rows: |context| {
-            let of = |(oid, it): (Id, ListedRole)| row![usesysid: oid, usename: it.name, usesuper: it.is_superuser, usecreatedb: it.is_superuser, usebypassrls: it.bypasses_row_security];
+            let of = |(oid, it): (Id, ListedRole)| row![usesysid: oid, usename: it.name, usesuper: it.is_superuser, usecreatedb: it.is_superuser, userepl: it.is_superuser, usebypassrls: it.bypasses_row_security];
             roles(context).filter(|(_, role)| role.may_log_in).map(of).collect()
         },
     },

@@ -16,9 +16,8 @@ use crate::{
 const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
     pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
     pg_group pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
-    pg_parameter_acl pg_prepared_xacts pg_publication \
-    pg_publication_namespace pg_publication_rel pg_publication_tables pg_replication_origin \
-    pg_replication_slots pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
+    pg_parameter_acl pg_prepared_xacts pg_replication_origin \
+    pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \
     pg_statistic_ext_data pg_stats pg_stats_ext pg_subscription pg_subscription_rel pg_transform \
     pg_ts_config pg_ts_config_map pg_ts_dict pg_ts_parser pg_ts_template pg_user_mapping pg_user_mappings \
@@ -68,6 +67,7 @@ impl SystemColumn {
         if written.ends_with('!') {
             column.set_default(match ty {
                 Type::Array(_) => "{}",
+                Type::Lsn => "0/0",
                 Type::Char | Type::Name | Type::Text | Type::Bytea => "",
                 _ => "0",
             });
@@ -119,6 +119,7 @@ pub static ALL: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
                 super::partitions::TABLES,
                 super::triggers::TABLES,
                 super::rights::TABLES,
+                super::replication::TABLES,
                 session::TABLES,
                 information_schema::TABLES,
             ]
@@ -184,6 +185,7 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     let is_lacking = match name {
         "pg_database" => context.databases.is_none(),
         "pg_roles" | "pg_user" | "pg_auth_members" => context.roles.is_none(),
+        "pg_replication_slots" => super::replication::slots(context).map(|_| false)?,
         "pg_settings" => session::settings(context).is_err(),
         "pg_stat_activity" | "pg_locks" => activity::sessions(context).map(|_| false)?,
         "pg_stat_database" | "pg_stat_statements" | "pg_stat_statements_info" => {

@@ -11,7 +11,7 @@ pub fn add(table: &mut Aggregates) {
     table.add("count([any]) -> int8", start::<Count>).native(Native::Aggregate);
 
     // Of equal values SQLite keeps the first, which only matters where they can be spelt differently.
-    for ty in "int2 int4 int8 oid money text date time timestamp timestamptz".split(' ') {
+    for ty in "int2 int4 int8 oid pg_lsn xid8 money text date time timestamp timestamptz".split(' ') {
         table.add(&format!("min({ty}) -> {ty}"), || reduce(least)).native(Native::Aggregate);
         table.add(&format!("max({ty}) -> {ty}"), || reduce(greatest)).native(Native::Aggregate);
     }

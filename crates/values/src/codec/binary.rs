@@ -50,6 +50,7 @@ impl Type {
             Self::Int2 => Value::Int(i16::from_be_bytes(reader.array()?).into()),
             Self::Int4 => reader.i32()?.into(),
             Self::Int8 | Self::Money => reader.i64()?.into(),
+            Self::Lsn | Self::Xid8 => super::counter::checked(self, reader.i64()?)?,
             Self::Oid => Value::Int(u32::from_be_bytes(reader.array()?).into()),
             Self::Float4 => Value::Float(f32::from_be_bytes(reader.array()?).into()),
             Self::Float8 => f64::from_be_bytes(reader.array()?).into(),

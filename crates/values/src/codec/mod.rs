@@ -2,6 +2,7 @@
 
 mod array;
 mod binary;
+mod counter;
 pub(crate) mod float;
 mod money;
 mod text;

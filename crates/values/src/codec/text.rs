@@ -36,6 +36,7 @@ impl Type {
             },
             Self::Bool => parse_bool(text).ok_or_else(|| invalid_text(self, text))?.into(),
             Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => parse_integer(self, text)?,
+            Self::Lsn | Self::Xid8 => super::counter::parse(self, text)?,
             Self::Money => money::parse(text)?.into(),
             Self::Numeric => Numeric::parse(text)?.into(),
             Self::Float4 | Self::Float8 => float::parse(self, text)?.into(),
@@ -94,7 +95,10 @@ impl Type {
         match value {
             Value::Null => String::new(),
             Value::Bool(value) => if *value { "t" } else { "f" }.into(),
-            Value::Int(value) if self.is_integer() || self == Self::Oid => value.to_string(),
+            Value::Int(value) if self.is_integer() || matches!(self, Self::Oid | Self::Xid8) => {
+                value.to_string()
+            }
+            Value::Int(position) if self == Self::Lsn => super::counter::spell_position(*position),
             Value::Int(cents) if self == Self::Money => money::spell(*cents),
             Value::Int(moment) => time::output::text(self, *moment, &env.zone),
             Value::Float(value) => float::spell(self, *value),

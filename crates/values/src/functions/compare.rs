@@ -19,7 +19,7 @@ pub fn add(table: &mut Scalars) {
     ];
     // Within each of these groups, the cells of different types compare as they are.
     let groups: [&[&str]; 3] = [&["int2", "int4", "int8"], &["float4", "float8"], &["name", "text"]];
-    let singles = "bool oid money numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb inet bit varbit citext anyenum anyarray anyrange";
+    let singles = "bool oid pg_lsn xid8 money numeric bpchar \"char\" bytea uuid date time timestamp timestamptz interval jsonb inet bit varbit citext anyenum anyarray anyrange";
     let mixed =
         groups.iter().flat_map(|group| group.iter().flat_map(|&a| group.iter().map(move |&b| (a, b))));
     for (name, body) in operators {

@@ -1,9 +1,17 @@
 //! The functions and operators of NUMERIC.
 
 use super::Scalars;
-use crate::{Decimal, Numeric, Result, Value, routine::Call};
+use crate::{Decimal, Numeric, Result, SqlError, Value, fail, routine::Call};
 
 pub fn add(table: &mut Scalars) {
+    table.add("- pg_wal_lsn_diff(pg_lsn, pg_lsn) -> numeric", |call| {
+        Ok(Numeric::from(call[0].int() - call[1].int()).into())
+    });
+    table.add("+(pg_lsn, numeric) -> pg_lsn", |call| position(call[1].numeric().add(&call[0].int().into())?));
+    table.add("+(numeric, pg_lsn) -> pg_lsn", |call| position(call[0].numeric().add(&call[1].int().into())?));
+    table.add("-(pg_lsn, numeric) -> pg_lsn", |call| {
+        position(Numeric::from(call[0].int()).subtract(call[1].numeric())?)
+    });
     table.add("+(numeric, numeric) -> numeric", |call| binary(call, Numeric::add));
     table.add("-(numeric, numeric) -> numeric", |call| binary(call, Numeric::subtract));
     table.add("*(numeric, numeric) -> numeric", |call| binary(call, Numeric::multiply));
@@ -97,6 +105,14 @@ fn among_thresholds(call: &Call) -> Result<Value> {
 
 fn unary(call: &Call, operation: fn(&Numeric) -> Result<Numeric>) -> Result<Value> {
     operation(call[0].numeric()).map(Value::from)
+}
+
+fn position(number: Numeric) -> Result<Value> {
+    match number.to_i64()? {
+        Some(position @ 0..) => Ok(position.into()),
+        Some(_) => fail!(INVALID_PARAMETER, "pg_lsn out of range"),
+        None => Err(SqlError::unsupported("so distant a pg_lsn", "Stay below 2 to the power of 63.")),
+    }
 }
 
 fn binary(call: &Call, operation: fn(&Numeric, &Numeric) -> Result<Numeric>) -> Result<Value> {

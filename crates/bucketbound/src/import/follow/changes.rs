@@ -6,12 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use lab::client::pgoutput::{Field, Message, Shape};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::{
-    horizon::Horizon,
-    pgoutput::{Field, Message, Shape},
-};
+use super::horizon::Horizon;
 use crate::{
     client::printable,
     import::{inventory::Relation, survey::Tenant},

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt};
+use lab::client::pgoutput::{self, Message};
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
 
@@ -14,7 +15,6 @@ use super::{
     bookmark::Bookmark,
     changes::Followed,
     follower::{self, Follower},
-    pgoutput::{self, Message},
     slot,
 };
 use crate::{

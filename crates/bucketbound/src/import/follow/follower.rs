@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use lab::client::pgoutput;
 use sql::ALWAYS_THERE;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::PgLsn};
@@ -16,7 +17,6 @@ use super::{
     bookmark::{self, Bookmark},
     changes::{Batch, Changes, Followed, START_OVER},
     horizon::Horizon,
-    pgoutput,
 };
 use crate::{
     client::{

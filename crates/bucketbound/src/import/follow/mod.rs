@@ -18,7 +18,6 @@ mod changes;
 mod cutover;
 mod follower;
 mod horizon;
-mod pgoutput;
 mod slot;
 
 use std::sync::Arc;

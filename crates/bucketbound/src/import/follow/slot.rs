@@ -64,7 +64,7 @@ async fn publish(
         source.query(&select).await?.iter().map(|row| row.exact(0).parse()).collect::<Result<_, _>>()?;
     let mut additions = String::from("SET synchronous_commit = off;");
     for table in inventory::relations(source, &import.args.schemas).await? {
-        if table.kind == Kind::Table && table.has_identity && published.insert(table.oid) {
+        if table.kind == Kind::Table && table.has_identity && table.is_logged && published.insert(table.oid) {
             let table = table.at_source();
             // What an open transaction has written before now will not be published. A new slot waits for those itself.
             let wait = if has_slot { format!("LOCK {table} IN SHARE MODE;") } else { String::new() };

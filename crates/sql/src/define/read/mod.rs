@@ -10,6 +10,7 @@ mod create;
 mod database;
 mod objects;
 mod partition;
+mod publication;
 mod rights;
 mod routine;
 mod schema;
@@ -60,6 +61,8 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
     let definition = if let Some(definition) = reader.about_schema()? {
         definition
     } else if let Some(definition) = reader.about_trigger()? {
+        definition
+    } else if let Some(definition) = reader.about_publication()? {
         definition
     } else if let Some(definition) = reader.about_rights()? {
         definition

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use bytes::Buf;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Field<'a> {
     Null,
     /// A large value that an update has left alone.
@@ -14,12 +14,16 @@ pub enum Field<'a> {
 pub type Tuple<'a> = Vec<Field<'a>>;
 
 /// A table, as it was when the changes that follow were made.
+#[derive(Debug)]
 pub struct Shape {
+    pub schema: String,
+    pub name: String,
     /// Whether an old row comes whole, rather than as its key.
     pub is_full: bool,
     pub columns: Vec<Column>,
 }
 
+#[derive(Debug)]
 pub struct Column {
     pub is_key: bool,
     pub name: String,
@@ -57,13 +61,21 @@ pub fn parse(mut bytes: &[u8]) -> Result<Message<'_>> {
             Message::Commit { end: bytes.try_get_u64()?, time: bytes.try_get_u64()? }
         }
         b'R' => {
-            let (oid, _schema, _table) = (bytes.try_get_u32()?, name(bytes)?, name(bytes)?);
+            let (oid, schema, table) = (bytes.try_get_u32()?, name(bytes)?, name(bytes)?);
             let is_full = bytes.try_get_u8()? == b'f';
             let columns = (0..bytes.try_get_u16()?).map(|_| {
                 let (is_key, name) = (bytes.try_get_u8()? & 1 == 1, name(bytes)?.into());
                 Ok(Column { is_key, name, data_type: (bytes.try_get_u32()?, bytes.try_get_i32()?) })
             });
-            Message::Relation(oid, Shape { is_full, columns: columns.collect::<Result<_>>()? })
+            Message::Relation(
+                oid,
+                Shape {
+                    schema: schema.into(),
+                    name: table.into(),
+                    is_full,
+                    columns: columns.collect::<Result<_>>()?,
+                },
+            )
         }
         b'I' => Message::Insert(bytes.try_get_u32()?, tuple(bytes)?),
         b'U' => match (bytes.try_get_u32()?, tuple(bytes)?) {

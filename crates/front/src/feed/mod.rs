@@ -1,0 +1,7 @@
+//! The change feed, as far as it needs no session: its [`source`] in the cluster, its [`slots`], and its spelling as [`pgoutput`].
+
+pub mod pgoutput;
+pub mod slots;
+mod source;
+
+pub use source::{Commit, Feed, Scope, Window, slot_is_lost};

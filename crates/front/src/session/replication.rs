@@ -1,0 +1,417 @@
+//! The replication protocol: its commands, and the stream of changes that the last of them starts.
+//!
+//! A stream asks for its next window only when the consumer has taken the last, so a stalled one holds that window and no more.
+
+use std::{pin::pin, time::Duration};
+
+use bytes::{Buf, BufMut};
+use host::{Instant, give_way};
+use sql::{
+    Answer, Column, Command, Privileges,
+    feed::{Lsn, ReplicationCommand, Snapshot},
+};
+use values::{Result, SqlError, SqlState, Type, Value, fail};
+
+use super::{Origin, Session, TEXT, transaction::Status};
+use crate::{
+    Backend, Feed, Window,
+    feed::{pgoutput::Encoder, slots::Slot},
+    link::{Closed, Link},
+    room::Room,
+    wire::Frame,
+};
+
+/// What is spelt and sent at once.
+const TURN_BYTES: usize = 128 << 10;
+/// PostgreSQL's `wal_sender_timeout`. A consumer that is silent for half of it is asked to reply.
+const SILENCE: Duration = Duration::from_secs(60);
+/// How often a stream looks at its rights and its consumer, and stores a position that has passed a transaction.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The same for a position that has only kept up with the time, and for a sign of life.
+const IDLE_EVERY: Duration = Duration::from_secs(10);
+const MAX_FETCHED_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub struct Replication {
+    pub may_hold_slots: bool,
+    /// It begins once the replies so far have been sent.
+    pub stream: Option<Box<(Box<dyn Feed>, Stream)>>,
+}
+
+pub struct Stream {
+    slot: Slot,
+    encoder: Encoder,
+    /// The consumer wants no transaction that commits before this.
+    from: Lsn,
+    /// It has been sent all that commits before this.
+    sent: Lsn,
+    /// The end of the last transaction that it has been sent.
+    last_end: Lsn,
+    stored: (Lsn, Instant),
+    heard_at: Instant,
+    spoke_at: Instant,
+    looks_at: Instant,
+    bypasses_row_security: bool,
+    /// For the encoder.
+    room: Room,
+}
+
+/// Why a stream ends.
+enum End {
+    Asked,
+    Failed(SqlError),
+    Closed(Closed),
+}
+
+impl From<SqlError> for End {
+    fn from(error: SqlError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<Closed> for End {
+    fn from(closed: Closed) -> Self {
+        Self::Closed(closed)
+    }
+}
+
+fn terminated(why: &str) -> End {
+    End::Closed(SqlError::new(SqlState::SHUTTING_DOWN, format!("terminating walsender process {why}")).into())
+}
+
+impl<B: Backend> Session<'_, B> {
+    pub(super) async fn replication_command(
+        &mut self,
+        command: ReplicationCommand,
+        text: &str,
+    ) -> Result<()> {
+        self.show_running(text, false);
+        self.begin_statement(None, false)?;
+        self.run_pending_in_passing().await?;
+        let tag = match command {
+            ReplicationCommand::IdentifySystem => {
+                let system = blake3::derive_key("bucketbound 2027-01 system identifier", &self.front.secret);
+                let (system, now) =
+                    (((&system[..]).get_u64() >> 1).to_string(), Lsn::after(self.now() as u64).to_string());
+                let fields = [system, "1".into(), now, self.own.to_string()].map(Some);
+                self.reply_with_row(["systemid", "timeline", "xlogpos", "dbname"], fields);
+                "IDENTIFY_SYSTEM"
+            }
+            ReplicationCommand::CreateSlot { slot, plugin, is_temporary, snapshot } => {
+                if snapshot == Snapshot::Use
+                    && (!matches!(self.block.status, Status::Open) || self.block.has_snapshot)
+                {
+                    fail!(
+                        ACTIVE_TRANSACTION,
+                        "CREATE_REPLICATION_SLOT ... (SNAPSHOT 'use') must be a transaction's first query"
+                    );
+                }
+                let position = self.create_slot(&slot, &plugin, is_temporary).await?;
+                let moment = position.passed_stamp() as i64;
+                if snapshot == Snapshot::Use {
+                    (self.block.shared_moment, self.block.has_snapshot) = (Some(moment), true);
+                    self.check_moment().await?;
+                }
+                let name = (snapshot == Snapshot::Export).then(|| super::snapshot::name_of(moment));
+                let fields = [Some(slot), Some(position.to_string()), name, Some(plugin)];
+                self.reply_with_row(
+                    ["slot_name", "consistent_point", "snapshot_name", "output_plugin"],
+                    fields,
+                );
+                "CREATE_REPLICATION_SLOT"
+            }
+            ReplicationCommand::DropSlot { slot, waits } => {
+                self.drop_slot(&slot, waits).await.map(|()| "DROP_REPLICATION_SLOT")?
+            }
+            ReplicationCommand::Start { slot, from, options } => {
+                if !matches!(self.block.status, Status::Idle) || self.replication.stream.is_some() {
+                    fail!(ACTIVE_TRANSACTION, "START_REPLICATION cannot run inside a transaction block");
+                }
+                let feed = self.backend.feed()?;
+                self.replication.stream =
+                    Some(Box::new((feed, self.open_stream(&slot, from, &options).await?)));
+                self.replies.copy_both();
+                return Ok(());
+            }
+        };
+        self.replies.command_complete(tag);
+        self.finish_request().await
+    }
+
+    fn reply_with_row(&mut self, names: [&str; 4], fields: [Option<String>; 4]) {
+        let column =
+            |name| Column::new(name, if name == "timeline" { Type::Int4 } else { Type::Text }.oid(), -1);
+        let answer = Answer::one_row(
+            Command::Select,
+            names.map(column).into(),
+            &fields.map(|it| it.map(String::into_bytes)),
+        );
+        self.replies.columns(answer.columns.as_deref(), &TEXT);
+        self.replies.rows(&answer);
+    }
+
+    async fn open_stream(&mut self, slot: &str, from: Lsn, options: &[(String, String)]) -> Result<Stream> {
+        let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
+        if let Err(error) = self.heed_publications(&mut encoder).await {
+            return self.let_go_of_slot(&mut slot).await.and(Err(error));
+        }
+        let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
+        Ok(Stream {
+            slot,
+            encoder,
+            from: from.max(confirmed),
+            sent: confirmed,
+            last_end: confirmed,
+            stored: (confirmed, host.now()),
+            heard_at: host.now(),
+            spoke_at: host.now(),
+            looks_at: host.now(),
+            bypasses_row_security: false,
+            room: Room::new(host, &self.front.transit, self.access.tenant().as_deref(), &self.own),
+        })
+    }
+
+    /// See [`Encoder::heed`].
+    async fn heed_publications(&mut self, encoder: &mut Encoder) -> Result<bool> {
+        encoder.heed(self.publications(self.own.clone()).await?)
+    }
+
+    /// Gives the encoder a window. Returns false if that must be read again.
+    ///
+    /// A database's own publications are recorded with its rows. The fleet's count as they are once the window has been read.
+    async fn load_window(&mut self, stream: &mut Stream, window: &mut Window) -> Result<bool> {
+        if !self.sees_schemas() && !window.commits.is_empty() {
+            match self.heed_publications(&mut stream.encoder).await {
+                Ok(false) => {}
+                Err(error) if ![SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
+                    return Err(error);
+                }
+                _ => return Ok(false),
+            }
+        } else if self.sees_schemas() {
+            let own =
+                window.commits.iter().take_while(|commit| commit.identity == stream.slot.identity).count();
+            if own < window.commits.len()
+                || window.identity.is_some_and(|identity| identity != stream.slot.identity)
+            {
+                window.commits.truncate(own);
+                let Some(last) = window.commits.last() else {
+                    fail!(UNKNOWN_DATABASE, "the slot's database has been dropped")
+                };
+                (window.through, window.is_current) = (last.stamp, false);
+            }
+        }
+        self.check_stream_rights(stream).await?;
+        stream.encoder.load(std::mem::take(&mut window.commits), stream.from);
+        stream.room.insist(stream.encoder.size_in_bytes());
+        Ok(true)
+    }
+
+    async fn check_stream_rights(&mut self, stream: &mut Stream) -> Result<()> {
+        self.unchecked = None;
+        self.keep_rights_fresh().await;
+        self.check_feed_access(stream.slot.identity).await?;
+        let bypasses = self.privileges_of_feed().contains(Privileges::CREATE);
+        if std::mem::replace(&mut stream.bypasses_row_security, bypasses) && !bypasses {
+            stream.encoder.check_tables_again();
+        }
+        Ok(())
+    }
+
+    /// Runs the stream that START_REPLICATION has left, until it ends.
+    pub(super) async fn stream_changes(&mut self, link: &mut Link<'_>) -> Result<(), Closed> {
+        let (mut feed, mut stream) = *self.replication.stream.take().expect("a stream has been started");
+        let Err(end) = self.pump(&mut *feed, &mut stream, link).await;
+        let stored = self.let_go_of_slot(&mut stream.slot).await;
+        self.position.origin = Origin::Query;
+        let finished = match (end, stored) {
+            (End::Closed(closed), _) => return Err(closed),
+            (End::Failed(error), _) | (End::Asked, Err(error)) => Err(error),
+            (End::Asked, Ok(())) => {
+                self.replies.copy_done();
+                self.replies.command_complete(Command::Copy.tag(0));
+                self.replies.command_complete("START_REPLICATION");
+                self.finish_request().await
+            }
+        };
+        if let Err(error) = finished {
+            self.fail(error).await;
+        }
+        Ok(())
+    }
+
+    async fn pump(
+        &mut self,
+        feed: &mut dyn Feed,
+        stream: &mut Stream,
+        link: &mut Link<'_>,
+    ) -> Result<std::convert::Infallible, End> {
+        let (host, mut waits) = (&self.front.host, false);
+        loop {
+            let mut window = pin!(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), waits));
+            let mut window = loop {
+                self.attend(stream, link).await?;
+                tokio::select! {
+                    biased;
+                    window = &mut window => break window?,
+                    received = link.receive(&self.cancel, || false, || {}) => received.map(drop)?,
+                    _ = self.cancel.wait() => {}
+                    () = host.sleep_until(stream.looks_at) => {}
+                }
+            };
+            waits = true;
+            if !self.load_window(stream, &mut window).await? {
+                host.sleep(host::TICK).await;
+                continue;
+            }
+            while stream.encoder.next_commit().is_some() {
+                self.spell_turn(stream)?;
+                self.attend(stream, link).await?;
+                give_way().await;
+            }
+            let end = Lsn::after(window.through);
+            (stream.from, stream.sent) = (stream.from.max(end), stream.sent.max(end));
+            stream.room.insist(stream.encoder.size_in_bytes());
+            self.keep_alive(stream);
+        }
+    }
+
+    fn spell_turn(&mut self, stream: &mut Stream) -> Result<()> {
+        let (mut budget, now, replies) =
+            (TURN_BYTES, Lsn::after(self.now() as u64).time(), &mut self.replies);
+        let mut sink = |at: Lsn, _, parts: [&[u8]; 2]| {
+            stream.last_end = stream.last_end.max(at);
+            replies.copy_data(|body| {
+                body.push(b'w');
+                [at.0, at.0, now].into_iter().for_each(|field| body.put_u64(field));
+                parts.into_iter().for_each(|part| body.put_slice(part));
+            });
+        };
+        while budget > 0 && stream.encoder.next_commit().is_some() {
+            stream.encoder.spell(&mut budget, stream.bypasses_row_security, &mut sink)?;
+        }
+        stream.sent = stream.sent.max(stream.last_end);
+        Ok(())
+    }
+
+    fn keep_alive(&mut self, stream: &mut Stream) {
+        let now = Lsn::after(self.now() as u64).time();
+        stream.spoke_at = self.front.host.now();
+        self.replies.copy_data(|body| {
+            body.push(b'k');
+            [stream.sent.0, now].into_iter().for_each(|field| body.put_u64(field));
+            body.push((stream.spoke_at - stream.heard_at > SILENCE / 2).into());
+        });
+    }
+
+    /// Hears what the consumer has said, does what is due, and sends the replies so far.
+    async fn attend(&mut self, stream: &mut Stream, link: &mut Link<'_>) -> Result<(), End> {
+        let host = &self.front.host;
+        self.hear_consumer(stream, link)?;
+        self.seat.line.ended.get().cloned().map_or(Ok(()), |why| Err(End::Closed(why.into())))?;
+        self.cancel.get().cloned().map_or(Ok(()), Err)?;
+        if host.now() >= stream.looks_at {
+            if self.front.registry.draining().is_some() {
+                return Err(terminated("because this node is shutting down, or cut off from its peers"));
+            } else if host.now() - stream.heard_at > SILENCE {
+                return Err(terminated("due to replication timeout"));
+            } else if host.now() - stream.spoke_at > IDLE_EVERY {
+                self.keep_alive(stream);
+            }
+            self.check_stream_rights(stream).await?;
+            let (confirmed, (stored, stored_at)) = (stream.slot.listed.confirmed, stream.stored);
+            if confirmed > stored && (stream.last_end > stored || host.now() - stored_at > IDLE_EVERY) {
+                match self.store_slot(&mut stream.slot, Some(self.seat.process)).await {
+                    Err(error) if error.state == SqlState::OBJECT_IN_USE => return Err(error.into()),
+                    // At worst the consumer is sent some transactions again.
+                    Err(_) => {}
+                    Ok(()) => stream.stored = (confirmed, host.now()),
+                }
+            }
+            stream.looks_at = host.now() + LOOK_EVERY;
+        }
+        Ok(host.timeout(SILENCE, link.send(&mut self.replies)).await.unwrap_or(Err(Closed::Quietly))?)
+    }
+
+    fn hear_consumer(&mut self, stream: &mut Stream, link: &mut Link<'_>) -> Result<(), End> {
+        futures::FutureExt::now_or_never(link.receive(&self.cancel, || false, || {})).transpose()?;
+        while let Some(frame) = { Frame::first(link.due()) } {
+            let (tag, size) = (frame.tag, frame.size());
+            // After the position that it has written comes the one that it has flushed.
+            if let (b'd', [b'r', report @ ..]) = (tag, frame.body.0)
+                && let Some(mut flushed) = report.get(8..16)
+            {
+                let confirmed = &mut stream.slot.listed.confirmed;
+                *confirmed = Lsn(flushed.get_u64()).min(stream.sent).max(*confirmed);
+            }
+            stream.heard_at = self.front.host.now();
+            link.consume(size);
+            match tag {
+                b'd' | b'H' | b'S' => {}
+                b'c' => return Err(End::Asked),
+                b'X' => return Err(Closed::Quietly.into()),
+                _ => {
+                    let violation = format!("invalid standby message type {tag}");
+                    return Err(End::Closed(SqlError::new(SqlState::PROTOCOL_VIOLATION, violation).into()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `pg_logical_slot_get_binary_changes`, or the same that only peeks. Its limits count only between transactions.
+    pub(super) async fn fetch_changes(
+        &mut self,
+        slot: &str,
+        options: &[(String, String)],
+        limits: (Option<Lsn>, Option<usize>),
+        confirms: bool,
+    ) -> Result<Vec<Vec<Value>>> {
+        let mut stream = self.open_stream(slot, Lsn(0), options).await?;
+        let fetched = self.fetch_up_to(&mut stream, limits).await;
+        if confirms && fetched.is_ok() {
+            stream.slot.listed.confirmed = stream.from;
+        }
+        self.let_go_of_slot(&mut stream.slot).await.and(fetched)
+    }
+
+    async fn fetch_up_to(
+        &mut self,
+        stream: &mut Stream,
+        (up_to, most): (Option<Lsn>, Option<usize>),
+    ) -> Result<Vec<Vec<Value>>> {
+        let (mut feed, mut rows, mut budget) = (self.backend.feed()?, Vec::new(), MAX_FETCHED_BYTES);
+        loop {
+            let mut window = self
+                .unless_stopped(feed.read(stream.encoder.scope(), stream.from.passed_stamp(), false))
+                .await?;
+            if !self.load_window(stream, &mut window).await? {
+                continue;
+            }
+            while let Some(commit) = stream.encoder.next_commit() {
+                if up_to.is_some_and(|end| commit >= end) || most.is_some_and(|most| rows.len() >= most) {
+                    return Ok(rows);
+                }
+                let mut sink = |at: Lsn, id: u32, parts: [&[u8]; 2]| {
+                    // A table's description has no position of its own.
+                    let at = rows
+                        .last()
+                        .filter(|_| at == Lsn(0))
+                        .map_or_else(|| at.into(), |last: &Vec<Value>| last[0].clone());
+                    rows.push(vec![at, i64::from(id).into(), Value::Bytes(parts.concat())]);
+                };
+                stream.encoder.spell(&mut budget, stream.bypasses_row_security, &mut sink)?;
+                if budget == 0 {
+                    let message = format!("one call may fetch {} MiB of changes", MAX_FETCHED_BYTES >> 20);
+                    return Err(SqlError::new(SqlState::LIMIT_EXCEEDED, message)
+                        .with_hint("Ask for fewer, or use START_REPLICATION."));
+                }
+                stream.from = commit.next();
+            }
+            stream.from = stream.from.max(Lsn::after(window.through));
+            if window.is_current {
+                return Ok(rows);
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! A reader of the change feed. It asks one shard's [owner](crate::txn::changes) for each window, or every group's.
+//!
+//! A group that does not exist has no owner to promise anything. So the fleet's window ends at a moment that every node's
+//! clock has passed, and the roll of groups is read only after that. `models/feed.py` checks this.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use front::{Cancel, Feed, Scope, Window, slot_is_lost};
+use futures::future::{BoxFuture, join_all};
+use host::{Instant, TICK};
+use protocol::{Following, GroupId, IncarnationId, ShardId, Timestamp};
+use values::{SqlError, SqlState};
+
+use crate::{
+    incarnation::{Incarnation, Incarnations},
+    rpc::{
+        changes::{Changes, GroupsWindow, ShardWindow},
+        message::{Reply, Request, Task},
+        refusal::{Cause, Refusal},
+    },
+};
+
+/// What the owners' replies may hold together, beyond one stamp each. Month-end fills it in about two seconds.
+const MOST_BYTES: usize = 32 << 20;
+/// Between two of the fleet's windows that reach the present. Each costs a PUT, two LISTs, and a log write at each idle node.
+const PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_IF_EMPTY: Duration = Duration::from_secs(1);
+
+const TOO_OLD: &str = "Its position is older than bucketbound.retention.";
+const NOT_CAPTURED: &str = "The changes after its position were not captured.";
+
+pub struct Reader {
+    node: Arc<Incarnations>,
+    /// The last moment that every clock is known to have passed, and what the retention record said afterwards.
+    agreed: Option<(Timestamp, Following)>,
+    agrees_next_at: Instant,
+    /// How long a window of the fleet should be, once one has been cut short. What other owners send beyond a cut is wasted.
+    span: Duration,
+}
+
+impl Reader {
+    pub fn new(node: Arc<Incarnations>) -> Self {
+        Self { node, agreed: None, agrees_next_at: Instant::default(), span: Duration::MAX }
+    }
+
+    /// `None`, after a pause, if it is worth trying again.
+    async fn settle<T>(&self, tried: Result<T, Refusal>) -> Option<Result<T, SqlError>> {
+        match tried {
+            Ok(done) => Some(Ok(done)),
+            Err(Refusal::Failed(error)) if error.state == SqlState::INVALID_PARAMETER => {
+                Some(Err(slot_is_lost(TOO_OLD)))
+            }
+            Err(refusal @ (Refusal::Failed(_) | Refusal::NoSuchShard(_))) => Some(Err(refusal.into_error())),
+            Err(_) => {
+                self.node.shared.host.sleep(TICK).await;
+                None
+            }
+        }
+    }
+
+    async fn try_to_read(&mut self, scope: &Scope, after: Timestamp, waits: bool) -> Result<Window, Refusal> {
+        let (node, retention) = (self.node.current(), self.node.shared.retention.clone());
+        // What has expired is missed where it is read, so an old record will do until it says so.
+        let is_too_old = |policy| after < retention.oldest(policy);
+        if is_too_old(retention.known()) && is_too_old(node.timekeeper.consult(retention.newest()).await?) {
+            return Err(slot_is_lost(TOO_OLD).into());
+        }
+        let patterns = match scope {
+            Scope::Database(name) => {
+                return of_shard(&node, name, ShardWindow { after: Some(after), waits }).await;
+            }
+            Scope::Fleet(patterns) => patterns.clone(),
+        };
+        let (present, following) = match self.agreed.filter(|(moment, _)| *moment > after) {
+            Some(agreed) => agreed,
+            None => {
+                node.host.sleep_until(self.agrees_next_at).await;
+                self.agrees_next_at = node.host.now() + PAUSE;
+                let present = node.timekeeper.agree().await?;
+                node.timekeeper.consult(retention.newest()).await?;
+                *self.agreed.insert((present, retention.following().unwrap_or_default()))
+            }
+        };
+        if following.since.is_none_or(|since| since > after) {
+            return Err(slot_is_lost(NOT_CAPTURED).into());
+        }
+        let through = present.min(after.plus(self.span));
+        let most_bytes = MOST_BYTES.min(node.shared.front.transit.size_in_bytes() / 8)
+            / node.members.roster().live.len().max(1);
+        let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
+        let mut window = of_groups(&node, following.roll.groups(), asked).await?;
+        self.span = match window.through < through.0 {
+            true => Timestamp(window.through).since(after),
+            false => self.span.saturating_mul(2),
+        };
+        window.is_current = window.through == present.0;
+        if waits && window.is_current && window.commits.is_empty() {
+            self.agrees_next_at = node.host.now() + PAUSE_IF_EMPTY;
+        }
+        Ok(window)
+    }
+
+    async fn try_to_begin(&self, scope: &Scope) -> Result<Window, Refusal> {
+        let (node, retention) = (self.node.current(), &self.node.shared.retention);
+        if let Scope::Database(name) = scope {
+            let window = of_shard(&node, name, ShardWindow { after: None, waits: false }).await?;
+            return window.identity.map(|_| window).ok_or(Cause::Rewound.into());
+        }
+        let asked = node.timekeeper.consult(retention.ask_to_follow()).await?.ok_or(Cause::Conflict)?;
+        let mut listed = Vec::new();
+        if asked.since.is_none() {
+            node.health.within_deadline(node.members.refresh()).await?;
+            tell_everyone(&node).await.then_some(()).ok_or(Cause::Unreachable)?;
+            listed = protocol::all_groups(&node.bucket).await;
+        }
+        let present = node.timekeeper.agree().await?;
+        node.timekeeper.consult(retention.begin_following(asked, present, &listed)).await?;
+        let has_begun = retention.following().and_then(|it| it.since).is_some_and(|since| since <= present);
+        has_begun
+            .then(|| Window { through: present.0, is_current: true, ..Window::default() })
+            .ok_or(Cause::Conflict.into())
+    }
+}
+
+impl Feed for Reader {
+    fn begin(&mut self, scope: Scope) -> BoxFuture<'_, Result<Window, SqlError>> {
+        Box::pin(async move {
+            loop {
+                if let Some(begun) = self.settle(self.try_to_begin(&scope).await).await {
+                    return begun;
+                }
+            }
+        })
+    }
+
+    fn read(&mut self, scope: Scope, after: u64, waits: bool) -> BoxFuture<'_, Result<Window, SqlError>> {
+        Box::pin(async move {
+            loop {
+                let tried = self.try_to_read(&scope, Timestamp(after), waits).await;
+                if let Some(read) = self.settle(tried).await {
+                    return read;
+                }
+            }
+        })
+    }
+
+    fn oldest(&mut self) -> BoxFuture<'_, Result<(u64, u64), SqlError>> {
+        Box::pin(async {
+            let (node, retention) = (self.node.current(), &self.node.shared.retention);
+            let policy =
+                node.timekeeper.consult(retention.newest_for_many()).await.map_err(Refusal::into_error)?;
+            let (oldest, since) = (retention.oldest(policy), retention.following().and_then(|it| it.since));
+            Ok((oldest.0, since.map_or(u64::MAX, |since| since.max(oldest).0)))
+        })
+    }
+
+    fn end<'f>(
+        &'f mut self,
+        is_unused: BoxFuture<'f, Result<bool, SqlError>>,
+    ) -> BoxFuture<'f, Result<(), SqlError>> {
+        Box::pin(async {
+            let (node, retention) = (self.node.current(), &self.node.shared.retention);
+            node.timekeeper.consult(retention.newest()).await.map_err(Refusal::into_error)?;
+            if let Some(seen) = retention.following()
+                && is_unused.await?
+            {
+                node.timekeeper.consult(retention.end_following(seen)).await.map_err(Refusal::into_error)?;
+                tell_everyone(&node).await;
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Returns whether every node now captures as the newest retention record says.
+async fn tell_everyone(node: &Incarnation) -> bool {
+    let roster = node.members.roster();
+    let responses = join_all(roster.live.keys().map(|&peer| node.peers.call(peer, Request::Capture))).await;
+    responses.into_iter().all(|response| response.is_ok_and(|response| response.result.is_ok()))
+}
+
+async fn of_shard(node: &Incarnation, name: &Arc<str>, asked: ShardWindow) -> Result<Window, Refusal> {
+    match node
+        .router
+        .ask_owner(&ShardId(name.clone()), Task::Changes(asked), false, &Cancel::default())
+        .await?
+    {
+        (_, Reply::Changes(changes)) => Ok(changes.into_inner().window),
+        (_, reply) => Err(Refusal::unexpected(reply)),
+    }
+}
+
+/// Asks until every group's owner has answered. The window ends where the shortest answer does.
+async fn of_groups(
+    node: &Incarnation,
+    groups: impl Iterator<Item = GroupId>,
+    mut asked: GroupsWindow,
+) -> Result<Window, Refusal> {
+    let mut unheard: Vec<(GroupId, Option<IncarnationId>)> = groups.map(|group| (group, None)).collect();
+    let (mut commits, mut pause) = (Vec::new(), Duration::ZERO);
+    while !unheard.is_empty() {
+        node.health.check()?;
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        for (group, holder) in unheard.drain(..) {
+            let (owner, resolve) =
+                holder.map_or_else(|| node.router.first_call(group), |holder| (holder, true));
+            by_owner.entry(owner).or_default().push((group, resolve));
+        }
+        let ask = async |(owner, groups): (IncarnationId, Vec<_>)| {
+            let request =
+                Request::Changes(Box::new(GroupsWindow { groups: groups.clone(), ..asked.clone() }));
+            match node
+                .peers
+                .call_cancellably(owner, request, Some(&Cancel::default()))
+                .await
+                .map(|it| it.result)
+            {
+                Ok(Ok(Reply::Changes(changes))) => Ok(*changes.into_inner()),
+                Ok(Err(refusal @ Refusal::Failed(_))) => Err(refusal),
+                _ => Ok(Changes {
+                    window: Window { through: asked.through.0, ..Window::default() },
+                    missed: groups.into_iter().map(|(group, _)| (group, None)).collect(),
+                }),
+            }
+        };
+        for answer in join_all(Vec::from_iter(by_owner.into_iter().map(ask))).await {
+            let Changes { window, missed } = answer?;
+            asked.through = asked.through.min(Timestamp(window.through));
+            commits.extend(window.commits);
+            unheard.extend(missed);
+        }
+        commits.retain(|commit| commit.stamp <= asked.through.0);
+        for &(group, holder) in unheard.iter().filter(|(_, holder)| holder.is_some()) {
+            node.router.set_holder(group, holder);
+        }
+        if !unheard.is_empty() {
+            // The first redirect is no sign of trouble.
+            node.shared.host.sleep(std::mem::replace(&mut pause, TICK)).await;
+        }
+    }
+    Ok(Window { commits, through: asked.through.0, ..Window::default() })
+}

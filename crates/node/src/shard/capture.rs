@@ -1,0 +1,61 @@
+//! Whether this node captures the changed rows of every table, as it must while the fleet's changes are followed.
+//!
+//! > **No write that lacks its rows is stamped after we have said that we capture.**
+//!
+//! Whoever begins to follow stores that in the retention record, and then tells every node in a later listing. A node that is
+//! not in that listing reads the record after its first heartbeat, and captures until then. `models/feed.py` checks this.
+
+use std::{sync::Arc, time::Duration};
+
+use bucket::envelope::Corrupt;
+use host::Host;
+use parking_lot::Mutex;
+
+use super::open::Shards;
+use crate::shared::{Context, Shared};
+
+/// Nobody waits for a node to stop capturing, so it may learn of that only in passing.
+const LOOK_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Capture {
+    shared: Arc<Shared>,
+    host: Host,
+    shards: Arc<Shards>,
+    /// Held from looking at the record to setting the switch, so that no older record has the last word.
+    turn: Mutex<()>,
+}
+
+impl Capture {
+    pub fn new(cx: &Context, shards: &Arc<Shards>) -> Arc<Self> {
+        cx.shared.engine.capture.set(true);
+        Arc::new(Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            shards: shards.clone(),
+            turn: Mutex::default(),
+        })
+    }
+
+    pub async fn keep_in_step(self: Arc<Self>) {
+        while self.heed_newest().await.is_err() {
+            self.host.sleep(LOOK_EVERY).await;
+        }
+        loop {
+            self.host.sleep(LOOK_EVERY).await;
+            self.heed_known();
+        }
+    }
+
+    pub async fn heed_newest(&self) -> Result<(), Corrupt> {
+        self.shared.retention.newest().await?;
+        self.heed_known();
+        // A write looks at the switch and takes its stamp under this lock.
+        self.shards.all().iter().for_each(|shard| drop(shard.state.lock()));
+        Ok(())
+    }
+
+    fn heed_known(&self) {
+        let _turn = self.turn.lock();
+        self.shared.engine.capture.set(self.shared.retention.following().is_some());
+    }
+}

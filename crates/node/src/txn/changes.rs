@@ -1,0 +1,328 @@
+//! An owner's part in the change feed: the rows that its shards changed between two moments.
+//!
+//! The later moment is [fixed](super::past) as for any reader of the past, so nothing can join the window afterwards, and a
+//! transaction's one stamp puts all its parts in the same. The rows are those in the shard's history. So the feed stores
+//! nothing of its own, and a successor gives the same answer. `models/feed.py` checks this.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bucket::{Bucket, Class};
+use front::{Commit, Window};
+use futures::{StreamExt, TryStreamExt, stream};
+use host::{Host, Instant, Map, POLL_EVERY, TICK};
+use pages::{PageError, Rows};
+use parking_lot::Mutex;
+use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
+use sql::{DatabaseId, feed::Patterns};
+use values::SqlState;
+
+use super::past::Past;
+use crate::{
+    health::Health,
+    proof::{Proof, Prover},
+    rpc::{
+        changes::{Changes, GroupsWindow, ShardWindow},
+        message::Reply,
+        refusal::{Cause, Refusal},
+    },
+    shard::{
+        claims::NotClaimed,
+        open::Shards,
+        state::{Shard, Tenure},
+    },
+    shared::{Context, Shared},
+};
+
+const MOST_BYTES_OF_ONE: usize = 1 << 20;
+/// An empty window may cost a log write.
+const WAIT_FOR_ONE: Duration = Duration::from_secs(5);
+/// Each may have to be claimed, or opened, or read from the bucket.
+const GROUPS_AT_ONCE: usize = 64;
+const SHARDS_OF_A_GROUP_AT_ONCE: usize = 4;
+const STAGED_AT_ONCE: usize = 32;
+/// Each takes a few requests, one after another, so a long history of few rows could outlast the window's deadline.
+const MOST_STRETCHES: usize = 16;
+/// A reader that is behind takes many windows to get through what one manifest holds, so that is kept a little.
+const KEEP_FOR: Duration = Duration::from_secs(10);
+const MOST_KEPT_BYTES: usize = 64 << 20;
+/// What a commit takes beside its rows.
+const COMMIT_BYTES: usize = 100;
+
+/// A shard's rows from one moment to another.
+struct Stretch {
+    moments: std::ops::Range<u64>,
+    rows: Vec<Rows>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Kept {
+    /// At most one for each shard, with when it was last used.
+    stretches: Map<ShardId, (Arc<Stretch>, Instant)>,
+    bytes: usize,
+}
+
+/// A window in the making. It ends earlier as it fills.
+struct Gathering {
+    after: u64,
+    through: u64,
+    found: Vec<(ShardId, Rows)>,
+    bytes: usize,
+    most_bytes: usize,
+}
+
+impl Gathering {
+    fn new(after: Timestamp, through: Timestamp, most_bytes: usize) -> Mutex<Self> {
+        Mutex::new(Self { after: after.0, through: through.0, found: Vec::new(), bytes: 0, most_bytes })
+    }
+
+    fn add(&mut self, shard: &ShardId, rows: &[Rows], is_wanted: bool) {
+        for rows in rows {
+            if rows.stamp > self.through {
+                break;
+            }
+            let rows = if is_wanted { rows.clone() } else { rows.withheld() };
+            self.bytes += COMMIT_BYTES + rows.size_in_bytes();
+            self.found.push((shard.clone(), rows));
+            if self.bytes > 2 * self.most_bytes {
+                self.cut();
+            }
+        }
+    }
+
+    fn cut(&mut self) {
+        if self.bytes <= self.most_bytes {
+            return;
+        }
+        self.found.sort_by_key(|(_, rows)| rows.stamp);
+        let mut bytes = 0;
+        let last = self.found.iter().find(|(_, rows)| {
+            bytes += COMMIT_BYTES + rows.size_in_bytes();
+            bytes >= self.most_bytes
+        });
+        self.end_by(last.map_or(self.through, |(_, rows)| rows.stamp));
+        self.bytes = self.most_bytes;
+    }
+
+    fn end_by(&mut self, moment: u64) {
+        self.through = self.through.min(moment);
+        self.found.retain(|(_, rows)| rows.stamp <= self.through);
+    }
+}
+
+pub struct Feeder {
+    shared: Arc<Shared>,
+    host: Host,
+    bucket: Bucket,
+    log: Arc<Log>,
+    health: Arc<Health>,
+    prover: Arc<Prover>,
+    shards: Arc<Shards>,
+    past: Arc<Past>,
+    kept: Mutex<Kept>,
+}
+
+impl Feeder {
+    pub fn new(
+        cx: &Context,
+        health: &Arc<Health>,
+        prover: &Arc<Prover>,
+        shards: &Arc<Shards>,
+        past: &Arc<Past>,
+    ) -> Self {
+        Self {
+            shared: cx.shared.clone(),
+            host: cx.host.clone(),
+            bucket: cx.bucket.clone(),
+            log: cx.log.clone(),
+            health: health.clone(),
+            prover: prover.clone(),
+            shards: shards.clone(),
+            past: past.clone(),
+            kept: Mutex::default(),
+        }
+    }
+
+    pub async fn of_shard(
+        &self,
+        shard: &Shard,
+        ShardWindow { after, waits }: ShardWindow,
+    ) -> Result<Reply, Refusal> {
+        let gives_up_at = self.host.now() + WAIT_FOR_ONE;
+        let is_quiet = || after.is_some_and(|after| has_not_changed(shard, after.0));
+        while waits && is_quiet() && self.host.now() < gives_up_at {
+            self.host.sleep(TICK / 2).await;
+        }
+        let through = self.shared.clock.now();
+        let gathering = Gathering::new(after.unwrap_or(through), through, MOST_BYTES_OF_ONE);
+        let (proof, identity) = self.gather(shard, &gathering, true).await?;
+        let mut window = self.finish(gathering.into_inner(), through).await?;
+        window.identity = identity.filter(|_| window.is_current);
+        Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed: Vec::new() }))))
+    }
+
+    pub async fn of_groups(&self, asked: GroupsWindow) -> Result<Reply, Refusal> {
+        self.health.check()?;
+        // Whatever is opened from here on, by us or by a successor, is written after the window.
+        self.shared.clock.observe(asked.through);
+        let proof = self.prover.settle(Ticket { gate: self.log.confirm(), depends_on: None }, false).await?;
+        let gathering = Gathering::new(asked.after, asked.through, asked.most_bytes);
+        let (patterns, shared) = (&Patterns::new(&asked.patterns), &gathering);
+        let miss = |(id, resolve)| async move {
+            match self.gather_group(id, resolve, shared, patterns).await {
+                Ok(()) => Ok(Vec::new()),
+                Err(Refusal::Elsewhere(holder)) => Ok(vec![(id, Some(holder))]),
+                Err(Refusal::Retry(..)) => Ok(vec![(id, None)]),
+                Err(refusal) => Err(refusal),
+            }
+        };
+        let missed =
+            stream::iter(asked.groups).map(miss).buffer_unordered(GROUPS_AT_ONCE).try_concat().await?;
+        let (mut gathering, in_part) =
+            (gathering.into_inner(), BTreeSet::from_iter(missed.iter().map(|it| it.0)));
+        gathering.found.retain(|(shard, _)| in_part.is_empty() || !in_part.contains(&shard.group()));
+        let window = self.finish(gathering, asked.through).await?;
+        Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed }))))
+    }
+
+    async fn gather_group(
+        &self,
+        id: GroupId,
+        resolve: bool,
+        gathering: &Mutex<Gathering>,
+        patterns: &Patterns,
+    ) -> Result<(), Refusal> {
+        tokio::task::consume_budget().await;
+        let group = match self.shards.groups.get(id).filter(|group| group.is_won.get() == Some(&true)) {
+            Some(group) => group,
+            None => {
+                self.shards.expect_route(id, resolve)?;
+                let bucket = self.bucket.for_task(Class::Takeover);
+                let held =
+                    Box::pin(self.health.within_deadline(self.shards.groups.hold(id, &bucket))).await?;
+                held.map_err(|failure| match failure {
+                    NotClaimed::Elsewhere(holder) => Refusal::Elsewhere(holder),
+                    NotClaimed::Contended => Cause::Moving.into(),
+                    NotClaimed::Absent => {
+                        Refusal::failed(SqlState::CORRUPT, format!("group {id} has lost its directory"))
+                    }
+                    NotClaimed::Unreadable(corrupt) => Refusal::failed(SqlState::CORRUPT, corrupt),
+                })?
+            }
+        };
+        let (after, through) = {
+            let gathering = gathering.lock();
+            (gathering.after, Timestamp(gathering.through))
+        };
+        let changed = {
+            let state = group.state.lock();
+            let may_have_changed =
+                |(name, record): &(&ShardId, &protocol::Record)| match self.shards.get(name) {
+                    Some(shard) => shard.awaits_stamp_within(through) || !has_not_changed(&shard, after),
+                    None => record.known().is_none_or(|known| known.changed_at.0 > after),
+                };
+            let changed =
+                state.directory.records.iter().filter(may_have_changed).map(|(name, _)| name.clone());
+            (!state.is_leaving).then(|| Vec::from_iter(changed)).ok_or(Cause::Moving)?
+        };
+        let gather = |name: ShardId| async move {
+            let shard = self.shards.open(&name, false, true, Some(crate::rpc::place::LOCK_PATIENCE)).await?;
+            self.gather(&shard, gathering, patterns.cover(&name.0)).await.map(drop)
+        };
+        stream::iter(changed).map(gather).buffer_unordered(SHARDS_OF_A_GROUP_AT_ONCE).try_collect().await
+    }
+
+    /// Also says which database the shard held at the window's end, unless that is no longer in memory.
+    async fn gather(
+        &self,
+        shard: &Shard,
+        gathering: &Mutex<Gathering>,
+        is_wanted: bool,
+    ) -> Result<(Proof, Option<DatabaseId>), Refusal> {
+        let (mut reached, through) = {
+            let gathering = gathering.lock();
+            (gathering.after, Timestamp(gathering.through))
+        };
+        let (proof, version) = loop {
+            match self.past.fix(shard, through).await {
+                Err(Refusal::Retry(Cause::Rewound, _)) => self.host.sleep(POLL_EVERY).await,
+                fixed => break fixed?,
+            }
+        };
+        self.health.within_deadline(shard.witnessed.wait()).await?;
+        let mut stretches = 0..MOST_STRETCHES;
+        while reached < gathering.lock().through {
+            if let Some(rows) = shard.with_past(|past| past.recent_rows(reached)) {
+                gathering.lock().add(&shard.id, &rows, is_wanted);
+                break;
+            } else if stretches.next().is_none() {
+                gathering.lock().end_by(reached);
+                break;
+            }
+            let Stretch { moments, rows, .. } = &*Box::pin(self.stretch(shard, reached, through)).await?;
+            gathering.lock().add(
+                &shard.id,
+                &rows[rows.partition_point(|it| it.stamp <= reached)..],
+                is_wanted,
+            );
+            reached = moments.end;
+        }
+        Ok((proof, (version.stamp <= through).then(|| DatabaseId::of(&version.state))))
+    }
+
+    async fn stretch(&self, shard: &Shard, after: u64, through: Timestamp) -> Result<Arc<Stretch>, Refusal> {
+        if let Some((stretch, used_at)) = self.kept.lock().stretches.get_mut(&shard.id)
+            && stretch.moments.contains(&after)
+        {
+            *used_at = self.host.now();
+            return Ok(stretch.clone());
+        }
+        let (rows, end) = match self.health.within_deadline(shard.past().stored_rows(after)).await? {
+            Ok(stored) => stored,
+            Err(error) => return Err(self.judge_loss(&shard.id, after, error).await),
+        };
+        let bytes = COMMIT_BYTES + rows.iter().map(|rows| COMMIT_BYTES + rows.size_in_bytes()).sum::<usize>();
+        let (stretch, kept) =
+            (Arc::new(Stretch { moments: after..end, rows, bytes }), &mut *self.kept.lock());
+        kept.bytes -= kept.stretches.remove(&shard.id).map_or(0, |(earlier, _)| earlier.bytes);
+        let may_be_cut = end > through.0 || bytes > MOST_BYTES_OF_ONE;
+        if may_be_cut && kept.bytes + bytes <= MOST_KEPT_BYTES.min(self.shared.budget.dirty / 4) {
+            kept.bytes += bytes;
+            kept.stretches.insert(shard.id.clone(), (stretch.clone(), self.host.now()));
+        }
+        Ok(stretch)
+    }
+
+    async fn judge_loss(&self, id: &ShardId, after: u64, error: PageError) -> Refusal {
+        let Some(shard) = self.shards.get(id) else { return Cause::Moving.into() };
+        let judged = self.past.judge_loss(&shard, Timestamp(after), error, &mut true).await;
+        judged.err().unwrap_or(Cause::Moving.into())
+    }
+
+    async fn finish(&self, mut gathering: Gathering, asked_through: Timestamp) -> Result<Window, Refusal> {
+        gathering.cut();
+        let Gathering { after, through, found, .. } = gathering;
+        let fetch = |(shard, rows): (ShardId, Rows)| async move {
+            let Rows { stamp, transaction, identity, .. } = rows;
+            let rows = match self.shared.pages.fetch_rows(|| keys::shard(&shard), rows).await {
+                Ok(rows) => rows,
+                Err(error) => return Err(Box::pin(self.judge_loss(&shard, after, error)).await),
+            };
+            Ok(Commit { stamp, transaction, database: shard.0, identity: DatabaseId(identity), rows })
+        };
+        let commits = stream::iter(found).map(fetch).buffered(STAGED_AT_ONCE).try_collect().await?;
+        Ok(Window { commits, through, is_current: through == asked_through.0, identity: None })
+    }
+
+    pub fn lapse(&self, now: Instant) {
+        let kept = &mut *self.kept.lock();
+        kept.stretches.retain(|_, (_, used_at)| now - *used_at < KEEP_FOR);
+        kept.bytes = kept.stretches.values().map(|(stretch, _)| stretch.bytes).sum();
+    }
+}
+
+/// Unlike fixing a moment, this does not count as a use, which would keep the shard open.
+fn has_not_changed(shard: &Shard, after: u64) -> bool {
+    let state = shard.state.lock();
+    state.tenure == Tenure::Serving && state.history.tip_stamp().0 <= after
+}

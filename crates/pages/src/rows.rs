@@ -1,0 +1,132 @@
+//! The rows that a transaction changed, which go before its delta wherever that is kept.
+//!
+//! ```text
+//! logged = mark: u32, transaction: u64, identity: u64, length: u32, the rows or where they are staged, the delta
+//! ```
+//!
+//! So they commit, abort, survive a takeover and expire with the delta, and the change feed is a way of reading a shard's
+//! [`Past`]. Here they are only bytes.
+
+use bucket::envelope;
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{PageError, PageStore, Past, chain::Stretch, changes::Stamp, staging::Rest, store::Urgency};
+
+/// Where an ordinary delta has the length of the file, which is never either of these.
+const INLINE: u32 = u32::MAX - 2;
+const STAGED: u32 = u32::MAX - 3;
+const TRANSACTION: std::ops::Range<usize> = 4..12;
+const HEADER_BYTES: usize = 24;
+
+/// Rows that have yet to be logged.
+#[derive(Clone)]
+pub(crate) struct Attached {
+    pub transaction: u64,
+    pub identity: u64,
+    pub pieces: Vec<Bytes>,
+    pub is_staged: bool,
+}
+
+impl Attached {
+    pub fn len(&self) -> usize {
+        HEADER_BYTES + self.pieces.iter().map(Bytes::len).sum::<usize>()
+    }
+
+    pub fn before(&self, delta: &[u8]) -> Bytes {
+        let mut logged = Vec::with_capacity(self.len() + delta.len());
+        logged.put_u32_le(if self.is_staged { STAGED } else { INLINE });
+        logged.put_u64_le(self.transaction);
+        logged.put_u64_le(self.identity);
+        logged.put_u32_le((self.len() - HEADER_BYTES).try_into().expect("many rows are staged"));
+        self.pieces.iter().for_each(|piece| logged.put_slice(piece));
+        logged.put_slice(delta);
+        logged.into()
+    }
+}
+
+/// The rows of a change that has settled.
+#[derive(Clone)]
+pub struct Rows {
+    pub stamp: Stamp,
+    /// The same in each shard of a transaction across several, and otherwise zero.
+    pub transaction: u64,
+    /// That of the [image](crate::Image::identity).
+    pub identity: u64,
+    body: Bytes,
+    is_staged: bool,
+}
+
+impl Rows {
+    /// `keep` is given a part of `logged`.
+    pub(crate) fn of(stamp: Stamp, logged: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Self> {
+        let mut rows = Some(&logged[..length(logged)]).filter(|rows| !rows.is_empty())?;
+        let (is_staged, transaction, identity) =
+            (rows.get_u32_le() == STAGED, rows.get_u64_le(), rows.get_u64_le());
+        Some(Self { stamp, transaction, identity, body: keep(&rows[size_of::<u32>()..]), is_staged })
+    }
+
+    /// What they take once they have been [fetched](PageStore::fetch_rows).
+    pub fn size_in_bytes(&self) -> usize {
+        match self.is_staged.then(|| envelope::unwrap("", &self.body)) {
+            Some(Ok(Rest::Stored(length, _))) => length,
+            _ => self.body.len(),
+        }
+    }
+
+    /// Only says that there were some.
+    pub fn withheld(&self) -> Self {
+        Self { body: Bytes::new(), is_staged: false, ..*self }
+    }
+}
+
+/// How much of a logged delta its rows take.
+pub(crate) fn length(logged: &[u8]) -> usize {
+    let Some(mut header) = logged.get(..HEADER_BYTES) else { return 0 };
+    let (mark, _, length) =
+        (header.get_u32_le(), header.get_u128(), HEADER_BYTES + header.get_u32_le() as usize);
+    if [INLINE, STAGED].contains(&mark) && length <= logged.len() { length } else { 0 }
+}
+
+pub fn without_rows(logged: Bytes) -> Bytes {
+    logged.slice(length(&logged)..)
+}
+
+/// For a change that was staged before its [transaction](Rows::transaction) had a number.
+pub fn in_transaction(logged: &Bytes, transaction: u64) -> Bytes {
+    match length(logged) {
+        0 => logged.clone(),
+        _ => [&logged[..TRANSACTION.start], &transaction.to_le_bytes(), &logged[TRANSACTION.end..]]
+            .concat()
+            .into(),
+    }
+}
+
+impl Past {
+    /// Those of all changes after `moment`, unless some of these have left memory.
+    pub fn recent_rows(&self, moment: Stamp) -> Option<Vec<Rows>> {
+        self.newest
+            .as_ref()
+            .is_none_or(|newest| newest.era.stamp <= moment)
+            .then(|| self.changes.rows_after(moment))
+    }
+
+    /// Otherwise, those from `moment` to the next snapshot, and that one's stamp.
+    pub async fn stored_rows(&self, moment: Stamp) -> Result<(Vec<Rows>, Stamp), PageError> {
+        let newest = self.newest.as_ref().expect("only a snapshot takes changes out of memory");
+        let next = Stretch::find(newest, moment).await?.next.expect("the moment is before the newest");
+        let later = next.changes().await?.into_iter().filter(|(stamp, _)| *stamp > moment);
+        let rows = later.filter_map(|(stamp, logged)| Rows::of(stamp, &logged, Bytes::copy_from_slice));
+        Ok((rows.collect(), next.era.stamp))
+    }
+}
+
+impl PageStore {
+    /// For a change to the shard under `prefix`.
+    pub async fn fetch_rows(&self, prefix: impl FnOnce() -> String, rows: Rows) -> Result<Bytes, PageError> {
+        if !rows.is_staged {
+            return Ok(rows.body);
+        }
+        let prefix = prefix();
+        Box::pin(self.fetch_rest(&prefix, envelope::unwrap(&prefix, &rows.body)?, Urgency::Bulk)).await
+    }
+}

@@ -1,0 +1,88 @@
+//! The stored form of a transaction's changed rows.
+//!
+//! ```text
+//! rows = (length: u32, record)*
+//! record = kind: u8, table: u32, body
+//! ```
+//!
+//! Each table is described before its first change, so the rows mean the same whatever becomes of the catalog. The bodies
+//! of inserts, updates and deletes are those of `pgoutput`, and go to a consumer as they are.
+
+use bytes::Buf;
+use catalog::{
+    Id,
+    publication::{Operation, Operations},
+};
+use serde::{Deserialize, Serialize};
+use values::{Result, SqlError, SqlState, Type};
+
+pub(super) const DESCRIPTION: u8 = b'R';
+/// In the order of [`Operation::ALL`].
+const KINDS: [u8; 4] = *b"IUDT";
+
+/// A table as it was when its rows changed.
+#[derive(Serialize, Deserialize)]
+pub struct Described {
+    /// Unless it is `public`.
+    pub schema: Option<String>,
+    pub name: String,
+    /// Whether an old row is given whole, and not by its key.
+    pub is_full: bool,
+    pub has_row_security: bool,
+    pub columns: Vec<DescribedColumn>,
+    /// Those of its own database that it was in.
+    pub publications: Vec<(String, Operations)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DescribedColumn {
+    pub name: String,
+    pub ty: Type,
+    pub modifier: i32,
+    pub domain: Option<Id>,
+    pub is_key: bool,
+}
+
+impl Described {
+    pub fn decode(body: &[u8]) -> Result<Self> {
+        postcard::from_bytes(body).map_err(|_| damaged())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Record<'r> {
+    /// `None` if it [describes](Described) the table.
+    pub operation: Option<Operation>,
+    pub table: Id,
+    /// That of a truncation is its options.
+    pub body: &'r [u8],
+}
+
+impl Record<'_> {
+    /// It is also the kind of `pgoutput`'s message.
+    pub fn kind(operation: Operation) -> u8 {
+        KINDS[operation as usize]
+    }
+
+    /// As it is stored.
+    pub fn size_in_bytes(self) -> usize {
+        size_of::<u32>() + size_of::<u8>() + size_of::<Id>() + self.body.len()
+    }
+}
+
+pub fn records(mut rows: &[u8]) -> impl Iterator<Item = Result<Record<'_>>> {
+    std::iter::from_fn(move || {
+        let (length, mut record) = (rows.try_get_u32().ok()? as usize, std::mem::take(&mut rows));
+        let mut take = || {
+            (record, rows) = record.split_at_checked(length)?;
+            let (kind, table) = (record.try_get_u8().ok()?, record.try_get_u32().ok()?);
+            let operation = Operation::ALL.into_iter().find(|&operation| Record::kind(operation) == kind);
+            (operation.is_some() || kind == DESCRIPTION).then_some(Record { operation, table, body: record })
+        };
+        Some(take().ok_or_else(damaged))
+    })
+}
+
+fn damaged() -> SqlError {
+    SqlError::new(SqlState::CORRUPT, "the record of a transaction's changed rows is damaged")
+}
