@@ -154,6 +154,7 @@ impl Handler for Incarnation {
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
             Notice::Wanted(owner, shard) => self.heir.expect(owner, shard),
             Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
+            Notice::Unsteady => self.peers.hear_of_hiccups(),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
                 self.host.duty(async move { drop(retention.newest().await) });

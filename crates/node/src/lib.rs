@@ -140,6 +140,11 @@ impl Node {
         (self.incarnations.current().pins.count(), self.shared.engine.pool().bytes_held())
     }
 
+    /// How many transactions that it coordinated were aborted because another was.
+    pub fn cascaded_aborts(&self) -> u64 {
+        self.shared.metrics.aborts.get_or_create(&[("cause", "another_abort")]).get()
+    }
+
     /// Adds the present values of the node's metrics to `registry`.
     pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
         self.incarnations.current().register_metrics(registry);

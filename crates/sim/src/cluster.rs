@@ -117,6 +117,11 @@ impl Cluster {
         Some(self.started(node)?.node.get()?.kept_for_statements())
     }
 
+    /// At all the nodes that are running.
+    pub fn cascaded_aborts(&self) -> u64 {
+        self.machines().filter_map(|node| Some(self.started(node)?.node.get()?.cascaded_aborts())).sum()
+    }
+
     /// The node that holds a database's highest epoch among those that are open.
     pub fn owner(&self, database: u32) -> Option<usize> {
         self.owner_of(&database_name(database))

@@ -9,9 +9,13 @@ use std::{
     time::Duration,
 };
 
+use futures::{future::join_all, join};
 use host::Instant;
 
-use crate::{Cluster, Weather, millis, sickness::stutter};
+use crate::{
+    Cluster, Weather, millis,
+    sickness::{starve, stutter},
+};
 
 const LIMIT: Duration = millis(250);
 
@@ -35,6 +39,9 @@ pub struct Drill {
     /// Harm the sequencer, and not another node
     #[arg(long, requires = "fault")]
     sequencer: bool,
+    /// Nodes that lose a third of their time, in stalls of up to half a second
+    #[arg(long, default_value_t = 0, value_name = "NODES")]
+    starved: usize,
     /// Requests to the bucket that get 503
     #[arg(long, default_value_t = 0, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..100))]
     throttled: u8,
@@ -57,6 +64,11 @@ impl Drill {
     }
 
     pub async fn inflict(&self, cluster: &Cluster, victim: Option<usize>, lasts: Duration) {
+        let starved = cluster.machines().filter(|&node| Some(node) != victim).take(self.starved);
+        join!(join_all(starved.map(|node| starve(cluster, node, lasts))), self.harm(cluster, victim, lasts));
+    }
+
+    async fn harm(&self, cluster: &Cluster, victim: Option<usize>, lasts: Duration) {
         let Some((fault, node)) = self.fault.zip(victim) else { return };
         cluster.set_isolated(node, matches!(fault, Fault::Vanish | Fault::CutFromPeers));
         match fault {

@@ -37,6 +37,9 @@ pub struct Forecast {
     /// Transactions a second: half reads, 40% writes and 10% payments
     #[arg(long, default_value_t = 200)]
     rate: u32,
+    /// Send only the payments among those, which is far quicker to simulate
+    #[arg(long)]
+    only_payments: bool,
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(2..))]
     merchants: u32,
     /// Simulated seconds to measure
@@ -66,6 +69,7 @@ pub struct Figures {
     /// Of reads, writes and payments, each in order.
     waits: [Vec<Duration>; 3],
     refused: usize,
+    aborted: u64,
     toll: Option<Toll>,
     /// Empty unless the nodes were restarted.
     commits_by_second: Vec<usize>,
@@ -105,7 +109,11 @@ impl fmt::Display for Figures {
             let [median, p99, p999] = [0.5, 0.99, 0.999].map(|share| self.waits(share)[index].as_millis());
             write!(f, "{kind} {median}/{p99}/{p999}, ")?;
         }
-        writeln!(f, "in ms at p50/p99/p99.9. {} tries were refused", self.refused)?;
+        writeln!(
+            f,
+            "in ms at p50/p99/p99.9. {} tries were refused, and {} followed an abort",
+            self.refused, self.aborted
+        )?;
         self.toll.iter().try_for_each(|toll| writeln!(f, "{toll}"))?;
         if !self.commits_by_second.is_empty() {
             let longest = self.waits.iter().flatten().max().copied().unwrap_or_default();
@@ -158,7 +166,7 @@ impl Forecast {
         });
         let commits = &RefCell::new(vec![0; if self.restart { self.seconds as usize } else { 0 }]);
         let load = arrivals.try_for_each_concurrent(None, async |due| {
-            let kind = clients.transact(due).await?;
+            let Some(kind) = clients.transact(due, self.only_payments).await? else { return Ok(()) };
             waits.borrow_mut()[kind].extend((due >= from).then(|| world.now() - due));
             if let Some(count) = commits.borrow_mut().get_mut((world.now() - from).as_secs() as usize) {
                 *count += usize::from(world.now() > from);
@@ -190,6 +198,7 @@ impl Forecast {
             waits,
             commits_by_second: commits.take(),
             refused: after.2 - before.2,
+            aborted: cluster.cascaded_aborts(),
             toll: clients.toll.take(),
             requests,
             uploaded_bytes: after.1 - before.1,
@@ -296,8 +305,8 @@ impl<'a> Clients<'a> {
         Ok(answers[0].rows.first().and_then(|row| row.integer(0)))
     }
 
-    /// Returns the index of its kind.
-    async fn transact(&self, due: Instant) -> Result<usize, String> {
+    /// Returns the index of its kind, unless it was left out.
+    async fn transact(&self, due: Instant, only_payments: bool) -> Result<Option<usize>, String> {
         let merchant = self.merchant();
         let mut others = std::iter::repeat_with(|| self.merchant()).filter(|&other| other != merchant);
         let note = |merchants: &[usize]| {
@@ -307,7 +316,8 @@ impl<'a> Clients<'a> {
                 .for_each(|toll| toll.note(merchants, due..self.cluster.world.now()))
         };
         let legs = match self.cluster.dice.within(0..10) {
-            0..5 => return self.balance(merchant).await.inspect(|_| note(&[merchant])).map(|_| 0),
+            0..9 if only_payments => return Ok(None),
+            0..5 => return self.balance(merchant).await.inspect(|_| note(&[merchant])).map(|_| Some(0)),
             5..9 => vec![(merchant, 7)],
             _ => vec![(merchant, -5), (others.next().expect("there are two at least"), 5)],
         };
@@ -319,7 +329,7 @@ impl<'a> Clients<'a> {
         self.send(&String::from_iter(legs.iter().map(update)), &legs).await?;
         legs.iter().for_each(|&(merchant, cents)| self.cents.borrow_mut()[merchant].0 += cents);
         note(&Vec::from_iter(legs.iter().map(|leg| leg.0)));
-        Ok(legs.len())
+        Ok(Some(legs.len()))
     }
 
     async fn audit(&self, merchant: usize) -> Result<(), String> {

@@ -148,6 +148,19 @@ pub async fn stutter(cluster: &Cluster, node: usize, [paused_for, runs_for]: [Du
     cluster.wake(node);
 }
 
+/// Withholds a third of a node's time, as a crowded host does. Most stalls are of 5 to 10 ms, one in 60 is over 200,
+/// and none is over 500.
+pub async fn starve(cluster: &Cluster, node: usize, lasts: Duration) {
+    let ends = cluster.world.now() + lasts;
+    while cluster.world.now() < ends {
+        cluster.sleep(cluster.dice.up_to(millis(100))).await;
+        let rarity = 10_000.0 / cluster.dice.within(1..10_000) as f64;
+        cluster.process(node, |it| it.pause());
+        cluster.sleep(millis(5).mul_f64(rarity.powf(0.9)).min(millis(500))).await;
+        cluster.process(node, |it| it.resume());
+    }
+}
+
 /// As [`stutter`], but its clock stops with it.
 pub async fn freeze(cluster: &Cluster, node: usize, [frozen_for, runs_for]: [Duration; 2], lasts: Duration) {
     let _harm = cluster.harm(Harm::Node(node));

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// One database can have more pages under a prefix than a small machine has disk, so those lie on several.
 const PAGES: &str = "pages/";
-const SERVERS_OF_PAGES: usize = 8;
+const SERVERS_OF_PAGES: usize = 16;
 
 pub struct Striped<S>(Vec<S>);
 
@@ -24,10 +24,10 @@ impl<S> Striped<S> {
     }
 
     /// Where keys with this prefix may be, counting round and round the servers. Keys begin with a hash from 00 to ff,
-    /// and those are dealt out in turn. The first server has the few others.
+    /// and each server has a range of those. The first server has the few others.
     fn places(&self, prefix: &str) -> Range<usize> {
         let Some((hash, rest)) = prefix.split_once('/') else { return 0..self.0.len() };
-        let first = u8::from_str_radix(hash, 16).map_or(0, usize::from);
+        let first = u8::from_str_radix(hash, 16).map_or(0, usize::from) * self.0.len() / 256;
         let has_pages = rest.starts_with(PAGES) || PAGES.starts_with(rest);
         first..first + if has_pages { SERVERS_OF_PAGES.min(self.0.len()) } else { 1 }
     }

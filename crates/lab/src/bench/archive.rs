@@ -23,7 +23,8 @@ const ROWS_PER_TRANSACTION: i64 = 48_000;
 /// A slow node can have a long queue of those.
 const PATIENCE: Duration = Duration::from_secs(600);
 const TRANSACTIONS_PER_CORE: usize = 2;
-/// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others.
+/// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others,
+/// and have larger transactions.
 const LARGEST: usize = 16;
 const SAY_EVERY: Duration = Duration::from_secs(30);
 
@@ -58,8 +59,9 @@ async fn load_merchant(pool: &Arc<Pool>, ledger: &Ledger, merchant: usize) -> Re
     let (db, rows) = (&ledger.merchants[merchant].database, ledger.merchants[merchant].old_invoices);
     pool.insist_for(PATIENCE, &SCHEMA.replace("{db}", db)).await?;
     let mut said_at = Instant::now();
-    for first in (0..rows).step_by(ROWS_PER_TRANSACTION as usize) {
-        let (last, least) = (rows.min(first + ROWS_PER_TRANSACTION) - 1, total(merchant, 0));
+    let step = ROWS_PER_TRANSACTION * if merchant < LARGEST { 3 } else { 1 };
+    for first in (0..rows).step_by(step as usize) {
+        let (last, least) = (rows.min(first + step) - 1, total(merchant, 0));
         let sql = format!(
             "SET LOCAL search_path = {db}; SET LOCAL statement_timeout = 0;
              INSERT INTO old_invoices (id, total, document) \

@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use self::{
     marks::{Marks, Step},
@@ -95,6 +95,8 @@ pub async fn run(args: Args) -> Result<()> {
     if !servers.is_empty() {
         tokio::time::sleep(LINGER).await;
     }
+    // The next run must not take one of these for its own server.
+    join_all(servers.iter().map(Process::kill)).await;
     outcome.map(drop)
 }
 

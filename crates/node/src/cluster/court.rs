@@ -11,6 +11,7 @@ use protocol::{Decisions, IncarnationId, Log, Members};
 use tokio::sync::Notify;
 
 use super::{
+    audience::Audience,
     judge::{Action, Circumstances, FRESH, Report, SILENT_FOR, SLOW_FOR, is_widespread, judge, observers_of},
     observer::{Finding, Observer},
     watchdog::{SLOW, Watchdog},
@@ -146,9 +147,9 @@ impl Court {
         self.members.declare_gone(node, cause);
     }
 
-    /// Looks at our peers for ever, and tells everyone what is wrong with those that we observe, and with us.
+    /// Looks at our peers for ever, and tells our [`Audience`] what is wrong with those that we observe, and with us.
     pub async fn testify(self: Arc<Self>, mut observer: Observer) {
-        let (mut told, mut told_at) = (Vec::new(), Instant::default());
+        let (mut told, mut told_at, mut audience) = (Vec::new(), Instant::default(), Audience::default());
         loop {
             // At uneven times, or a quota whose period matched ours would never make us late.
             let (began, slept) = (self.host.now(), self.host.jitter(observer.next_look()));
@@ -189,7 +190,11 @@ impl Court {
                 testimony.complaints.iter().any(is_urgent) || testimony.findings.iter().any(has_just_counted);
             let every = if is_urgent { Duration::ZERO } else { FRESH / 5 };
             if gist != told || !gist.is_empty() && now - told_at > every {
-                self.peers.tell_all(&Notice::Testimony(Arc::new(testimony)));
+                let (testimony, is_sequencer) =
+                    (Arc::new(testimony), |it| self.peers.last_load(it).is_sequencer);
+                for peer in audience.of(&testimony, &roster, is_sequencer, now) {
+                    self.peers.tell(peer, Notice::Testimony(testimony.clone()));
+                }
                 (told, told_at) = (gist, now);
             }
         }

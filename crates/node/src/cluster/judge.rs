@@ -105,7 +105,7 @@ pub fn is_widespread(symptom: Symptom, others: usize, roster: &Roster) -> bool {
 }
 
 /// The other nodes, in a ring that begins after `node`.
-fn ring(roster: &Roster, node: IncarnationId) -> impl DoubleEndedIterator<Item = IncarnationId> {
+pub fn ring(roster: &Roster, node: IncarnationId) -> impl DoubleEndedIterator<Item = IncarnationId> {
     let after = roster.live.range((Bound::Excluded(node), Bound::Unbounded));
     after.chain(roster.live.range(..node)).map(|(&node, _)| node)
 }

@@ -3,6 +3,7 @@
 //! Every choice made here is only a guess about who should act. A wrong guess costs a redirect or repeated
 //! work, because the bucket decides who owns a shard.
 
+mod audience;
 pub mod cleanup;
 pub mod court;
 pub mod judge;

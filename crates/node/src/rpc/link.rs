@@ -21,7 +21,7 @@ use super::{
     channel::{Frame, Haste, Inbox, Outbox},
     crowd,
     large::Assembly,
-    message::{Load, Request, Response},
+    message::{Load, Request, Response, Task},
     peers::Peers,
     witness::Finding,
 };
@@ -32,6 +32,9 @@ pub const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
 /// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
 pub const SILENT_AFTER_PATIENCES: f64 = 2.5;
+
+/// For [`Ping::IfLongQuiet`].
+const LONG_QUIET: usize = 6;
 
 struct Connection {
     outbox: Arc<Outbox>,
@@ -50,6 +53,9 @@ enum Path {
 pub enum Ping {
     /// If it has calls of ours, and has said nothing since the last check.
     IfQuiet,
+    /// The same, but only once that has lasted for a few checks, unless the calls are many or locks wait for them. In a large
+    /// cluster most links have one call now and then, and a ping for each would double the messages.
+    IfLongQuiet,
     /// If it has calls of ours, which it would cancel if it took us for gone. Also if its last pings were slow,
     /// or told of a queue, which we must not go on yielding to once it has gone.
     IfAwaited,
@@ -64,6 +70,10 @@ struct State {
     last_call: u64,
     /// Whether anything has arrived since the last check.
     was_heard: bool,
+    /// The calls that have waited at each check since anything arrived, added up.
+    quiet_calls: usize,
+    /// The last call that was a step of a commit across shards. It counts as several.
+    pressing_call: u64,
     is_load_wanted: bool,
     /// When we sent the ping that it has yet to answer.
     pinged_at: Option<Instant>,
@@ -105,6 +115,8 @@ impl Link {
             connection: None,
             last_call: 0,
             was_heard: false,
+            quiet_calls: 0,
+            pressing_call: 0,
             is_load_wanted: false,
             pinged_at: None,
             awaited_since: Some(now),
@@ -240,6 +252,9 @@ impl Link {
                 Err(patience) => peers.host.timeout(patience, connected).await,
             };
         };
+        if matches!(request, Request::Prepare { .. } | Request::Owner { task: Task::Lock(..), .. }) {
+            self.state.lock().pressing_call = id;
+        }
         let time_left = cancel.and_then(|cancel| cancel.time_left(&peers.host));
         let sent = outbox.send_call(&peers.host, id, request, time_left);
         let asked = Asked::of_peer(returned, cancel.map(|_| (outbox, id)));
@@ -256,7 +271,11 @@ impl Link {
         let state = &mut *self.state.lock();
         let Some(connection) = &state.connection else { return };
         let (is_quiet, is_awaited) = (!mem::take(&mut state.was_heard), !connection.calls.is_empty());
+        let is_pressed = connection.calls.contains_key(&state.pressing_call);
+        let calls = connection.calls.len().max(usize::from(is_pressed) * LONG_QUIET / 2);
+        state.quiet_calls = calls + if is_quiet { state.quiet_calls } else { 0 };
         let is_due = match ping {
+            Ping::IfLongQuiet => is_awaited && is_quiet && state.quiet_calls >= LONG_QUIET,
             Ping::IfQuiet => is_awaited && is_quiet,
             Ping::IfAwaited => {
                 is_awaited
@@ -410,7 +429,8 @@ impl Link {
                         }
                     }
                     Frame::Here(_, load, reaches_us) => {
-                        self.ping_answered(peers.host.now(), load, reaches_us)
+                        let now = peers.host.now();
+                        peers.note_lateness(now, self.ping_answered(now, load, reaches_us));
                     }
                     _ => return Err(io::ErrorKind::InvalidData.into()),
                 }
@@ -430,9 +450,10 @@ impl Link {
     }
 
     /// Patience becomes twice what the quicker of the last two pings took, but it shrinks by at most a quarter.
-    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool) {
+    /// Returns how much longer this one took than the last.
+    fn ping_answered(&self, now: Instant, load: Load, reaches_us: bool) -> Duration {
         let state = &mut *self.state.lock();
-        let Some(pinged_at) = state.pinged_at.take() else { return };
+        let Some(pinged_at) = state.pinged_at.take() else { return Duration::ZERO };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
         let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
         state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
@@ -441,6 +462,7 @@ impl Link {
         if !reaches_us {
             state.round_trip = HANG_UP_AFTER;
         }
+        (now - pinged_at).saturating_sub(earlier)
     }
 
     /// A reply to no call means that some call will get none, and its caller would wait for ever.

@@ -339,6 +339,8 @@ pub enum Notice {
     RetentionChanged,
     /// You would succeed us, and this is the newest snapshot.
     StandBy(ShardId, Box<pages::Head>),
+    /// Nodes keep falling silent and coming back.
+    Unsteady,
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

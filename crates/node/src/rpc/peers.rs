@@ -18,6 +18,7 @@ pub use super::call::CallError;
 use super::{
     call::{Asked, Handler},
     channel::{Card, Frame},
+    hiccups::Hiccups,
     incoming::Incoming,
     link::{HANG_UP_AFTER, LEAST_PATIENCE, Link, Ping, SILENT_AFTER_PATIENCES},
     message::{Load, Notice, Reply, Request, Response},
@@ -26,6 +27,8 @@ use crate::shared::{Context, Shared};
 
 /// Every so many ticks, we ping the peers that we are waiting for however much they say, and one other in turn.
 const TICKS_PER_PING: usize = 4;
+/// With more peers than this, a message to each in every tick would outnumber the work.
+pub const FEW_PEERS: usize = 20;
 
 /// Our links to the other nodes. A call to ourselves goes straight to the handler.
 pub struct Peers {
@@ -39,6 +42,7 @@ pub struct Peers {
     pub(super) links: RwLock<BTreeMap<IncarnationId, Arc<Link>>>,
     /// The connections that peers have made to us.
     callers: Mutex<Vec<Weak<Incoming>>>,
+    hiccups: Mutex<Hiccups>,
 }
 
 impl Peers {
@@ -53,6 +57,7 @@ impl Peers {
             handler,
             links: RwLock::default(),
             callers: Mutex::default(),
+            hiccups: Mutex::default(),
         })
     }
 
@@ -198,6 +203,28 @@ impl Peers {
         self.links.read().get(&node).is_some_and(|link| link.silent_for(self.host.now()) >= link.patience())
     }
 
+    /// Whether to abort the payments that wait for a peer. That takes longer while the cluster is [unsteady](Hiccups).
+    pub fn is_past_waiting_for(&self, node: IncarnationId) -> bool {
+        self.is_unresponsive(node) && self.silent_for(node, self.host.now()) >= self.longest_hiccup()
+    }
+
+    /// The silence that a healthy node may keep. It is zero unless the cluster is unsteady.
+    pub fn longest_hiccup(&self) -> Duration {
+        self.hiccups.lock().longest(self.host.now())
+    }
+
+    pub(super) fn note_lateness(&self, now: Instant, late_by: Duration) {
+        if self.hiccups.lock().note(now, late_by) {
+            tracing::warn!("nodes keep stalling, so payments will wait longer for one that is silent");
+            self.hear_of_hiccups();
+            self.tell_all(&Notice::Unsteady);
+        }
+    }
+
+    pub fn hear_of_hiccups(&self) {
+        self.hiccups.lock().hear(self.host.now());
+    }
+
     /// How long a peer is given to answer from memory.
     pub fn patience(&self, node: IncarnationId) -> Duration {
         self.links.read().get(&node).map_or(LEAST_PATIENCE, |link| link.patience())
@@ -337,10 +364,14 @@ impl Peers {
     pub fn check_links(&self, round: usize, now: Instant, lost_time: Duration, observed: &[IncarnationId]) {
         self.callers.lock().retain(|caller| caller.upgrade().inspect(|caller| caller.check(now)).is_some());
 
+        self.note_lateness(now, lost_time);
         let (roster, links) = (self.members.roster(), self.links.read());
-        // If one peer is out of reach, we need to know whether the trouble is ours.
+        // If one peer in every few is out of reach, we need to know whether the trouble is ours.
         let (silent, answering): (Vec<_>, Vec<_>) = links.values().partition(|link| link.is_silent(now));
-        let is_worried = !silent.is_empty() || links.values().any(|link| link.round_trip() >= HANG_UP_AFTER);
+        let is_out_of_reach = |link: &Link| link.is_silent(now) || link.round_trip() >= HANG_UP_AFTER;
+        let is_worried =
+            links.values().filter(|link| is_out_of_reach(link)).count() * FEW_PEERS >= links.len();
+        let are_many = links.len() > FEW_PEERS;
         let is_one_overdue = observed
             .iter()
             .filter_map(|it| links.get(it))
@@ -356,7 +387,17 @@ impl Peers {
                 {
                     Ping::Always
                 }
-                0 if is_worried || round / TICKS_PER_PING % links.len() == index => Ping::Always,
+                0 if is_out_of_reach(link) || round / TICKS_PER_PING % links.len() == index => Ping::Always,
+                // They take turns, half as often.
+                _ if are_many && (round + index).is_multiple_of(2 * TICKS_PER_PING) => {
+                    if is_worried {
+                        Ping::Always
+                    } else {
+                        Ping::IfAwaited
+                    }
+                }
+                _ if are_many => Ping::IfLongQuiet,
+                0 if is_worried => Ping::Always,
                 0 => Ping::IfAwaited,
                 _ => Ping::IfQuiet,
             };
@@ -366,7 +407,8 @@ impl Peers {
             // We are the one cut off, and our links will come back one by one, as each is dialed again.
             silent.iter().for_each(|link| link.rejoin_at(now + HANG_UP_AFTER));
         }
+        let least = self.longest_hiccup() / 2;
         self.decisions
-            .allow_for_peers(answering.iter().map(|link| link.patience()).max().unwrap_or_default());
+            .allow_for_peers(answering.iter().map(|link| link.patience()).fold(least, Duration::max));
     }
 }

@@ -35,6 +35,8 @@ pub enum Refusal {
 /// What a part lacks before it can run to its end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Need {
+    /// That of a prepare in an earlier term.
+    Decision,
     OpenShard,
     Pages(Box<Miss>),
     Thread,

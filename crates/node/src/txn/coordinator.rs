@@ -14,11 +14,12 @@ use front::Cancel;
 use futures::{FutureExt, future::try_join_all};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, TxnId};
+use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, Term, TxnId};
 
 use super::{
     locking::{Locked, Locking, Locks, Progress, must_finish},
     sequencing::Sequencing,
+    waves::Waves,
 };
 use crate::{
     cluster::{court::LATELY, routes::Router},
@@ -56,6 +57,7 @@ pub struct Coordinator {
     pub locking: Locking,
     /// When each node's vote was last slow.
     slow_at: Mutex<Map<IncarnationId, Instant>>,
+    waves: Mutex<Waves>,
 }
 
 impl Coordinator {
@@ -77,6 +79,7 @@ impl Coordinator {
             sequencing: sequencing.clone(),
             locking: Locking::new(cx, peers, router, sequencing),
             slow_at: Mutex::default(),
+            waves: Mutex::default(),
         })
     }
 
@@ -139,7 +142,8 @@ impl Coordinator {
         let term =
             self.sequencing.term().filter(|&it| self.sequencing.is_usable(it)).ok_or(Cause::Rewound)?;
         let ballot = self.decisions.begin(term, self.me);
-        let outcome = ballot.outcome();
+        let (outcome, began) = (ballot.outcome(), self.host.now());
+        self.waves.lock().note_use(term, began);
         let voted = self.gather_votes(&mut locks.held, &outcome, goal).await;
         locks.used = voted.is_ok();
         if let Err(cause) = voted {
@@ -170,7 +174,7 @@ impl Coordinator {
         })?;
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
-            (None, _) => Err(self.count_abort(missing_vote.unwrap_or(Cause::Rewound)).into()),
+            (None, _) => Err(self.count_abort(missing_vote.unwrap_or(Cause::Rewound), term, began).into()),
             (Some(proof), Goal::Pin) => Ok(Reply::Pinned(
                 proof.covers(results),
                 locks.held.iter().map(|locked| locked.hold).collect(),
@@ -242,7 +246,7 @@ impl Coordinator {
             let step = (usual / 12).min(host::TICK / 2);
             self.host.sleep(4 * step).await;
             for _ in 4..deadline.div_duration_f64(step).round() as u32 {
-                if voters.iter().any(|&node| self.peers.is_unresponsive(node)) {
+                if voters.iter().any(|&node| self.peers.is_past_waiting_for(node)) {
                     return Cause::Unreachable;
                 }
                 self.host.sleep(step).await;
@@ -257,7 +261,10 @@ impl Coordinator {
         }
     }
 
-    fn count_abort(&self, cause: Cause) -> Cause {
+    fn count_abort(&self, cause: Cause, term: Term, began: Instant) -> Cause {
+        if cause == Cause::Rewound && self.waves.lock().note_abort(term, began, self.host.now()) {
+            self.host.duty(self.sequencing.clone().move_on_from(term));
+        }
         let label = match cause {
             Cause::Rewound => "another_abort",
             Cause::BucketSlow => "late_vote",

@@ -81,7 +81,8 @@ impl Holds {
             {
                 lock.set_rank(Rank::SLOW);
             }
-            let has_lapsed = is_quiet(hold.bid.coordinator, *renewed_at);
+            let has_lapsed =
+                is_quiet(hold.bid.coordinator, *renewed_at) && now - *renewed_at >= peers.longest_hiccup();
             if hold.lock.take_if(|_| has_lapsed).is_some() {
                 lapsed_at.insert(hold.bid.coordinator, now);
             }

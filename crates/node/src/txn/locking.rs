@@ -26,7 +26,7 @@ use crate::{
         peers::Peers,
         place::{GRACE, LOCK_PATIENCE, Place, Rank, Wait, Waiter},
         plan::{Heat, Part, Plan, Results, Token},
-        refusal::{Cause, Refusal},
+        refusal::{Cause, Need, Refusal},
     },
     shared::Context,
 };
@@ -252,6 +252,7 @@ impl Locking {
         cancel: &Cancel,
     ) -> Result<(), (usize, Refusal)> {
         let mut highest: Option<(Rank, &ShardId)> = None;
+        let mut earliest = None;
         while let Some((index, heat)) = self.next(plan, progress, &locks.held) {
             let (part, leads) = (&plan.parts[index], progress[index].leads);
             let is_last = locks.held.len() + 1 == plan.parts.len();
@@ -296,6 +297,12 @@ impl Locking {
                 reached: usize::MAX,
             });
             highest = highest.max(Some((rank, &part.shard)));
+            // A wave of aborts must not cross into a new term. The rehearsal waits for the earlier one's decisions.
+            earliest = earliest.into_iter().chain(term).min();
+            if earliest.is_some() && earliest < self.sequencing.term() && !progress.iter().any(|it| it.leads)
+            {
+                return Err((index, Refusal::Unready(Need::Decision)));
+            }
         }
         Ok(())
     }

@@ -25,3 +25,4 @@ pub mod past;
 pub mod repin;
 pub mod sequences;
 pub mod sequencing;
+mod waves;

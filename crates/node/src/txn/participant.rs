@@ -87,6 +87,11 @@ impl Participant {
         if shard.is_held_slowly() {
             drop(shard.lock(&self.host, bid.wait).await?);
         }
+        // If it aborted, it would take a [wave](super::waves) into the next term.
+        let nearest = shard.state.lock().history.tip().depends_on;
+        if let Some(earlier) = nearest.filter(|it| Some(it.txn().term) < bid.term) {
+            self.host.timeout(bid.wait.patience, earlier.wait()).await.ok_or(Cause::LockBusy)?;
+        }
         let (_admitted, mut job) = (self.admit(&bid).await?, Job::to_prepare(&bid.part, bid.goal));
         let took = self.locker.rehearse(shard, &mut job, bid.wait.after(self.host.now() - began)).await?;
         self.holds.keep_rehearsal(bid.hold, bid.coordinator, job, self.host.now());

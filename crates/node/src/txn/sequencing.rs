@@ -14,7 +14,7 @@ use host::{Host, Instant, Map, Set, TICK};
 use parking_lot::Mutex;
 use protocol::{
     Decision, DecisionQuery, DecisionReport, Decisions, IncarnationId, Members, Outcome, Sequencer,
-    Sequencers, ShardId, Stored, Term,
+    Sequencers, Stored, Term,
 };
 
 use crate::{
@@ -168,8 +168,7 @@ impl Sequencing {
                 .filter(|&term| !self.is_sealed(term))
                 .map(|term| term.sequencer)
                 .filter(|&node| is_fit(node) && !roster.is_cordoned(node));
-            // The first in line is where a shard without a name would be.
-            let node = incumbent.or_else(|| roster.home(&ShardId("".into()), is_eligible));
+            let node = incumbent.or_else(|| roster.first_in_line(is_eligible));
             let node = node.filter(|_| candidate < CANDIDATES).unwrap_or(self.me);
             let least = current.map_or(0, |term| {
                 let goes_on = term.sequencer == node && !self.is_sealed(term);
@@ -190,6 +189,18 @@ impl Sequencing {
             }
         }
         Err(Cause::BucketSlow)
+    }
+
+    /// Asks a term's sequencer for the next, to [end a wave of aborts](super::waves).
+    pub async fn move_on_from(self: Arc<Self>, term: Term) {
+        let request = Request::Term { least: term.number.saturating_add(1) };
+        if self.term() == Some(term)
+            && self.is_usable(term)
+            && let Some(Reply::Term(next)) = self.peers.ask_promptly(term.sequencer, request).await
+        {
+            tracing::info!(?next, "aborts are causing each other, so we use a new term");
+            self.hear_of(next, self.host.now());
+        }
     }
 
     /// Whether anyone has lately asked us for a term, so that our observers should watch us closely.
@@ -289,7 +300,7 @@ impl Sequencers for PeerSequencers {
     }
 
     fn is_unresponsive(&self, node: IncarnationId) -> bool {
-        self.0.peers.is_unresponsive(node)
+        self.0.peers.is_past_waiting_for(node)
     }
 
     fn is_avoided(&self, node: IncarnationId) -> bool {

@@ -54,6 +54,11 @@ impl Roster {
         self.rendezvous(group.digest(), eligible)
     }
 
+    /// The node to ask to be sequencer. It is where a shard without a name would be.
+    pub fn first_in_line(&self, eligible: impl Fn(IncarnationId) -> bool) -> Option<IncarnationId> {
+        self.home(&ShardId("".into()), eligible)
+    }
+
     pub fn is_cordoned(&self, node: IncarnationId) -> bool {
         self.live.get(&node).is_some_and(|member| member.cordoned)
     }

@@ -51,6 +51,7 @@ mod sequencers;
 mod sequences;
 mod sleepers;
 mod staging;
+mod starvation;
 mod strays;
 mod takeovers;
 mod tenants;
@@ -305,6 +306,9 @@ pub const STORIES: &[Story] = &stories![
     laggards::a_slow_voter_is_waited_for in laggards::with_one_position_in_flight,
     laggards::a_voter_bears_with_its_own_large_log_writes in trio_of_owners,
     laggards::a_payment_outlasts_a_pause_of_the_bucket in trio_of_owners,
+    starvation::payments_wait_for_a_node_that_keeps_stalling in trio_of_owners,
+    starvation::no_abort_crosses_into_the_next_term in trio_of_owners,
+    starvation::a_backlog_of_payments_starves_no_busy_database in starvation::far_apart,
     crowds::a_wave_of_aborts_dies_out in crowds::prepare,
     crowds::few_go_to_the_bucket_for_a_stall in crowds::prepare,
     crowds::successors_share_a_weak_bucket in crowds::prepare_twenty,
