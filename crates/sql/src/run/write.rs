@@ -124,7 +124,9 @@ impl Changer<'_> {
                 }
                 // What ON CONFLICT does to a row depends on the rows before it, so it is tried and undone.
                 let rehearses = later.is_some() && write.on_conflict().is_some();
+                let mut captured = None;
                 if rehearses {
+                    captured = connection.context().owed.rows.clone();
                     self.upserted.entry(write.table.id).or_default();
                     connection.execute("SAVEPOINT rehearsal", ())?;
                 }
@@ -139,6 +141,7 @@ impl Changer<'_> {
                         return refuse("ON CONFLICT beside WITH, where a function or a trigger writes,");
                     }
                     connection.execute_once("ROLLBACK TO rehearsal; RELEASE rehearsal")?;
+                    connection.context().owed.rows = captured;
                     self.unsettled.clear();
                     self.noted.clear();
                 }

@@ -48,6 +48,8 @@ UPDATE names SET name = 'Ann' WHERE id = 3;
 INSERT INTO customers VALUES (3, 'Bo') ON CONFLICT (id) DO UPDATE SET name = excluded.name;
 INSERT INTO customers VALUES (3, 'Cy') ON CONFLICT DO NOTHING;
 MERGE INTO customers USING (VALUES (3)) AS given (id) ON customers.id = given.id WHEN MATCHED THEN UPDATE SET mood = 'cross';
+WITH gone AS (DELETE FROM unpublished)
+INSERT INTO customers VALUES (3, 'Di'), (4, 'Ed') ON CONFLICT (id) DO UPDATE SET name = excluded.name;
 INSERT INTO unpublished VALUES (1);
 DELETE FROM audit.log;
 BEGIN;
