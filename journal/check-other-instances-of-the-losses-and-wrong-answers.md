@@ -67,6 +67,6 @@ Many had never been seen to. So we took each fix out of f2ea2d45, or gave its te
 | Privileges by name | `every_set_of_privileges_allows_just_what_it_names` |
 | Taking back BindComplete | `an_error_answers_the_same_message_as_in_postgres` |
 | The shared row of `pg_stat_statements` | `room_is_bounded_and_no_number_of_databases_loses_a_call`. The test through a session has too few databases to notice |
-| An earlier binary | `what_undoes_a_migration_is_not_run`, and all four cases of `results.sql` |
+| An earlier binary | All four cases of `results.sql`, and `what_undoes_a_migration_is_not_run`, which fails at a line for psql before it reaches a Down half |
 
 The woken node, the final copy and the listings among delete markers have deliberate mistakes, which CI catches.
