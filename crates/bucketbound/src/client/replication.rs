@@ -220,7 +220,7 @@ async fn send(
 
 async fn report(mut writer: Writer, confirmed: Arc<AtomicU64>) -> io::Result<()> {
     loop {
-        let status = lab::client::status_report(confirmed.load(Relaxed), true);
+        let status = pgoutput::status_report(confirmed.load(Relaxed), true);
         send(&mut writer, |out| frontend::CopyData::new(&status[..]).map(|it| it.write(out))).await?;
         sleep(REPORT_EVERY).await;
     }

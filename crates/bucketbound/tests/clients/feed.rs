@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
-use lab::client::pgoutput::{self, Message};
+use pgoutput::Message;
 use tokio::process::Command;
 
 use crate::{

@@ -5,7 +5,6 @@
 //! transaction in one write, in any of the ways that drivers do, and sorts every failure into
 //! never sent, refused or unknown. It needs no runtime, only a stream.
 
-pub mod pgoutput;
 mod prepared;
 mod replication;
 mod startup;
@@ -26,7 +25,7 @@ use tokio::{
 
 use self::prepared::Prepared;
 pub use self::{
-    replication::{Change, Consumer, Event, status_report},
+    replication::{Change, Consumer, Event},
     startup::Login,
     statement::{Answer, Row, Statement, Value},
 };

@@ -3,18 +3,16 @@
 use std::{io, sync::Arc};
 
 use anyhow::{Context, Result, bail};
-use bytes::{Buf, BufMut};
+use bytes::Buf;
 use host::Map;
+use pgoutput::{Field, Shape, status_report};
 use postgres_protocol::message::{
     backend::{Header, Message},
     frontend,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
-use super::{
-    Connection, Failure, Login, Refusal,
-    pgoutput::{self, Field, Shape},
-};
+use super::{Connection, Failure, Login, Refusal};
 
 #[derive(Debug)]
 pub struct Change {
@@ -136,14 +134,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Consumer<S> {
             .write(&mut self.connection.output);
         self.connection.flush().await.map_err(lost)
     }
-}
-
-/// Says that all before `position` has been written, flushed and applied.
-pub fn status_report(position: u64, wants_answer: bool) -> Vec<u8> {
-    let (mut status, time) = (vec![b'r'], 0);
-    [position, position, position, time].into_iter().for_each(|field| status.put_u64(field));
-    status.put_u8(wants_answer.into());
-    status
 }
 
 fn lost(error: io::Error) -> Failure {

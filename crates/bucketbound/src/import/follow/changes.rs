@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use lab::client::pgoutput::{Field, Message, Shape};
+use pgoutput::{Field, Message, Shape};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::horizon::Horizon;

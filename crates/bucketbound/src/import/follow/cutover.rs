@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt};
-use lab::client::pgoutput::{self, Message};
+use pgoutput::Message;
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
 

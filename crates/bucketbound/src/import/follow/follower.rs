@@ -8,7 +8,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use lab::client::pgoutput;
 use sql::ALWAYS_THERE;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::PgLsn};

@@ -9,7 +9,7 @@
 //!
 //! | Module | Does |
 //! |---|---|
-//! | `pgoutput`, `changes` | Read the slot's messages, and turn them into statements |
+//! | `changes` | Turns the slot's messages into statements |
 //! | `follower` | Applies those of one of the source's databases |
 //! | `cutover` | Copies the sequences, compares both sides, and clears up |
 

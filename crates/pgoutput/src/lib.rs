@@ -1,7 +1,7 @@
 //! The messages of `pgoutput`, in its first version and with values as text.
 
 use anyhow::{Context, Result, bail};
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Field<'a> {
@@ -114,4 +114,12 @@ fn name<'a>(bytes: &mut &'a [u8]) -> Result<&'a str> {
 
 fn text<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a str> {
     Ok(str::from_utf8(bytes.split_off(..length).context("a message of pgoutput ends early")?)?)
+}
+
+/// Says that all before `position` has been written, flushed and applied.
+pub fn status_report(position: u64, wants_answer: bool) -> Vec<u8> {
+    let (mut status, time) = (vec![b'r'], 0);
+    [position, position, position, time].into_iter().for_each(|field| status.put_u64(field));
+    status.put_u8(wants_answer.into());
+    status
 }
