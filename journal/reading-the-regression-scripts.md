@@ -60,3 +60,6 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 5 | An index that is made `ON ONLY` a middle level is completed by a later index on the top one. |  indexing 174 178 179 184 188 |
 | 12 | Details of partitions in the catalogs: locks of definitions, comments after a change of type, `connoinherit`, an index's ancestors, the table that a result column comes from | alter_table 480 488 496 1742 1755; indexing 668; partition_info 95 96; privileges 718 728; triggers 1902; update 259 |
 | 13 | Definitions of partitions that fail with another SQLSTATE, and one `OR REPLACE` that fails over a partition's own trigger | alter_table 2960 2961 2971; create_table 118; generated 515; indexing 70 759; triggers 2140 2141 2205 2212 2216 2808 |
+| 16 | We change a published table that has no key, since we send its old rows whole, or whose row filter we had refused. Two later lines see the result | publication 138 145 613 631 635 639 650 653 656 659 1111 1114 1117 1120 1136 1140 |
+| 7 | Changing a publication needs `CREATE` on the database, which we check before its name. One bad name gets another SQLSTATE | publication 83 792 793 798 800 801 813 |
+| 4 | Each server numbers its own transactions | xid 116 122 126 130 |

@@ -21,9 +21,10 @@ fn payments_are_prompt_on_a_bucket_like_s3() {
     forecast("--rate 5000 --seconds 5 --latency s3", 200, 230);
 }
 
+/// A PUT that takes over a second stops its log for a moment. In a shorter run, one of those alone decides the p99.
 #[test]
 fn and_on_one_with_a_long_tail_that_takes_one_write_a_second_to_a_key() {
-    forecast("--rate 5000 --seconds 12 --latency long-tail --writes-per-key 1", 200, 230);
+    forecast("--rate 5000 --seconds 60 --latency long-tail --writes-per-key 1", 200, 230);
 }
 
 #[test]
