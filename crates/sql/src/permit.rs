@@ -139,7 +139,9 @@ impl Context {
         Authority { actor: &self.actor, rights: self.rights() }
     }
 
-    pub fn censor(&self, error: SqlError) -> SqlError {
+    /// So too for the cause that will take its place, if it was met in a call from SQLite.
+    pub fn censor(&mut self, error: SqlError) -> SqlError {
+        self.error = self.error.take().map(|cause| censor(cause, &self.catalog, Some(self.authority())));
         censor(error, &self.catalog, Some(self.authority()))
     }
 

@@ -79,7 +79,7 @@ fn is_chosen(patterns: &[String]) -> String {
     format!("{IS_USERS} AND nspname <> 'public' AND {}", matches("nspname", patterns))
 }
 
-fn is_no_extensions(oid: &str) -> String {
+pub fn is_no_extensions(oid: &str) -> String {
     format!("{oid} NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')")
 }
 

@@ -21,6 +21,7 @@ mod definitions;
 mod dump;
 mod follow;
 mod inventory;
+mod lending;
 mod load;
 mod marker;
 mod moving;

@@ -10,6 +10,7 @@ use super::{
     definitions::{self, Definitions, Statement},
     dump::{self, Dump},
     inventory::{self, Kind, Names, Relation},
+    lending::{self, Precaution},
     moving::Mover,
     source::{self, Snapshot},
 };
@@ -72,6 +73,12 @@ impl Tenant {
         self.refusals.extend(again);
     }
 
+    /// Gives the statements that are to be defined for it.
+    fn heed<'a>(&mut self, Precaution { sql, reason, .. }: &'a Precaution) -> Result<Vec<Statement<'a>>> {
+        if sql.is_empty() { &mut self.refusals } else { &mut self.notes }.push(reason.clone());
+        definitions::statements(sql)
+    }
+
     fn define(&mut self, statement: &Statement, sql: String, follows_rows: bool) {
         self.definitions.add(statement, sql, follows_rows);
         if statement.begins("create materialized view")
@@ -131,6 +138,9 @@ async fn whole(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) ->
     for (statement, follows_rows) in in_order(&dump)? {
         tenant.define(&statement, statement.sql().into(), follows_rows);
     }
+    for precaution in lending::precautions(holder).await? {
+        tenant.heed(&precaution)?.iter().for_each(|it| tenant.define(it, it.sql().into(), false));
+    }
     Ok(tenant)
 }
 
@@ -177,6 +187,11 @@ async fn schemas(import: &Import, holder: &Connection<'_>, snapshot: &Snapshot) 
                 owner = schema.into();
             }
             tenants.get_mut(&owner).expect(LISTED).define_moved(&statement, &names, follows_rows);
+        }
+    }
+    for precaution in lending::precautions(holder).await? {
+        if let Some(tenant) = tenants.get_mut(&precaution.schema) {
+            tenant.heed(&precaution)?.iter().for_each(|it| tenant.define_moved(it, &names, false));
         }
     }
     Ok(tenants.into_values().collect())

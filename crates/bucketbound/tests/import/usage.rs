@@ -44,6 +44,35 @@ async fn each_schema_becomes_a_database_that_answers_as_it_did() -> Result<()> {
 }
 
 #[tokio::test]
+async fn nothing_comes_to_lend_the_importers_rights() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE DATABASE shop").await?;
+    let schema = "CREATE SCHEMA m1; CREATE TYPE m1.kind AS ENUM ('a'); CREATE TABLE m1.t AS SELECT generate_series(1, 2) n;
+        ALTER TABLE m1.t ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON m1.t USING (n = 1);
+        CREATE VIEW m1.bound AS TABLE m1.t; ALTER VIEW m1.bound OWNER TO weak; CREATE VIEW m1.open AS TABLE m1.t;
+        CREATE FUNCTION m1.total(m1.kind) RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT sum(n) FROM m1.t';
+        CREATE PROCEDURE m1.closed() LANGUAGE plpgsql AS 'BEGIN END'; REVOKE ALL ON PROCEDURE m1.closed FROM PUBLIC";
+    both.there(&format!("CREATE ROLE weak; {schema}")).await?;
+    answer(&both.source_client("shop").await?, schema).await?;
+    both.import("--schemas m1").await.exits(0);
+    both.import("--databases shop").await.exits(0);
+    both.here("postgres", "CREATE ROLE clerk; GRANT CONNECT, SELECT ON ALL DATABASES TO clerk").await?;
+    for database in ["m1", "shop"] {
+        let ask = async |sql| {
+            both.here(database, &format!("SET ROLE clerk; SET search_path = m1, public; {sql}")).await
+        };
+        assert_eq!(ask("TABLE bound; TABLE open").await?, "1,1,2");
+        for sql in ["SELECT total('a')", "CALL closed()"] {
+            assert!(format!("{:?}", ask(sql).await).contains("permission denied"), "{sql}");
+        }
+        assert_eq!(ask("RESET ROLE; SELECT total('a')").await?, "3");
+    }
+    both.there("CREATE MATERIALIZED VIEW m1.kept AS TABLE m1.t; ALTER TABLE m1.kept OWNER TO weak").await?;
+    both.import("--schemas m1 --check").await.exits(1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn whole_databases_are_imported_in_any_encoding_and_in_pieces() -> Result<()> {
     let both = Move::start().await?;
     both.there("CREATE DATABASE shop").await?;

@@ -132,6 +132,20 @@ async fn one_transaction_reads_deleted_rows_and_writes_them_back() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_reader_has_the_past_unless_there_is_row_security() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;
+    let set_up = "INSERT INTO m1.t VALUES ('open'); INSERT INTO m2.t VALUES ('secret');
+        CREATE USER reader PASSWORD 'reader'; GRANT SELECT ON DATABASE m1, m2 TO reader";
+    insist(&mut administrator, set_up).await?;
+    let before = bookmark(&mut administrator).await;
+    insist(&mut administrator, "DELETE FROM m1.t; ALTER TABLE m2.t ENABLE ROW LEVEL SECURITY").await?;
+    let script = [(&*before, ""), ("SELECT a FROM t", "open"), ("SELECT a FROM m2.public.t", "42501")];
+    expect(&mut log_in(&cluster, 0, "reader", "m1").await?, &script).await;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_merchant_reads_its_own_past_and_nobody_elses() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let (cluster, mut administrator) = platform(dir.path(), 2, &[]).await?;

@@ -68,7 +68,7 @@ impl<B: Backend> Session<'_, B> {
             return Ok(());
         }
         let statement = Statement::new(
-            "SELECT WHERE pg_has_row_security()".into(),
+            "SELECT WHERE pg_catalog.bucketbound_has_row_security()".into(),
             Default::default(),
             sql::Effect::Read,
         );

@@ -168,6 +168,29 @@ async fn a_role_that_may_only_connect_has_what_is_granted_inside() {
 }
 
 #[tokio::test]
+async fn a_refused_update_shows_no_column_that_its_role_may_not_read() {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk;
+        CREATE TABLE mine.cards (id int PRIMARY KEY, number text, tries int NOT NULL CHECK (tries < 5));
+        INSERT INTO mine.cards VALUES (1, 'secret', 0); GRANT UPDATE (tries) ON mine.cards TO clerk";
+    administrator.batch_execute(set_up).await.unwrap();
+    let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    for update in ["UPDATE cards SET tries = 9", "UPDATE cards SET tries = NULL"] {
+        let caught = format!(
+            "DO $$ DECLARE said text; BEGIN {update};
+             EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS said = PG_EXCEPTION_DETAIL; RAISE '%', said; END $$"
+        );
+        for statement in [update, &caught] {
+            for (client, may_read) in [(&clerk, false), (&merchant, true)] {
+                let error = format!("{:?}", client.batch_execute(statement).await.unwrap_err());
+                assert_eq!(error.contains("secret"), may_read, "{error}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn grants_add_up_and_revokes_take_away() {
     let (server, administrator) = shop().await;
     let cases: [(&str, &[&str]); 6] = [

@@ -117,7 +117,7 @@ pub fn run(
     let mut context = connection.context();
     context.running().overlap.end();
     (context.shelf, context.writes) = outer;
-    done.map_err(|error| context.error.take().unwrap_or_else(|| context.censor(error)))
+    done.map_err(|error| context.error.take().unwrap_or(error)).map_err(|error| context.censor(error))
 }
 
 fn admit(context: &mut Context, plan: &Plan) -> Result<()> {

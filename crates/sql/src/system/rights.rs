@@ -91,7 +91,7 @@ pub const BUILTINS: &[Builtin] = &[
         let through = Some(id(&arguments[1..])).filter(|&view| view != 0);
         context.check_sees_whole(id(arguments), through).map(|()| true.into())
     }),
-    define("pg_has_row_security", &[], Bool, |context, _| {
+    define("bucketbound_has_row_security", &[], Bool, |context, _| {
         Ok(context.catalog.tables.iter().any(|table| table.has_row_security).into())
     }),
 ];
