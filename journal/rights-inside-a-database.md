@@ -22,5 +22,5 @@ SQLite tests conditions in any order, and `secret::int = 0` puts the secret in i
 
 ## What was given up
 
-- A view's owner is judged by a note of its standing in the database. Reading `pg_access` for it would put a second database in every such statement.
+- A view's owner is judged by a note of its standing in the database. Reading `pg_access` for it would put a second database in every such statement. That [leaked](the-check-of-rights-and-streams.md), so nodes now correct the notes.
 - The past is closed to roles with partial rights. It would be judged by the grants of its time, and so a revoke would hide nothing.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Privileges,
+    Privileges, Settings,
     catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
     locks::Mode,
     plan::Plan,
@@ -16,7 +16,11 @@ use crate::{
 pub const DENIED: &str = "permission denied for";
 
 /// The rights as the image has them now, if it has any. They are the second row of the catalog's table.
-pub fn load(connection: &Connection, catalog: &Catalog) -> Result<Option<Arc<Rights>>> {
+pub fn load(
+    connection: &Connection,
+    catalog: &Catalog,
+    settings: Option<&Settings>,
+) -> Result<Option<Arc<Rights>>> {
     if !catalog.has_rights {
         return Ok(None);
     }
@@ -30,7 +34,13 @@ pub fn load(connection: &Connection, catalog: &Catalog) -> Result<Option<Arc<Rig
         };
         *last = Some((stored, Arc::new(rights)));
     }
-    Ok(last.as_ref().map(|(_, rights)| rights.clone()))
+    let mut rights = last.as_ref().map(|(_, rights)| rights.clone());
+    if let Some((rights, lenders)) = rights.as_mut().zip(settings.and_then(|it| it.lenders.as_ref())) {
+        for actor in rights.corrections(lenders) {
+            Arc::make_mut(rights).remember(&actor);
+        }
+    }
+    Ok(rights)
 }
 
 pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
@@ -47,9 +57,9 @@ pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
 pub fn prepare(connection: &Connection) -> Result<()> {
     let context = connection.context();
     if context.rights.is_none() && context.catalog.has_rights {
-        let catalog = context.catalog.clone();
+        let (catalog, settings) = (context.catalog.clone(), context.settings.clone());
         drop(context);
-        let rights = load(connection, &catalog)?;
+        let rights = load(connection, &catalog, settings.as_deref())?;
         connection.context().rights = rights;
     }
     Ok(())

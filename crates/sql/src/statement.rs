@@ -163,6 +163,8 @@ pub struct Settings {
     pub user: String,
     /// What the session has found of each name that the statement may use for a role.
     pub named_roles: Vec<(String, Option<crate::Actor>)>,
+    /// The owners of its database's views and functions, as they stand now.
+    pub lenders: Option<Arc<[crate::Actor]>>,
     /// `row_security` is off, so a statement fails if a policy would bind it.
     pub wants_every_row: bool,
     pub time_zone: String,
@@ -227,6 +229,7 @@ impl Default for Settings {
         Self {
             user: "postgres".into(),
             named_roles: Vec::new(),
+            lenders: None,
             wants_every_row: false,
             time_zone: "UTC".into(),
             prepared_in: None,

@@ -47,7 +47,10 @@ impl<'a> Transaction<'a> {
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
         let (actor, rights) = match self.schema.has_row_security {
-            true => (statement.actor(), permit::load(self.connection, &self.schema.catalog)?),
+            true => (
+                statement.actor(),
+                permit::load(self.connection, &self.schema.catalog, statement.settings.as_deref())?,
+            ),
             false => Default::default(),
         };
         let authority = Authority { actor: &actor, rights: rights.as_deref().unwrap_or(Rights::NONE) };

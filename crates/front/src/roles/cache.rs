@@ -17,7 +17,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -27,7 +27,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::{Notify, SetOnce};
 use values::{Result, fail};
 
-use super::{ROLES_DATABASE, Role, Stored, grant::Resolved, store};
+use super::{ROLES_DATABASE, Role, Stored, grant::Resolved, lenders, store};
 use crate::{Backend, quota::Quota, registry::Registry};
 
 const ROUND_EVERY: Duration = Duration::from_millis(500);
@@ -43,13 +43,14 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const ADMINISTRATORS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Roles {
-    host: Host,
+    pub(super) host: Host,
     /// This node's default for a statement's memory and scratch space.
     pub(super) statement_bytes: u64,
     state: Mutex<State>,
     /// What is set for every role, by database.
     databases: RwLock<Map<String, Stored>>,
     pub(super) resolved: Mutex<Resolved>,
+    pub(super) lenders: RwLock<lenders::Known>,
     wake: Notify,
     /// Each change takes the lock that a REVOKE needs, so a role may not make its own without end.
     own_changes: Mutex<Quota<Arc<str>>>,
@@ -58,6 +59,8 @@ pub struct Roles {
     has_databases: AtomicBool,
     /// Rises whenever a role in the cache is replaced.
     edition: AtomicU64,
+    /// Rises whenever any role has changed.
+    generation: AtomicI64,
     /// When the last real read was sent, in nanoseconds. No role is seated before the first.
     confirmed: AtomicU64,
     /// The next round must make a real read.
@@ -106,10 +109,12 @@ impl Roles {
             state: Mutex::default(),
             databases: RwLock::default(),
             resolved: Mutex::default(),
+            lenders: RwLock::default(),
             wake: Notify::new(),
             own_changes: Mutex::new(Quota::new(100, Duration::from_secs(1))),
             has_databases: AtomicBool::new(false),
             edition: AtomicU64::new(1),
+            generation: AtomicI64::new(0),
             confirmed: AtomicU64::new(0),
             wants_read: AtomicBool::new(false),
         };
@@ -131,6 +136,10 @@ impl Roles {
 
     pub(super) fn edition(&self) -> u64 {
         self.edition.load(SeqCst)
+    }
+
+    pub(super) fn generation(&self) -> i64 {
+        self.generation.load(SeqCst)
     }
 
     pub(super) fn has_databases(&self) -> bool {
@@ -295,6 +304,7 @@ impl Roles {
             roles.extend(store::read(backend, i64::MAX, &changed).await?.1);
         }
         progress.generation = progress.generation.max(changes.generation);
+        self.generation.store(progress.generation, SeqCst);
 
         if !changes.databases.is_empty() {
             let mut databases = self.databases.write();

@@ -11,7 +11,7 @@
 use std::sync::{Arc, OnceLock};
 
 use host::Map;
-use sql::{DatabaseId, Privileges, Statement, scan::Right};
+use sql::{Answer, DatabaseId, Privileges, Statement, scan::Right};
 use values::{Result, SqlError, SqlState};
 
 use super::{ALL, Access};
@@ -95,7 +95,8 @@ impl Access<'_> {
             Routed { database: database.clone(), statement: Statement::identify(), terms: terms.clone() };
         let (id, since) = loop {
             let before = since(self)?;
-            let id = identity(backend, identify.clone(), cancel).await?;
+            let id =
+                ask_first(backend, identify.clone(), cancel).await?.as_ref().map(DatabaseId::from_answer);
             self.confirm().await?;
             self.renew();
             match since(self)? {
@@ -119,16 +120,16 @@ impl Access<'_> {
     }
 }
 
-/// `None` if there is no such database.
-async fn identity(
+/// Asks what a client's statement has to wait for. `None` if there is no such database.
+pub(super) async fn ask_first(
     backend: &mut impl Backend,
-    identify: Routed,
+    question: Routed,
     cancel: &Cancel,
-) -> Result<Option<DatabaseId>> {
-    let database = identify.database.clone();
-    let outcome = backend.whole(vec![identify], Ending::Commit, cancel).await;
-    match (outcome.answers.first(), outcome.error) {
-        (Some(answer), None) => Ok(Some(DatabaseId::from_answer(answer))),
+) -> Result<Option<Answer>> {
+    let database = question.database.clone();
+    let mut outcome = backend.whole(vec![question], Ending::Commit, cancel).await;
+    match (outcome.answers.pop(), outcome.error) {
+        (Some(answer), None) => Ok(Some(answer)),
         (_, Some(error)) if error.state == SqlState::UNKNOWN_DATABASE => Ok(None),
         (_, Some(error)) if error.state != SqlState::OUTCOME_UNKNOWN => Err(error),
         // The client's own statement has not been sent, so its outcome is not in doubt.

@@ -8,6 +8,7 @@
 mod acting;
 mod cache;
 mod grant;
+mod lenders;
 mod reading;
 pub mod store;
 

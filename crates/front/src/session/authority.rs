@@ -63,6 +63,9 @@ impl<B: Backend> Session<'_, B> {
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }
+        if !self.access.supply_lenders(&routed.database, &mut routed.statement) && self.launched.is_none() {
+            Box::pin(self.look_up_lenders(&mut routed)).await?;
+        }
         // Only now, so that no grant is ever resolved by a leased read.
         routed.terms.reads = *self.block.reads.get_or_insert(self.settings.current.reads);
         self.date(&mut routed)?;
@@ -79,6 +82,12 @@ impl<B: Backend> Session<'_, B> {
             let settings = Arc::make_mut(statement.settings.get_or_insert_default());
             (settings.temporary, settings.expects_hold) = (Some(hold), is_older);
         }
+    }
+
+    async fn look_up_lenders(&mut self, routed: &mut Routed) -> Result<()> {
+        let limit = self.timeout(Limit::StatementTimeout, &routed.database);
+        let look_up = pin!(self.access.look_up_lenders(&mut self.backend, routed, &self.cancel));
+        self.watch.limit(limit, &self.cancel, look_up).await
     }
 
     pub(super) async fn resolve_grant(&mut self, routed: &mut Routed) -> Result<()> {

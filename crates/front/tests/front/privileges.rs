@@ -168,6 +168,38 @@ async fn a_role_that_may_only_connect_has_what_is_granted_inside() {
 }
 
 #[tokio::test]
+async fn views_and_functions_lend_only_what_their_owner_still_has() {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk; CREATE ROLE staff;
+        GRANT ALL ON DATABASE mine TO staff; INSERT INTO mine.keyed VALUES (5); ALTER TABLE mine.keyed ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW mine.lent AS SELECT max(a) FROM mine.keyed; GRANT SELECT ON mine.lent TO PUBLIC;
+        CREATE FUNCTION mine.lend() RETURNS int LANGUAGE sql SECURITY DEFINER SET search_path = mine AS 'SELECT max(a) FROM keyed'";
+    administrator.batch_execute(set_up).await.unwrap();
+    let all = "; GRANT ALL ON DATABASE mine TO lender";
+    for (given, taken, left) in [
+        (all, "REVOKE ALL ON DATABASE mine FROM lender", "42501"),
+        (all, "DROP ROLE lender", "42501"),
+        (all, "DROP ROLE lender; CREATE ROLE lender SUPERUSER", "42501"),
+        ("SUPERUSER", "ALTER ROLE lender NOSUPERUSER", "42501"),
+        ("BYPASSRLS; GRANT SELECT ON DATABASE mine TO lender", "ALTER ROLE lender NOBYPASSRLS", "0"),
+        ("IN ROLE staff", "REVOKE staff FROM lender", "42501"),
+        ("IN ROLE staff", "REVOKE ALL ON DATABASE mine FROM staff", "42501"),
+    ] {
+        let make = format!(
+            "DROP ROLE IF EXISTS lender; CREATE ROLE lender {given};
+             ALTER VIEW mine.lent OWNER TO lender; ALTER FUNCTION mine.lend OWNER TO lender"
+        );
+        for (change, expected) in [(&*make, "5"), (taken, left)] {
+            administrator.batch_execute(change).await.unwrap();
+            let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
+            for query in ["SELECT coalesce(max, 0) FROM lent", "SELECT coalesce(lend(), 0)"] {
+                assert_eq!(ask(&clerk, query).await, expected, "{change}: {query}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_refused_update_shows_no_column_that_its_role_may_not_read() {
     let (server, administrator) = shop().await;
     let set_up = "CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk;

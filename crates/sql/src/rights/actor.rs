@@ -57,7 +57,7 @@ impl Default for Actor {
 impl Actor {
     pub(crate) const ADMINISTRATOR: &Self = &Self { role: None, privileges: Privileges::all() };
 
-    pub(crate) fn name(&self) -> &str {
+    pub fn name(&self) -> &str {
         self.role.as_ref().map_or("postgres", |role| &role.name)
     }
 

@@ -1,13 +1,17 @@
 //! What GRANT, OWNER TO and their kin have said in one database.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use catalog::{Catalog, Id, Relation, namespace::INFORMATION_SCHEMA_ID};
+use catalog::{Catalog, Id, Relation, namespace::INFORMATION_SCHEMA_ID, objects::Body};
 use host::Set;
 use serde::{Deserialize, Serialize};
+use syntax::Object;
 
 use super::{
-    actor::{ADMINISTRATOR, Actor, EVERYONE, RoleKey},
+    actor::{ADMINISTRATOR, Actor, EVERYONE, Principal, RoleKey},
     allowed::{Allowed, Kind},
 };
 
@@ -78,6 +82,29 @@ impl Rights {
     pub fn remember(&mut self, actor: &Actor) -> RoleKey {
         self.roles.extend(actor.role.is_some().then(|| (actor.key(), actor.clone())));
         actor.key()
+    }
+
+    /// The notes that differ from how their roles stand now, put right. A role whose name has passed on has no standing.
+    pub fn corrections(&self, current: &[Actor]) -> Vec<Actor> {
+        let correct = |noted: &Actor| {
+            let now = &current[current.binary_search_by_key(&noted.name(), Actor::name).ok()?];
+            if now.key() == noted.key() {
+                return (now != noted).then(|| now.clone());
+            }
+            let dropped = Principal { name: noted.name().into(), key: noted.key(), ..Principal::default() };
+            Some(Actor { role: Some(dropped.into()), privileges: crate::Privileges::empty() })
+        };
+        self.roles().filter_map(correct).collect()
+    }
+
+    /// The names, in order, of the roles whose rights a view or a function may use.
+    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<&str> {
+        let views =
+            catalog.relations().filter(|it| matches!(it.kind(), Object::View | Object::MaterializedView));
+        let functions =
+            catalog.objects().filter(|it| matches!(&it.body, Body::Function(own) if own.is_security_definer));
+        let owners = views.map(Relation::id).chain(functions.map(|it| it.id)).map(|id| self.owner(id));
+        owners.filter(|owner| owner.role.is_some()).map(Actor::name).collect()
     }
 
     pub fn owner(&self, object: Id) -> &Actor {

@@ -31,7 +31,8 @@ fn undo(connection: &Connection, mark: Option<Mark>, schema: Arc<Schema>) -> Res
     if !Arc::ptr_eq(&schema, &connection.context().running().schema) {
         connection.set_replanning(schema.has_partial_indexes)?;
         Counters::survive_rollback(connection)?;
-        let rights = crate::permit::load(connection, &schema.catalog)?;
+        let settings = connection.context().settings.clone();
+        let rights = crate::permit::load(connection, &schema.catalog, settings.as_deref())?;
         connection.context().rights = rights;
         connection.context().adopt(schema);
     }

@@ -91,6 +91,10 @@ pub const BUILTINS: &[Builtin] = &[
         let through = Some(id(&arguments[1..])).filter(|&view| view != 0);
         context.check_sees_whole(id(arguments), through).map(|()| true.into())
     }),
+    define("bucketbound_lenders", &[], values::Type::Array(&Text), |context, _| {
+        Ok(Vec::from_iter(context.rights().lenders(&context.catalog)).datum())
+    })
+    .shows_rights(),
     define("bucketbound_has_row_security", &[], Bool, |context, _| {
         Ok(context.catalog.tables.iter().any(|table| table.has_row_security).into())
     }),
