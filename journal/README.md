@@ -30,6 +30,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A position carries the batches that are still in flight](carrying-batches.md) | current |
 | committing | [A transaction across databases that was refused for 60 s](cold-parts.md) | current |
 | committing | [Releasing a lock at the prepare, not at the verdict](early-release.md) | current |
+| committing | [Payments wait longer while machines stall, and a new term ends a wave of aborts](holding-on-starved-machines.md) | current |
 | committing | [Leased reads, and a takeover that waits only for those who used them](leased-reads.md) | current |
 | committing | [The owner says how busy a shard is, and everyone locks in that order](lock-order.md) | current |
 | committing | [One decision log, in place of chained records](one-decision-log.md) | current |
@@ -47,6 +48,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [What the core could lose, and what it could not](a-smaller-core.md) | current |
 | ownership | [Recovering while the claim is made](cold-takeovers.md) | current |
 | ownership | [One lease and one directory for each group of databases](groups.md) | current |
+| ownership | [A list compares editions, and claims no idle group](listing-the-fleet.md) | current |
 | ownership | [A busy database moves only if its node is strained](moving-for-load.md) | current |
 | ownership | [Restarting over real data](restarting-over-real-data.md) | current |
 | ownership | [Where a mass restart waits](where-a-restart-waits.md) | current |
@@ -58,6 +60,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |
+| failover | [Reading while the judge waits](reading-while-judging.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
 | failover | [The judge's loose ends](the-judges-loose-ends.md) | current |
@@ -73,7 +76,9 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [First answers first](first-answers-first.md) | current |
 | storage | [Images, and connections that belong to no database](images-and-shared-connections.md) | current |
 | storage | [Building an index that is larger than memory](large-indexes.md) | current |
+| storage | [A load writes each page once, and a batch fetches its pages together](loading-in-key-order.md) | current |
 | storage | [Counting memory where it really goes](memory-budget.md) | current |
+| storage | [A group's snapshots share a pack, until the horizon has passed it](packs.md) | current |
 | storage | [Collecting pages, and testing that it is safe](page-garbage.md) | current |
 | storage | [Finding all of a transaction's missing pages in one run](scouting.md) | current |
 | storage | [The layout of a snapshot](snapshot-layout.md) | current |
@@ -83,11 +88,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Checking the past, and asking the whole fleet](checking-the-past.md) | current |
 | history | [Copies that share pages, and backups of one moment](copies-and-backups.md) | current |
 | history | [Reading the past: timestamps, retention, copies and backups](reading-the-past.md) | current |
+| history | [The change feed is read from history](the-change-feed.md) | current |
 | sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
 | sql | [Holding our answers to a real PostgreSQL's](holding-answers-to-postgres.md) | current |
-| sql | [An index is built in short transactions, and SQLite's triggers watch its table](indexes-in-short-transactions.md) | current |
 | sql | [Joins in a form that SQLite can index](joins-that-sqlite-can-index.md) | current |
 | sql | [Enums, domains, functions and temporary tables, made of what was there](made-of-what-was-there.md) | current |
 | sql | [Partitioned tables](partitioned-tables.md) | current |
@@ -99,13 +104,16 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [The client's node scans, and only the owner parses](scanning-without-parsing.md) | current |
 | sql | [Real schemas, and catalogs that tools can read](schemas-and-catalogs.md) | current |
 | sql | [`nextval` and `setval` are never rolled back](sequences-outside-transactions.md) | current |
+| sql | [A concurrent index is sorted and checked on snapshots](sorting-an-index-on-a-snapshot.md) | current |
 | sql | [Splitting the `sql` crate](splitting-the-sql-crate.md) | current |
 | sql | [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md) | current |
+| sql | [Statistics that gather themselves, and 75 reports](statistics-that-gather-themselves.md) | current |
 | sql | [How a value is held in SQLite](storage-cells.md) | current |
 | sql | [Stored code](stored-code.md) | current |
 | sql | [How often a volatile call is evaluated](volatile-calls.md) | current |
 | sql | [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md) | current |
 | sql | [SQLite finds the rows, and we change them](writes-one-row-at-a-time.md) | current |
+| sql | [An index is built in short transactions, and SQLite's triggers watch its table](indexes-in-short-transactions.md) | replaced |
 | sessions | [A session never reads a message twice after a commit, and is held to a model](a-model-of-a-session.md) | current |
 | sessions | [Advisory locks](advisory-locks.md) | current |
 | sessions | [The deadline travels with the work, and cancelling follows the calls](deadlines-travel.md) | current |
@@ -113,14 +121,17 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [Round trips that savepoints and sequences did not need](needless-round-trips.md) | current |
 | sessions | [Notifications are kept in memory, and listeners fetch them](notifications.md) | current |
 | sessions | [One deadline for a request, and one check for a link](one-deadline.md) | current |
+| sessions | [An answer that has not been sent is revised, and precedence is gone](revising-answers.md) | current |
 | sessions | [Row locks that decide only who waits](row-locks.md) | current |
 | sessions | [Savepoints at the owner](savepoints-at-the-owner.md) | current |
 | sessions | [Sessions run ahead, and go back on an error](sessions-run-ahead.md) | current |
+| sessions | [A query gives its rows a window at a time](streaming-results.md) | current |
 | sessions | [A bounded life for every request](overdue-requests.md) | replaced |
 | security | [A grant is for a database, not for its name](a-grant-is-for-one-database.md) | current |
 | security | [An account for every statement](an-account-for-every-statement.md) | current |
 | security | [Attacking the limits](attacking-the-limits.md) | current |
 | security | [One line for each tenant, and memory charged to whoever keeps it](one-line-for-each-tenant.md) | current |
+| security | [Rights inside a database](rights-inside-a-database.md) | current |
 | security | [Rights outlast an outage of the roles](rights-outlast-an-outage.md) | current |
 | security | [Roles are rows, cached under one generation](roles-in-a-database.md) | current |
 | security | [Sharing a node among tenants](sharing-a-node.md) | current |
@@ -133,9 +144,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [Watching a cluster, and restarting it in turn](watching-and-restarting.md) | current |
 | speed | [A node schedules its own tasks, and each database's writes have one lane](a-scheduler-of-our-own.md) | current |
 | speed | [Less work round SQLite for each statement](compiled-plans.md) | current |
+| speed | [Less work for each value, counted in instructions](counting-the-engines-instructions.md) | current |
 | speed | [Where a transaction's CPU goes, and what did not save any](cpu-per-transaction.md) | current |
 | speed | [The first whole version](first-version.md) | current |
 | speed | [Whole transactions wait up to 3 ms to share a write to a peer](gathering-peer-writes.md) | current |
+| speed | [Hiding cache misses saved no processor time](hiding-cache-misses.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
 | speed | [Other statements against PostgreSQL, and reads that are always long](other-statements-against-postgres.md) | current |
@@ -144,6 +157,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [What changed when the nodes left one machine](separate-machines.md) | current |
 | speed | [The ceiling was set by stalls, not by CPU](stalls.md) | current |
 | speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
+| speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
 | speed | [200 nodes on one machine](two-hundred-nodes-on-one-machine.md) | current |
 | speed | [What the safeguards cost](what-the-safeguards-cost.md) | current |
 | speed | [Pacing cannot buy 200 nodes a margin](pacing-thin-logs.md) | replaced |
@@ -161,6 +175,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [Deliberate mistakes, to test the tests](testing-the-tests.md) | current |
 | testing | [Making the tests as strict as the promises](tests-as-strict-as-the-promises.md) | current |
 | release | [A shorter release build](a-shorter-build.md) | current |
+| release | [One active format, and a bar beside the heartbeats](rolling-upgrades.md) | current |
 | release | [Samples of old formats, made by the builds that wrote them](samples-of-old-formats.md) | current |
 
 ## Open bugs
@@ -178,7 +193,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A comparison of rows guarded a failing constant, and a column of a `WITH` did not](bug-a-comparison-of-rows-guarded-a-constant.md) | open |
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
-| sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
 | security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
@@ -292,6 +306,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [`upper` and `ILIKE` on a `name` knew letters beyond ASCII](bug-a-name-knew-letters-beyond-ascii.md) | fixed |
 | sql | [A new generated column held wrong values](bug-a-new-generated-column-held-wrong-values.md) | fixed |
 | sql | [A table that was made from the catalogs listed itself](bug-a-new-table-listed-itself.md) | fixed |
+| sql | [A partitioned table's primary key held NULLs](bug-a-parents-primary-key-held-nulls.md) | fixed |
 | sql | [A column with a schema was read from an alias, so a DELETE of one row deleted all](bug-a-qualified-column-meant-an-alias.md) | fixed |
 | sql | [A search path of `shop--eu` paid `shop`](bug-a-search-path-led-to-another-merchant.md) | fixed |
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
@@ -326,6 +341,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Small wrong answers in grouping, defaults, domains and checks](bug-small-wrong-answers-in-queries-and-writes.md) | fixed |
 | sql | [Functions were called too often, and triggers' writes went unnoticed](bug-stored-code-met-its-own-statement.md) | fixed |
 | sql | [Text was compared under another type's collation](bug-text-was-compared-as-another-type.md) | fixed |
+| sql | [The change feed sent an upsert's rows twice](bug-the-feed-sent-an-upsert-twice.md) | fixed |
 | sql | [The oid of a type was looked up in another merchant's catalog](bug-the-oid-of-a-type-was-read-in-another-merchant.md) | fixed |
 | sql | [Without its qualifier, a statement was another one](bug-the-scanner-rewrote-statements.md) | fixed |
 | sql | [Three slips in the fixes for constants, `lag` and joined names](bug-three-slips-in-the-fixes-for-answers.md) | fixed |
@@ -347,6 +363,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A session went on without its advisory lock or its temporary tables](bug-lost-hold-goes-unnoticed.md) | fixed |
 | sessions | [A refused COMMIT left its block open without its writes](bug-refused-commit-keeps-its-block.md) | fixed |
 | sessions | [A transaction that ran again could go unanswered for a minute](bug-reruns-had-no-deadline.md) | fixed |
+| sessions | [Reruns on a busy database wait over 10 s for an answer](bug-reruns-queue-for-ten-seconds.md) | fixed |
 | sessions | [The end of a session dropped a lasting schema](bug-session-drops-another-schema.md) | fixed |
 | sessions | [SKIP LOCKED gave two workers the same job](bug-skip-locked-gave-two-workers-one-job.md) | fixed |
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
@@ -393,9 +410,11 @@ Entries keep the words of their day. The code has since taken the ones that data
 | Area | Entry | Status |
 |---|---|---|
 | committing | [An attack on the new core](attacking-the-core.md) | done |
+| failover | [A second reading of the quicker seals](second-reading-the-quicker-seals.md) | done |
 | failover | [Looking for the half-speed restart in the simulator](the-slow-restart-in-the-simulator.md) | done |
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
+| security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
 | speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
@@ -406,8 +425,10 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |
+| testing | [Four simulated tests that failed once packs, the feed and the cure for waves were together](four-tests-after-the-feed-and-the-waves.md) | done |
 | testing | [An independent check](independent-check.md) | done |
 | testing | [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md) | done |
+| testing | [Four reproductions had ceased to hit what they aimed at](reproductions-that-missed-their-aim.md) | done |
 | testing | [A second reading of the fixes for constants, `lag`, types' oids and joined names](second-reading-constants-and-types.md) | done |
 | testing | [A second reading of the fixes for crashes, the tools, `now()` and the listed differences](second-reading-crashes-and-tools.md) | done |
 | testing | [A second reading of every old test that was changed, and of the promises](second-reading-every-changed-test.md) | done |
