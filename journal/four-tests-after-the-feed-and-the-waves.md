@@ -1,4 +1,4 @@
-# Four simulated tests that failed once packs, the feed and the cure for waves were together
+# What failed once packs, the feed and the cure for waves were together
 
 Kind: check. Area: testing. Status: done.
 
@@ -17,3 +17,12 @@ We blamed carrying, which rests when it sees a queue. A trace showed that it nev
 
 We infer that the stall is a PUT of over a second. A log runs only 64 positions past one, or 640 ms, and this bucket refuses a hedge for a second. Payments' p99.9 stays near 400 ms.
 Spacing the positions out as they near that limit should remove it.
+
+## The sweeps
+
+- `the_sequencer_is_cut_from_the_bucket` took 1.15 s in seed 12. A coordinator took the aborts for a wave, and had the stuck sequencer begin a second term. It now asks only while others of its payments commit.
+  The runs on 200 nodes were made before that.
+- `twins_come_and_go` found [a wrong answer](bug-a-revised-answer-disagreed-with-a-list.md).
+- The firebreak hid `endless-chains`. Three more mistakes had not been caught when we stopped their search: `ignore-other-terms`, `no-second-plan` and `no-second-run`. Each now drops the firebreak too, and is caught within 16 seeds.
+- Two new mistakes were never caught, and we took them out: a replaced owner says that its groups have not changed, and a shard is passed over though a coordinator holds its lock.
+  **Only `models/feed.py` checks those two rules.** They need stories in which the databases are otherwise idle.

@@ -58,10 +58,10 @@ struct Touched {
 
 impl Touched {
     /// For a part that may run on another version than the pinned one.
-    fn add_steps_to(&self, part: &mut Part, unheard: &Unheard) {
+    fn add_steps_to(&self, part: &mut Part, revisable: Option<&Unheard>) {
         (part.earlier, part.course) = (self.steps.all.clone(), self.steps.course());
         for step in &mut part.earlier {
-            step.outline.take_if(|_| !unheard.has(step.statement.seed));
+            step.outline.take_if(|_| !revisable.is_some_and(|it| it.has(step.statement.seed)));
         }
         part.ran_on = Some(self.pin).filter(|_| self.footing == Footing::Overlay);
     }
@@ -214,6 +214,11 @@ impl Interactive {
         Ok(results)
     }
 
+    /// The answers that a replay may change. A list of databases cannot be revised with them, and they must agree with it.
+    fn revisable(&self) -> Option<&Unheard> {
+        self.listing.is_none().then_some(&self.unheard)
+    }
+
     /// For the results of a replay on which the transaction now stands.
     fn revise(&mut self, results: &mut Results) {
         let mut revised = host::Map::from_iter(results.take_revised());
@@ -317,10 +322,10 @@ impl Interactive {
         match footing {
             Footing::Overlay => part.course = touched.steps.course(),
             Footing::Pinned => {
-                touched.add_steps_to(&mut part, &Unheard::default());
+                touched.add_steps_to(&mut part, None);
                 part.ran_on = None;
             }
-            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part, &self.unheard),
+            Footing::Tip | Footing::Newest => touched.add_steps_to(&mut part, self.revisable()),
         }
         let part = Arc::new(part);
         let task = Task::Step { part: part.clone(), pin: touched.pin, footing, reveal };
@@ -346,7 +351,7 @@ impl Interactive {
         for touched in indexes.into_iter().map(|index| &self.touched[index]) {
             let index = draft.part(touched.shard.clone());
             let part = &mut draft.parts[index];
-            touched.add_steps_to(part, &self.unheard);
+            touched.add_steps_to(part, self.revisable());
             part.creates |= touched.creates;
             (part.interactive, part.terms) = (Some(self.token), touched.terms.clone());
             part.claim = Some(self.claim.of(self.client.node.current().me));

@@ -172,6 +172,9 @@ impl Coordinator {
             let may_commit = goal == Goal::Commit && plan.parts.iter().any(|part| part.may_write());
             if may_commit || plan.sets_sequence() { Refusal::unknown(cause) } else { cause.into() }
         })?;
+        if proof.is_some() {
+            self.waves.lock().note_commit(self.host.now());
+        }
         let results = merge(plan, locks.take_answers());
         match (proof, plan.goal) {
             (None, _) => Err(self.count_abort(missing_vote.unwrap_or(Cause::Rewound), term, began).into()),
@@ -262,7 +265,10 @@ impl Coordinator {
     }
 
     fn count_abort(&self, cause: Cause, term: Term, began: Instant) -> Cause {
-        if cause == Cause::Rewound && self.waves.lock().note_abort(term, began, self.host.now()) {
+        if cause == Cause::Rewound
+            && self.waves.lock().note_abort(term, began, self.host.now())
+            && self.waves.lock().are_others_committing(self.host.now())
+        {
             self.host.duty(self.sequencing.clone().move_on_from(term));
         }
         let label = match cause {

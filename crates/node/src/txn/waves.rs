@@ -28,6 +28,7 @@ pub struct Waves {
     generations: u64,
     generation_began: Instant,
     aborted_at: Instant,
+    committed_at: Instant,
 }
 
 impl Waves {
@@ -35,6 +36,15 @@ impl Waves {
         if self.term.is_none_or(|(highest, _)| term > highest) {
             *self = Self { term: Some((term, now)), ..Self::default() };
         }
+    }
+
+    pub fn note_commit(&mut self, now: Instant) {
+        self.committed_at = now;
+    }
+
+    /// If not, the sequencer may be stuck, and a second term of its own would only put off its replacement.
+    pub fn are_others_committing(&self, now: Instant) -> bool {
+        now - self.committed_at < LULL
     }
 
     /// A transaction that `began` to prepare in `term` has followed another's abort. Returns whether to ask for a new term.

@@ -53,7 +53,7 @@ impl Interactive {
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
         let mut part = self.part(index, statements);
-        self.touched[index].add_steps_to(&mut part, &self.unheard);
+        self.touched[index].add_steps_to(&mut part, self.revisable());
         let (part, reveal) = (Arc::new(part), Reveal { early_counts: false, when_settled: false });
         for _ in 0..ATTEMPTS {
             let lock = Task::Step { part: part.clone(), pin, footing: Footing::Newest, reveal };
