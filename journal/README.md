@@ -352,6 +352,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
 | sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
 | sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
+| sessions | [A revised answer disagreed with a list of databases](bug-a-revised-answer-disagreed-with-a-list.md) | fixed |
 | sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
@@ -425,7 +426,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |
-| testing | [Four simulated tests that failed once packs, the feed and the cure for waves were together](four-tests-after-the-feed-and-the-waves.md) | done |
+| testing | [What failed once packs, the feed and the cure for waves were together](four-tests-after-the-feed-and-the-waves.md) | done |
 | testing | [An independent check](independent-check.md) | done |
 | testing | [Reading the differences in PostgreSQL's regression scripts](reading-the-regression-scripts.md) | done |
 | testing | [Four reproductions had ceased to hit what they aimed at](reproductions-that-missed-their-aim.md) | done |
@@ -454,4 +455,5 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [The check after the harder fixes](the-check-after-the-harder-fixes.md) | done |
 | testing | [A check of groups, the judge, row locks and stored code](the-check-of-groups-the-judge-and-locks.md) | done |
 | testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
+| testing | [The check of packs, the change feed and upgrades](the-check-of-packs-the-feed-and-upgrades.md) | done |
 | testing | [The last check](the-last-check.md) | done |
