@@ -12,4 +12,4 @@ Its queue then lengthened the holds on every quieter busy database.
 Now all the brief waiters that gathered during one hold go before the next. [The runs](month-end-on-200-nodes.md) have the figures: one pair, of which the run with the change caught up in 18 s and the other in 27.
 That is thin evidence, and it did not make restarts short. Later runs were held back by aborts, and some of their tries still waited 4 s.
 
-Two simulations of such a backlog, on five and six busy databases, did not jam with either rule. So the only test is of the order, in `node/src/shard/lock.rs`, and there is no story or deliberate mistake.
+Two simulations of such a backlog, on five and six busy databases, did not jam with either rule. It takes a long round trip, and hundreds of writers. `a_backlog_of_payments_starves_no_busy_database` has those. With the old rule its writes waited 1.2 to 1.5 s in each of three seeds, and with the new under 1 s.

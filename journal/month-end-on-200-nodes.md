@@ -54,7 +54,7 @@ In many seconds there was none, and in the third set one wave ran for three seco
 It needs no restart: it began in a calm stage, when one machine's host withheld half of its time. The judge replaced none of that machine's nodes.
 
 Things to try, in order: wait longer for a voter that has prepared than for a lock; replace a node whose silences keep aborting payments; and break waves as well.
-Work takes no time in `sim forecast`, and it shows none of this, even at 12 ms a hop. It needs nodes that stall at random for 100 to 300 ms.
+Work takes no time in `sim forecast`, and it shows none of this, even at 12 ms a hop. It needs nodes that stall at random for 100 to 300 ms. [That was done later](holding-on-starved-machines.md).
 
 ## The 100 ms
 
