@@ -7,8 +7,8 @@ Each had passed beside its own change. The others dealt it new draws.
 | Test | What it showed | What we did |
 |---|---|---|
 | `a_groups_snapshots_take_one_request_...` | Two manifests missed the pack that held their pages | A pack now waits 600 ms for a snapshot that has begun, and not 300 |
-| `a_stall_after_an_overload_is_no_longer_...` | Seed 106 stalled a bystander for 1.35 s. We have not traced it | The bug is open again. Its bound of 2 s now runs on all 200 seeds |
-| `and_on_one_with_a_long_tail_...` | Payments' p99 was 308 ms over 12 s | It runs for 60 s, with the same bars |
+| `a_stall_after_an_overload_is_no_longer_...` | Seed 106 stalled a bystander for 1.35 s. We have not traced it | The bug is open again, with the two tests that it had. We tried their bound of 2 s on 200 seeds in place of 30, and seed 163 missed it by 2 ms |
+| `and_on_one_with_a_long_tail_...` | Payments' p99 was 308 ms over 12 s | It stays, as a known bug. Another has the same bars over 60 s |
 | `readers_that_run_step_by_step_...` | One write took 250.07 ms, against a new bar of 250 for the longest | 250 ms now bounds the p99, and 500 ms the longest. **That is looser,** and its second reader would not accept 500 ms alone. The test that it replaced allowed 1.25 s |
 
 ## The long tail

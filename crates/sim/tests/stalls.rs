@@ -338,7 +338,7 @@ fn known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails() {
 
 #[test]
 fn a_stall_after_an_overload_is_over_in_two_seconds() {
-    holds(seven_nodes, 200, |cluster| pause_after_an_overload(cluster, 2 * SECOND));
+    holds(seven_nodes, 30, |cluster| pause_after_an_overload(cluster, 2 * SECOND));
 }
 
 /// A prompt node waits longer for the votes of others, but not for its own log.

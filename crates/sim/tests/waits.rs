@@ -28,6 +28,12 @@ fn and_on_one_with_a_long_tail_that_takes_one_write_a_second_to_a_key() {
 }
 
 #[test]
+#[should_panic(expected = "in ms at p50")]
+fn known_bug_one_very_slow_put_stops_a_log() {
+    forecast("--rate 5000 --seconds 12 --latency long-tail --writes-per-key 1", 200, 230);
+}
+
+#[test]
 fn a_quiet_cluster_pays_for_few_requests() {
     let figures = forecast("--rate 200 --seconds 100", 250, 250);
     assert!(figures.dollars_an_hour() * 730.0 <= 1250.0, "{figures}");
