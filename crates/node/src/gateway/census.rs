@@ -165,6 +165,7 @@ impl Client {
                 Ok(Reply::Catalog(found, edition)) => return Ok((group, (found.into_inner(), edition))),
                 Ok(reply) => return Err(Refusal::unexpected(reply)),
                 Err(Refusal::Retry(cause, _)) => cause,
+                Err(Refusal::Canceled) => return Err(why_canceled(cancel)),
                 Err(refusal) => return Err(refusal),
             };
             let limit =
