@@ -87,6 +87,10 @@ pub trait Machine: Send + Sync + 'static {
     fn busy_time(&self) -> Duration {
         Duration::ZERO
     }
+    /// What all threads together have been given of the processors. Unlike the busy time, it stands still in a pause.
+    fn processor_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A handle on the machine. Its [duties](Host::duty) end when it is [stopped](Host::stop), and its
@@ -159,6 +163,10 @@ impl Host {
 
     pub fn busy_time(&self) -> Duration {
         self.machine.busy_time()
+    }
+
+    pub fn processor_time(&self) -> Duration {
+        self.machine.processor_time()
     }
 
     /// A duration between half and one and a half times `mean`, so that nodes do not act in step.

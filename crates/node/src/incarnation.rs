@@ -176,7 +176,7 @@ impl Incarnation {
         let shards = Shards::new(cx, &health, &router, &recovery, &snapshotter, &groups, &pins.bequests);
         let handovers =
             Handovers::new(cx, &health, &prover, &peers, &router, &snapshotter, &shards, &notifier);
-        let placement = Placement::new(cx, &health, &peers, handovers, &shards);
+        let placement = Placement::new(cx, &health, &peers, &court, handovers, &shards);
         let participant =
             Participant::new(cx, &health, &peers, &pins, &runner, &locker, &backpressure, &writer);
         let coordinator = Coordinator::new(cx, &health, &peers, &router, &sequencing);

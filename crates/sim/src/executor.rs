@@ -66,6 +66,8 @@ struct Tenant {
     paused: bool,
     /// Added to the time that a long statement takes.
     long_work: Duration,
+    /// How long it has been [kept busy](Process::toil).
+    toiled: Duration,
     /// A long statement kills it, as one that overflows a stack would.
     dies_of_long_work: bool,
     /// By what its own clock must read.
@@ -142,6 +144,7 @@ impl Executor {
                 clock,
                 wall_offset,
                 paused: false,
+                toiled: Duration::ZERO,
                 long_work,
                 dies_of_long_work,
                 timers,
@@ -317,6 +320,14 @@ impl Process {
         });
     }
 
+    /// Work takes no simulated time, so this stands in for a backlog. Its tasks wait as in a pause, but it has the processor.
+    pub async fn toil(&self, time: Duration) {
+        self.pause();
+        self.executor.world().sleep(time).await;
+        self.executor.with(self.id, |tenant, _| tenant.toiled += time);
+        self.resume();
+    }
+
     pub fn kill(&self) {
         let tenant = self.executor.state.lock().living.remove(&self.id);
         drop(tenant);
@@ -390,6 +401,14 @@ impl Machine for Process {
             return self.work_for(Duration::from_secs(1), work);
         }
         self.work_for(self.executor.with(self.id, |tenant, _| tenant.long_work).unwrap_or_default(), work);
+    }
+
+    fn busy_time(&self) -> Duration {
+        self.processor_time()
+    }
+
+    fn processor_time(&self) -> Duration {
+        self.executor.with(self.id, |tenant, _| tenant.toiled).unwrap_or_default()
     }
 
     fn random(&self) -> u64 {

@@ -142,6 +142,10 @@ impl Machine for FaultyClock {
         self.dial.real.busy_time()
     }
 
+    fn processor_time(&self) -> Duration {
+        self.dial.real.processor_time()
+    }
+
     fn random(&self) -> u64 {
         self.dial.real.random()
     }

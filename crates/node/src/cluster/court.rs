@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use host::{Host, Instant, Map, Set, TICK};
+use host::{Host, Instant, Map, TICK};
 use parking_lot::Mutex;
 use protocol::{Decisions, IncarnationId, Log, Members};
 use tokio::sync::Notify;
@@ -50,7 +50,8 @@ struct State {
     replaced: Map<IncarnationId, Instant>,
     /// With whether it lagged.
     deposed: Map<IncarnationId, (Instant, bool)>,
-    avoided: Set<IncarnationId>,
+    /// The judge's last.
+    verdict: Vec<Action>,
     /// When the judge last found fault with us.
     faulted_at: Option<Instant>,
     convicted_of: Option<Symptom>,
@@ -93,7 +94,11 @@ impl Court {
     }
 
     pub fn avoids(&self, node: IncarnationId) -> bool {
-        self.state.lock().avoided.contains(&node)
+        self.state.lock().verdict.contains(&Action::Avoid(node))
+    }
+
+    pub fn relieves(&self, node: IncarnationId) -> bool {
+        self.state.lock().verdict.contains(&Action::Relieve(node))
     }
 
     /// Returns once a node is to be avoided.
@@ -118,7 +123,7 @@ impl Court {
     pub fn complaints(&self) -> Vec<Complaint> {
         let (now, state) = (self.host.now(), self.state.lock());
         let recent = state.complaints.values().filter(|(_, at)| now - *at < LATELY).map(|(it, _)| it.clone());
-        recent.filter(|it| it.symptom != Symptom::Limping || state.convicted_of == Some(it.symptom)).collect()
+        recent.filter(|it| it.request.is_some() || state.convicted_of == Some(it.symptom)).collect()
     }
 
     pub fn note_deposed(&self, sequencer: IncarnationId) {
@@ -223,7 +228,9 @@ impl Court {
                 self.news.notify_one();
             }
         }
-        for complaint in testimony.complaints.iter().filter(|_| node != self.me) {
+        for complaint in
+            testimony.complaints.iter().filter(|it| node != self.me && it.symptom != Symptom::Swamped)
+        {
             if complaint.symptom == Symptom::CutFromBucket {
                 self.watchdog.suspect_a_cut();
             }
@@ -295,6 +302,7 @@ impl Court {
                 match action {
                     Action::Avoid(_) => self.verdicts.notify_waiters(),
                     Action::Suspect(node) => suspects.push(node),
+                    Action::Relieve(_) => {}
                     // It is waiting for its trouble to end, and would only come back the same.
                     Action::Replace(node, _)
                         if self
@@ -341,13 +349,11 @@ impl Court {
         };
         let reports = Vec::from_iter(state.reports.values().flatten().copied());
         let actions = judge(&reports, &circumstances);
-        let avoided = |action: &Action| if let Action::Avoid(node) = action { Some(*node) } else { None };
-        let avoided = Set::from_iter(actions.iter().filter_map(avoided));
-        if avoided != state.avoided {
-            tracing::debug!(?avoided, ?reports, "a new verdict");
+        if actions != state.verdict {
+            tracing::debug!(?actions, ?reports, "a new verdict");
         }
         // Our own requests say better whether we still lag, since an idle node's estimate is slow to fall.
-        if avoided.contains(&self.me)
+        if actions.contains(&Action::Avoid(self.me))
             && reports.iter().any(|it| {
                 it.subject == self.me
                     && matches!(it.symptom, Symptom::Silent | Symptom::Unreached | Symptom::Late)
@@ -355,7 +361,7 @@ impl Court {
         {
             state.faulted_at = Some(now);
         }
-        state.avoided = avoided;
+        state.verdict.clone_from(&actions);
         actions
     }
 }

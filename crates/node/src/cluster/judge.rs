@@ -66,6 +66,8 @@ pub enum Action {
     Avoid(IncarnationId),
     /// It will be replaced in a second unless it recovers, so send it no work, and [get ready](crate::shard::heir).
     Suspect(IncarnationId),
+    /// It has more work than it can do. It gives shards away, and is sent none.
+    Relieve(IncarnationId),
     /// Seal its log, and take its shards.
     Replace(IncarnationId, Symptom),
     /// So many find the bucket slow that none will be replaced, and their votes must be waited for.
@@ -83,6 +85,7 @@ pub fn judge(reports: &[Report], circumstances: &Circumstances) -> Vec<Action> {
     for &node in case.about.keys() {
         actions.extend(case.should_avoid(node).then_some(Action::Avoid(node)));
         actions.extend(case.is_suspect(node).then_some(Action::Suspect(node)));
+        actions.extend(case.is_swamped(node).then_some(Action::Relieve(node)));
         let symptoms = [Silent, CutFromBucket, Late, SlowRequests, Limping];
         let symptom = symptoms.into_iter().find(|&symptom| case.should_replace(node, symptom));
         actions.extend(symptom.map(|symptom| Action::Replace(node, symptom)));
@@ -178,6 +181,11 @@ impl<'a> Case<'a> {
                 .any(|it| goes_on(it) && self.fails_alone(node, it, SILENT_FOR / 3))
     }
 
+    /// Its other symptoms take a few seconds to fade after that.
+    fn is_swamped(&self, node: IncarnationId) -> bool {
+        self.find(node, node, &[Swamped]).is_some_and(|it| self.cx.now - it.heard_at < SLOW_FOR / 2)
+    }
+
     /// Whether it has done nothing at all for so long. Quick replacements are rationed, and larger failures wait until
     /// they count as slow.
     fn fails_alone(&self, node: IncarnationId, symptom: Symptom, time: Duration) -> bool {
@@ -217,6 +225,7 @@ impl<'a> Case<'a> {
         let slow_for = if is_restarting { DOUBTFUL_FOR } else { SLOW_FOR };
         match symptom {
             Silent | CutFromBucket => ours.standing == Well && self.fails_alone(node, symptom, SILENT_FOR),
+            _ if self.is_swamped(node) => false,
             Late => {
                 let would_have_given_way =
                     sees_heartbeats && !self.cx.clock_races && !self.complains(me, SlowRequests);
@@ -231,7 +240,7 @@ impl<'a> Case<'a> {
                     && (others < several || has_lasted && !is_widespread(symptom, others, roster))
                     && self.has_room()
             }
-            Unreached | OneWay | Lagging => false,
+            Unreached | OneWay | Lagging | Swamped => false,
         }
     }
 

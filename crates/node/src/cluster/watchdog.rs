@@ -27,6 +27,8 @@ use crate::{
 pub const SLOW: Duration = Duration::from_millis(400);
 /// A node limps if its timers are this late on average, until they are half as late. A payment waits for it about five times.
 const LIMPING: Duration = Duration::from_millis(30);
+/// One that limps is swamped if its threads get over this share of the time, which is twice what a bad quota leaves.
+const SWAMPED: f32 = 0.2;
 /// A slow request is followed up with at most this many trials, one [`SLOW`] apart.
 const TRIALS: usize = 40;
 /// An observer must be this many times faster, in this many trials, to confirm a complaint.
@@ -40,6 +42,10 @@ struct State {
     limping_since: Option<Instant>,
     /// How late our timers have lately been.
     lateness: Duration,
+    /// When the last timer fired, and the processor time that we had had by then.
+    sampled: (Instant, Duration),
+    /// The time that has lately passed between two timers, and what the average thread got of it.
+    share: (Duration, Duration),
     /// When we last began to check whether we share a peer's cut from the bucket.
     suspected_at: Instant,
     /// When one of those trials last succeeded.
@@ -61,7 +67,10 @@ impl Watchdog {
             host: cx.host.clone(),
             bucket: cx.bucket.clone(),
             me: cx.me,
-            state: Mutex::default(),
+            state: Mutex::new(State {
+                sampled: (cx.host.now(), cx.host.processor_time()),
+                ..State::default()
+            }),
         })
     }
 
@@ -75,17 +84,23 @@ impl Watchdog {
 
     /// Notes how late a timer has fired.
     pub fn note_lateness(&self, late_by: Duration) {
-        let mut state = self.state.lock();
-        let lateness = (state.lateness * 7 + late_by.min(SLOW)) / 8;
-        let since = state
-            .limping_since
-            .filter(|_| lateness > LIMPING / 2)
-            .or((lateness > LIMPING).then(|| self.host.now()));
+        let (now, used, mut state) = (self.host.now(), self.host.processor_time(), self.state.lock());
+        let smooth = |mean: Duration, sample: Duration| (mean * 7 + sample) / 8;
+        let (last, used_before) = std::mem::replace(&mut state.sampled, (now, used));
+        let got = used.saturating_sub(used_before) / self.host.threads() as u32;
+        state.share = (smooth(state.share.0, now - last), smooth(state.share.1, got));
+        let is_at_work = state.share.1 > state.share.0.mul_f32(SWAMPED);
+        let lateness = smooth(state.lateness, late_by.min(SLOW));
+        let since =
+            state.limping_since.filter(|_| lateness > LIMPING / 2).or((lateness > LIMPING).then_some(now));
         (state.lateness, state.limping_since) = (lateness, since);
         drop(state);
-        match since {
-            Some(since) => self.complain(Symptom::Limping, since, None, lateness),
-            None => self.recover_from(Symptom::Limping),
+        for (symptom, since) in [(Symptom::Limping, since), (Symptom::Swamped, since.filter(|_| is_at_work))]
+        {
+            match since {
+                Some(since) => self.complain(symptom, since, None, lateness),
+                None => self.recover_from(symptom),
+            }
         }
     }
 

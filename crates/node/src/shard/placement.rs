@@ -23,6 +23,7 @@ use super::{
     strain::{self, Capacity, STRAINED, Work},
 };
 use crate::{
+    cluster::court::Court,
     health::Health,
     rpc::{message::Request, peers::Peers},
     shared::Context,
@@ -38,8 +39,6 @@ const IDLE: Duration = Duration::from_secs(10);
 const STRAINED_FOR: u32 = 3;
 /// A group is not moved for load so soon after it arrived.
 const RESIDENCE: Duration = Duration::from_secs(30);
-/// Time for one move to show in everyone's load before we make the next.
-const SHED_EVERY: Duration = Duration::from_secs(5);
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
 /// A node that is leaving begins with this many shards at once, and makes more while they are this prompt.
@@ -68,6 +67,7 @@ pub struct Placement {
     members: Arc<Members>,
     health: Arc<Health>,
     peers: Arc<Peers>,
+    court: Arc<Court>,
     handovers: Handovers,
     shards: Arc<Shards>,
     threads: Arc<TenantThreads>,
@@ -80,6 +80,7 @@ impl Placement {
         cx: &Context,
         health: &Arc<Health>,
         peers: &Arc<Peers>,
+        court: &Arc<Court>,
         handovers: Handovers,
         shards: &Arc<Shards>,
     ) -> Arc<Self> {
@@ -91,6 +92,7 @@ impl Placement {
             members: cx.members.clone(),
             health: health.clone(),
             peers: peers.clone(),
+            court: court.clone(),
             handovers,
             shards: shards.clone(),
             threads: cx.shared.front.threads.clone(),
@@ -109,9 +111,9 @@ impl Placement {
         self.strain.load(Relaxed)
     }
 
-    /// Sends groups home, or if all are there and we are strained, sheds one.
+    /// Sends groups home, or if all are there and we are strained, sheds some.
     pub async fn balance(self: Arc<Self>) {
-        let (mut shed_at, mut strained_for) = (self.host.now(), 0);
+        let mut strained_for = 0;
         loop {
             let (began, busy_before) = (self.host.now(), self.host.busy_time());
             self.host.sleep(Duration::from_secs(1)).await;
@@ -134,30 +136,33 @@ impl Placement {
                 continue;
             }
 
-            let mut moved = 0;
-            let homeward = |Active { group, shards, .. }: &Active| {
-                let home = roster.home_of(group.id, |_| true)?;
-                (group.lease.arrival != Arrival::ForLoad && self.can_take(home) && moved < MOVES_PER_ROUND)
-                    .then_some(())?;
-                moved += shards;
-                Some((group.clone(), home))
-            };
-            let moves: Vec<_> = active.iter().filter_map(homeward).collect();
-            if !moves.is_empty() {
-                join_all(
-                    moves
-                        .iter()
-                        .map(|(group, home)| self.handovers.hand_over(group, *home, Reason::Membership)),
-                )
-                .await;
-            } else if strained_for >= STRAINED_FOR
-                && now - shed_at > SHED_EVERY
-                && let Some((group, to)) = self.excess(&roster, &active, &capacity)
+            let is_swamped = self.court.relieves(self.me);
+            let homeward =
+                active.iter().filter(|it| it.group.lease.arrival != Arrival::ForLoad).filter_map(|it| {
+                    let home = roster.home_of(it.group.id, |_| true)?;
+                    (self.can_take(home) && !self.court.relieves(home)).then_some((it, home))
+                });
+            if !self.make(homeward.collect(), Reason::Membership).await
+                && strained_for >= STRAINED_FOR
+                && self.make(self.excess(&roster, &active, &capacity, is_swamped), Reason::Load).await
+                && !is_swamped
             {
-                shed_at = now;
-                let _ = self.handovers.hand_over(&group, to, Reason::Load).await;
+                // The moves must show in everyone's load before we make more.
+                strained_for = 0;
             }
         }
+    }
+
+    /// Makes a round's worth of the moves, and returns whether there were any.
+    async fn make(&self, moves: Vec<(&Active, IncarnationId)>, reason: Reason) -> bool {
+        let (mut shards, mut round) = (0, Vec::new());
+        for (active, to) in moves {
+            if shards < MOVES_PER_ROUND {
+                round.push(self.handovers.hand_over(&active.group, to, reason));
+            }
+            shards += active.shards;
+        }
+        !join_all(round).await.is_empty()
     }
 
     /// Gives every group away while our log lies on a slow server of the bucket. No peer does better at that log's keys,
@@ -244,17 +249,23 @@ impl Placement {
         self.peers.is_answering(node)
     }
 
-    fn excess(
+    fn excess<'a>(
         &self,
         roster: &Roster,
-        active: &[Active],
+        active: &'a [Active],
         capacity: &Capacity,
-    ) -> Option<(Arc<Group>, IncarnationId)> {
-        let others = roster.live.iter().filter(|(node, member)| !member.cordoned && self.can_take(**node));
-        let others = others.map(|(&node, _)| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
-        let settled = active.iter().filter(|it| self.host.now() - it.group.arrived_at > RESIDENCE);
-        let groups = settled.map(|it| (capacity.strain(it.work), it.group.clone()));
-        strain::excess(f32::from(self.strain()) / 100.0, groups, others.collect(), self.host.random())
+        is_swamped: bool,
+    ) -> Vec<(&'a Active, IncarnationId)> {
+        let has_room = |node| !roster.is_cordoned(node) && self.can_take(node) && !self.court.relieves(node);
+        let others = roster.live.keys().filter(|&&node| has_room(node));
+        let others = others.map(|&node| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
+        let may_move = |Active { group, .. }: &&Active| {
+            self.host.now() - group.arrived_at > RESIDENCE
+                || is_swamped && group.lease.arrival != Arrival::ForLoad
+        };
+        let groups = active.iter().filter(may_move).map(|it| (capacity.strain(it.work), it));
+        let ours = f32::from(self.strain()) / 100.0;
+        strain::excess(ours, is_swamped, groups.collect(), others.collect(), || self.host.random()).collect()
     }
 
     /// Takes no more groups, and gives away those that are in use, busiest first.

@@ -1,4 +1,4 @@
-//! Which group an overloaded node gives away, and to whom.
+//! Which groups an overloaded node gives away, and to whom.
 //!
 //! *Strain* is the share of a node's capacity that its work needs, so it compares slow machines with fast ones, and a few
 //! long statements with thousands of short ones. It passes 1 when long statements queue for threads.
@@ -34,23 +34,28 @@ impl Capacity {
     }
 }
 
-/// Given the strains of our `groups` and our `peers`: the heaviest group whose move leaves its taker less strained than us.
+/// Given the strains of our `groups` and our `peers`: the moves that would end ours, heaviest first. Each leaves its taker
+/// less strained than us. A node that is swamped gives up even its lightest groups, for their own sake.
 pub fn excess<G, N: Copy>(
-    ours: f32,
-    groups: impl IntoIterator<Item = (f32, G)>,
+    mut ours: f32,
+    is_swamped: bool,
+    mut groups: Vec<(f32, G)>,
     mut peers: Vec<(f32, N)>,
-    random: u64,
-) -> Option<(G, N)> {
+    mut random: impl FnMut() -> u64,
+) -> impl Iterator<Item = (G, N)> {
     let mean = (ours + peers.iter().map(|(strain, _)| strain).sum::<f32>()) / (peers.len() + 1) as f32;
-    if ours < STRAINED.max(mean * UNEVEN) {
-        return None;
-    }
-    // One of the quietest quarter, so that busy nodes do not all pick the same.
-    peers.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let &(theirs, to) = peers.get(random as usize % (1 + peers.len() / 4))?;
-    let worthwhile = ours / 100.0..(ours - theirs) / 2.0;
-    let movable = groups.into_iter().filter(|(strain, _)| worthwhile.contains(strain));
-    movable.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, group)| (group, to))
+    let lightest = if is_swamped { 0.0 } else { ours / 100.0 };
+    groups.sort_by(|a, b| b.0.total_cmp(&a.0));
+    groups.into_iter().filter_map(move |(strain, group)| {
+        (ours >= STRAINED.max(mean * UNEVEN)).then_some(())?;
+        // One of the quietest quarter, so that busy nodes do not all pick the same.
+        peers.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let taker = random() as usize % (1 + peers.len() / 4);
+        let (theirs, to) = peers.get_mut(taker)?;
+        (lightest..(ours - *theirs) / 2.0).contains(&strain).then_some(())?;
+        (ours, *theirs) = (ours - strain, *theirs + strain);
+        Some((group, *to))
+    })
 }
 
 #[cfg(test)]
@@ -61,7 +66,16 @@ mod tests {
     fn shed(busy: f32, groups: &[(f32, usize)], peers: [f32; 2]) -> Option<usize> {
         let capacity = Capacity { busy, rate: groups.iter().map(|it| it.0).sum(), long_threads: 8 };
         let strains = groups.iter().map(|&(rate, long)| capacity.strain(Work { rate, long }));
-        Some(excess(strains.clone().sum(), strains.zip(0..), peers.map(|it| (it, ())).into(), 0)?.0)
+        let (ours, peers) = (strains.clone().sum(), peers.map(|it| (it, ())).into());
+        Some(excess(ours, false, strains.zip(0..).collect(), peers, || 0).next()?.0)
+    }
+
+    #[test]
+    fn a_swamped_node_keeps_only_the_group_that_swamps_it() {
+        let (groups, peers) = (vec![(0.002, 'a'), (0.95, 'b'), (0.048, 'c')], vec![(0.3, 1), (0.31, 2)]);
+        let moves = |is_swamped| Vec::from_iter(excess(1.0, is_swamped, groups.clone(), peers.clone(), || 0));
+        assert_eq!(moves(true), [('c', 1), ('a', 2)]);
+        assert_eq!(moves(false), [('c', 1)]);
     }
 
     #[test]

@@ -179,6 +179,10 @@ pub const STORIES: &[Story] = &stories![
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
     observers::an_owner_limps in gray::four,
     observers::every_node_limps in gray::four,
+    observers::one_database_swamps_its_owner in |setup| {
+        gray::four(setup);
+        (setup.shape.databases, setup.work_is_free) = (24, true);
+    },
     observers::a_clock_races_behind_a_cut in |setup| {
         gray::four(setup);
         setup.bucket_latency = Latency::millis(1, 10);

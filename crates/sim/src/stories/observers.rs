@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::{FutureExt, future::join_all, join, try_join};
+use lab::history::database_name;
+use protocol::ShardId;
 
 use super::{Step, gray::FAULT_LASTS};
 use crate::{
@@ -45,6 +47,33 @@ pub async fn every_node_limps(cluster: &Cluster) -> Step {
         stutter(cluster, node, rhythm, secs(25)).await
     }));
     cluster.keep_leases(fault.map(|_| Ok(()))).await
+}
+
+/// Whoever owns database 0 has timers as late as if it limped, so a replacement would only move the trouble.
+pub async fn one_database_swamps_its_owner(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let (owner, mut process) = (cluster.owner(0).ok_or(Halt::Astray)?, None);
+    cluster.process(owner, |it| process = Some(it.clone()));
+    let (process, ends) = (process.ok_or(Halt::Astray)?, cluster.world.now() + secs(14));
+    let toil = async {
+        while cluster.world.now() < ends {
+            process.toil(millis(110)).await;
+            cluster.sleep(millis(10)).await;
+        }
+    };
+    let read = async |client: usize| {
+        let mut connection = cluster.log_in_to(client % 4, &database_name(0)).await.ok()?;
+        while cluster.world.now() < ends {
+            let _ = join!(connection.query("SELECT 1 FROM lists LIMIT 1"), cluster.sleep(millis(300)));
+        }
+        Some(())
+    };
+    cluster.keep_leases(futures::future::join(toil, join_all((0..120).map(read))).map(|_| Ok(()))).await?;
+    let group = |database| ShardId(database_name(database).into()).group();
+    let kept = cluster.databases().find(|&it| (cluster.owner(it) == Some(owner)) != (group(it) == group(0)));
+    kept.map_or(Ok(()), |it| {
+        Err(Halt::Wrong(format!("the swamped node should keep only database 0, but see {it}")))
+    })
 }
 
 /// Its disk is still warm.

@@ -197,6 +197,7 @@ fn a_slow_node_is_replaced_unless_many_are() {
     let slow = |seconds| nodes(9).see(0..=3, SlowRequests, seconds);
     let late = |seconds| nodes(4).see(1..=2, Late, seconds);
     let slow_pair = || nodes(2).see(1..=1, Late, 14.0).see_in(0..=0, 1..=1, Late, 14.0).standing(Alone);
+    let swamped = |symptom| nodes(4).complain(0..=0, Swamped, 8.0).see(0..=2, symptom, 8.0);
     let is_late = &[Avoid(SUSPECT), Replace(SUSPECT, Late)];
     check([
         ("a spell", slow(7.0), NOTHING),
@@ -206,6 +207,9 @@ fn a_slow_node_is_replaced_unless_many_are() {
         ("one of four", slow(60.0).complain(6..=8, SlowRequests, 4.0), &[BearWithSlowVoters]),
         ("most are cordoned", slow(60.0).members(4..=8, |it| it.cordoned = true), NOTHING),
         ("limping", nodes(4).see(0..=2, Limping, 8.0), &[Replace(SUSPECT, Limping)]),
+        ("under its own work", swamped(Limping), &[Relieve(SUSPECT)]),
+        ("which slows its requests too", swamped(SlowRequests), &[Relieve(SUSPECT)]),
+        ("long after that", swamped(Limping).with(|it| it.reports[0].heard_at.0 -= SLOW_FOR / 2), &[Replace(SUSPECT, Limping)]),
         ("all limp", nodes(4).see(0..=3, Limping, 8.0).complain(1..=3, Limping, 1.0), NOTHING),
         ("one machine's nodes of 200", nodes(200).see(0..=3, Limping, 8.0).complain(7..=9, Limping, 8.0), &[Replace(SUSPECT, Limping)]),
         ("a tenth of them", nodes(200).see(0..=3, Limping, 8.0).complain(7..=26, Limping, 8.0), NOTHING),
