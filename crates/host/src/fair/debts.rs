@@ -34,9 +34,17 @@ pub struct Debts {
 /// Each debt is the moment at which it will have been paid off.
 #[derive(Default)]
 struct State {
-    of_each: Map<Box<str>, (Instant, Arc<Line>)>,
+    of_each: Map<Box<str>, Debtor>,
     of_all: Instant,
     pruned_at: Instant,
+    next_pardon: Instant,
+}
+
+#[derive(Default)]
+struct Debtor {
+    paid_at: Instant,
+    line: Arc<Line>,
+    next_pardon: Instant,
 }
 
 type Line = tokio::sync::Mutex<()>;
@@ -52,13 +60,13 @@ impl Debts {
     /// While all together take more than their part, the price rises until they do not. It rises with the
     /// tenant's own debt too, so that one who is seldom slow does not pay for the greedy.
     pub fn charge(&self, tenant: &str, time: Duration, now: Instant) {
-        let State { of_each, of_all, pruned_at } = &mut *self.state.lock();
+        let State { of_each, of_all, pruned_at, .. } = &mut *self.state.lock();
         if now - *pruned_at > MOST_DEBT {
             *pruned_at = now;
-            of_each.retain(|_, (paid_at, line)| *paid_at > now || Arc::strong_count(line) > 1);
+            of_each.retain(|_, debtor| debtor.paid_at > now || Arc::strong_count(&debtor.line) > 1);
         }
         let add = |paid_at: &mut Instant, cost| *paid_at = (now.max(*paid_at) + cost).min(now + MOST_DEBT);
-        let ((own, _), cost) = (of_each.entry(tenant.into()).or_default(), time * PAID_OFF_IN);
+        let (own, cost) = (&mut of_each.entry(tenant.into()).or_default().paid_at, time * PAID_OFF_IN);
         let greed = (*own - now + cost).div_duration_f64(CREDIT / 2).min(1.0);
         add(own, cost.mul_f64(1.0 + 2.0 * greed * (*of_all - (now + CREDIT)).div_duration_f64(CREDIT)));
         add(of_all, time * ALL_PAID_OFF_IN / self.threads);
@@ -67,6 +75,14 @@ impl Debts {
 
     pub fn is_in_debt(&self, tenant: &str, now: Instant) -> bool {
         self.owed(tenant, now).is_some()
+    }
+
+    /// Whether a tenant in debt may take one whole turn all the same. Each may ten times a second, and all together forty.
+    pub fn pardon(&self, tenant: &str, now: Instant) -> bool {
+        let State { of_each, next_pardon, .. } = &mut *self.state.lock();
+        let due = of_each.get_mut(tenant).filter(|it| it.next_pardon.max(*next_pardon) <= now);
+        due.map(|it| (it.next_pardon, *next_pardon) = (now + CREDIT, now + CREDIT / ALL_PAID_OFF_IN))
+            .is_some()
     }
 
     pub async fn await_turn(&self, host: &Host, tenant: &str) {
@@ -83,7 +99,8 @@ impl Debts {
             return None;
         }
         let state = self.state.lock();
-        let (paid_at, line) = state.of_each.get(tenant).filter(|(paid_at, _)| *paid_at > now + CREDIT)?;
+        let Debtor { paid_at, line, .. } =
+            state.of_each.get(tenant).filter(|it| it.paid_at > now + CREDIT)?;
         Some((*paid_at - (now + CREDIT), line.clone()))
     }
 }
@@ -104,6 +121,18 @@ mod tests {
             assert!(!debts.is_in_debt("modest", now));
         }
         taken
+    }
+
+    #[test]
+    fn pardons_are_few_and_no_debtor_can_take_them_all() {
+        let (debts, mut pardons) = (Debts::new(2), [0; 20]);
+        for now in (0..1000).map(|tick| Instant(Duration::from_millis(tick))) {
+            for (tenant, pardons) in pardons.iter_mut().enumerate() {
+                debts.charge(&tenant.to_string(), MOST_DEBT, now);
+                *pardons += usize::from(debts.pardon(&tenant.to_string(), now));
+            }
+        }
+        assert_eq!((pardons[0], pardons[1], pardons.iter().sum()), (10, 10, 40));
     }
 
     #[test]

@@ -239,17 +239,17 @@ impl Runner {
         }
         let (overlay, locking) = self.starting_point(shard, image, part, goal, effort);
         let began = self.host.now();
-        let performed =
-            self.briefly(part.tenant(), RunOptions { locking, ..inline(shard, goal) }, |options| {
-                perform(
-                    &|image, all, options| self.shared.engine.run(image, all, options),
-                    self.shared.engine.capture.round(),
-                    image,
-                    overlay.as_ref(),
-                    part,
-                    options,
-                )
-            });
+        let performed = self.briefly(part.tenant(), |budget| {
+            let options = RunOptions { budget, locking: locking.clone(), ..inline(shard, goal) };
+            perform(
+                &|image, all, options| self.shared.engine.run(image, all, options),
+                self.shared.engine.capture.round(),
+                image,
+                overlay.as_ref(),
+                part,
+                options,
+            )
+        });
         self.count(shard, part, goal, performed.as_ref().ok(), self.host.now() - began);
         self.conclude(shard, part, goal, performed, effort).await
     }
@@ -297,8 +297,8 @@ impl Runner {
                 engine.describe(&described, &statement, &RunOptions { limits, ..options })
             };
             let described = match effort.long {
-                false => self.briefly(tenant, inline(shard, Goal::Pin), |options| {
-                    describe(&self.shared.engine, options)
+                false => self.within(self.budget_of(tenant), tenant, |budget| {
+                    describe(&self.shared.engine, RunOptions { budget, ..inline(shard, Goal::Pin) })
                 }),
                 true => self.at_length(None, shard, tenant, image, Goal::Pin, describe).await?,
             };
@@ -457,13 +457,31 @@ impl Runner {
         self.conclude(shard, part, goal, performed, effort).await
     }
 
-    /// Does work on this thread, within a budget. A tenant that has often needed most
-    /// of that gets a smaller one, or a stream of such statements would crowd everyone else out.
-    pub fn briefly<T>(&self, tenant: &str, mut options: RunOptions, work: impl FnOnce(RunOptions) -> T) -> T {
+    /// Runs on this thread, within a budget. A debtor's is too small to make some plans, and until this thread has them,
+    /// ordinary statements would all queue for threads of their own. So now and then it gets a whole one.
+    fn briefly(&self, tenant: &str, run: impl Fn(Option<u64>) -> Result<Ran, Halt>) -> Result<Ran, Halt> {
+        let (budget, whole) = (self.budget_of(tenant), self.shared.config.tuning.inline_steps);
+        match self.within(budget, tenant, &run) {
+            Err(Halt::Stopped(Stop::OverBudget))
+                if budget < whole && self.shared.front.debts.pardon(tenant, self.host.now()) =>
+            {
+                self.within(whole, tenant, &run)
+            }
+            ran => ran,
+        }
+    }
+
+    /// A tenant that has often needed most of its budget gets a smaller one, or a stream of such statements would crowd
+    /// everyone else out.
+    fn budget_of(&self, tenant: &str) -> u64 {
+        let is_in_debt = self.shared.front.debts.is_in_debt(tenant, self.host.now());
+        self.shared.config.tuning.inline_steps.min(if is_in_debt { BRIEF_STEPS } else { u64::MAX })
+    }
+
+    /// Does work on this thread, and charges the tenant if it was not brief.
+    fn within<T>(&self, budget: u64, tenant: &str, work: impl FnOnce(Option<u64>) -> T) -> T {
         let (debts, began) = (&self.shared.front.debts, self.host.now());
-        let most_steps = if debts.is_in_debt(tenant, began) { BRIEF_STEPS } else { u64::MAX };
-        options.budget = Some(self.shared.config.tuning.inline_steps.min(most_steps));
-        let (done, now) = (work(options), self.host.now());
+        let (done, now) = (work(Some(budget)), self.host.now());
         if now - began > Debts::BRIEF {
             debts.charge(tenant, now - began, now);
         }
