@@ -158,13 +158,14 @@ impl Lane {
             return result;
         }
         let mut statements = order.job.statements(ledger, &[]);
-        if !clients.begin || clients.style == Style::Stepwise {
-            return connection.transaction(clients.style, &statements).await;
+        if clients.style == Style::Stepwise {
+            return Box::pin(connection.transaction(clients.style, &statements)).await;
+        } else if clients.begin {
+            statements.insert(0, Statement::new("BEGIN"));
+            statements.push(Statement::new("COMMIT"));
         }
-        statements.insert(0, Statement::new("BEGIN"));
-        statements.push(Statement::new("COMMIT"));
-        let mut answers = connection.transaction(clients.style, &statements).await?;
-        answers.retain(|answer| answer.tag != "BEGIN" && answer.tag != "COMMIT");
+        let mut answers = connection.hand_over(clients.style, statements).await?;
+        answers.retain(|answer| !clients.begin || answer.tag != "BEGIN" && answer.tag != "COMMIT");
         Ok(answers)
     }
 

@@ -227,7 +227,7 @@ pub struct ClientOptions {
     /// Also consume the change feed of all merchants, and report how far behind it is
     #[arg(long, env = "BUCKETBOUND_FEED", conflicts_with = "postgres")]
     pub feed: bool,
-    /// Connections, and in a closed loop clients [default: 0.15 s of the rate, or 0.3 s with --interactive, from 256 to 16,000]
+    /// Connections, and in a closed loop clients [default: 0.15 s of the rate, or 0.3 s with --interactive, from 256 to 28,000, if the limit on open files allows]
     #[arg(long, env = "BUCKETBOUND_CONNECTIONS", value_parser = value_parser!(u32).range(1..))]
     pub connections: Option<u32>,
     /// Threads that generate traffic [default: one per 12,500 to 20,000 transactions a second, or 2,000 with --think]

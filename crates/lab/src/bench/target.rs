@@ -85,7 +85,7 @@ impl Target {
     pub fn connections(&self, options: &Options, rate: Option<u32>) -> u32 {
         let rate = rate.unwrap_or(0).saturating_mul(if options.clients.interactive { 2 } else { 1 });
         options.clients.connections.unwrap_or(match self.servers.dialect {
-            Dialect::Bucketbound => (rate / 20 * 3).clamp(256, 16_000),
+            Dialect::Bucketbound => (rate / 20 * 3).min(most_connections()).max(256),
             Dialect::Postgres(_) => (rate / 10).clamp(64, 1_500),
         })
     }
@@ -132,6 +132,12 @@ impl Target {
         }
         processes
     }
+}
+
+/// One address has about 28,000 ports to call from. A thousand files are left for all else.
+fn most_connections() -> u32 {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    files.unwrap_or(u64::MAX).saturating_sub(1000).min(28_000) as u32
 }
 
 async fn start_cluster(

@@ -10,16 +10,22 @@ mod replication;
 mod startup;
 mod statement;
 
-use std::io;
+use std::{
+    future::poll_fn,
+    io,
+    mem::MaybeUninit,
+    pin::Pin,
+    task::{Poll, ready},
+};
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::{
     backend::{ErrorResponseBody, Message},
     frontend,
 };
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
 };
 
@@ -73,6 +79,10 @@ impl Failure {
             other => other,
         }
     }
+}
+
+fn unknown(error: io::Error) -> Failure {
+    Failure::Unknown(error.to_string())
 }
 
 #[derive(Debug, Default, thiserror::Error)]
@@ -137,9 +147,23 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         result
     }
 
+    /// The same in a style that sends it whole. It frees the statements before it waits, while that is cheap.
+    pub async fn hand_over(
+        &mut self,
+        style: Style,
+        statements: Vec<Statement>,
+    ) -> Result<Vec<Answer>, Failure> {
+        self.write_request(style, &statements).await?;
+        let count = statements.len();
+        drop(statements);
+        let result = self.read_replies(count, &[]).await;
+        self.roll_back().await;
+        result
+    }
+
     /// Ends the open transaction, if any. Should that fail, the connection counts as broken.
     pub async fn roll_back(&mut self) {
-        if self.in_transaction && self.query("ROLLBACK").await.is_err() {
+        if self.in_transaction && Box::pin(self.query("ROLLBACK")).await.is_err() {
             self.broken = true;
         }
     }
@@ -165,16 +189,28 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         statements: &[Statement],
         copy_data: &[u8],
     ) -> Result<Vec<Answer>, Failure> {
+        self.write_request(style, statements).await?;
+        self.read_replies(statements.len(), copy_data).await
+    }
+
+    async fn write_request(&mut self, style: Style, statements: &[Statement]) -> Result<(), Failure> {
         if self.broken {
             return Err(Failure::NeverSent("the connection is broken".into()));
         }
         self.broken = true;
         let never_sent = |error: io::Error| Failure::NeverSent(error.to_string());
-        let unknown = |error: io::Error| Failure::Unknown(error.to_string());
+        // A buffer that was kept would have left the processor's cache by now.
+        self.output.reserve(1024);
         self.encode(style, statements).map_err(never_sent)?;
-        self.stream.write_buf(&mut self.output).await.map_err(never_sent)?;
+        let sent = self.stream.write(&self.output).await.map_err(never_sent)?;
+        self.output.advance(sent);
         self.flush().await.map_err(unknown)?;
-        let (answers, refusal) = self.read_until_ready(statements.len(), copy_data).await.map_err(unknown)?;
+        self.output = BytesMut::new();
+        Ok(())
+    }
+
+    async fn read_replies(&mut self, expected: usize, copy_data: &[u8]) -> Result<Vec<Answer>, Failure> {
+        let (answers, refusal) = self.read_until_ready(expected, copy_data).await.map_err(unknown)?;
         self.prepared.forget_unparsed();
         self.broken = false;
         match refusal {
@@ -306,9 +342,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 }
                 return Ok(message);
             }
-            // Room for a typical reply, so that it takes one system call.
-            self.input.reserve(2048);
-            if self.stream.read_buf(&mut self.input).await? == 0 {
+            if self.input.is_empty() {
+                self.input = BytesMut::new();
+            }
+            // Its buffer is made only when the bytes have come, of memory that the last reply has just freed.
+            let read = poll_fn(|context| {
+                let mut room = [MaybeUninit::uninit(); 8 << 10];
+                let mut room = ReadBuf::uninit(&mut room);
+                ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
+                self.input.extend_from_slice(room.filled());
+                Poll::Ready(io::Result::Ok(room.filled().len()))
+            });
+            if read.await? == 0 {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the server closed the connection"));
             }
         }
