@@ -299,7 +299,8 @@ impl Caches {
         let is_ours = |cached: &Arc<Cached>| {
             cached.digest.as_bytes() == schema.digest.as_bytes()
                 && cached.template == *template
-                && cached.path == path
+                // `==` would call the C library, which is very slow on the dangling address of an empty path.
+                && cached.path.iter().eq(&*path)
                 && signature(statement).eq(cached.signature.iter().copied())
         };
         let fits = |cached: &Cached| {

@@ -56,14 +56,14 @@ impl Access<'_> {
         if self.grant_wish().is_err() && read.is_ok() {
             // The membership may be newer than what we know of it.
             roles.catch_up().await;
-            self.role = self.hold.role();
+            self.take_role();
         }
         read.and(self.grant_wish())
     }
 
     pub(super) fn grant_wish(&mut self) -> Result<()> {
         let Some(acting) = &mut self.acting else { return Ok(()) };
-        let chosen = acting.choose(&self.role, self.role.identity == self.identity);
+        let chosen = acting.choose(&self.role, self.is_itself);
         let role = chosen.clone().unwrap_or_else(|_| Arc::new(Role::unknown("none".into())));
         self.principal = role.as_principal();
         acting.role = (chosen.is_err() || role.name != self.role.name).then_some(role);

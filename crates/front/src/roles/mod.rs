@@ -36,7 +36,8 @@ pub const ADMINISTRATOR: &str = "postgres";
 pub const CLUSTER_DATABASE: &str = "pg_cluster";
 pub const ROLES_DATABASE: &str = "pg_access";
 /// Stands for all databases in grants and settings. No database has this name.
-const ALL: &str = "";
+/// It points into a real string. The C library takes some 200 ns to compare no bytes at an address that is not mapped.
+const ALL: &str = ADMINISTRATOR.split_at(0).0;
 
 /// What is known of a name. If there is no such role, it has no identity and may not log in.
 #[derive(Default)]
@@ -130,6 +131,8 @@ pub struct Access<'a> {
     pub principal: Option<Arc<Principal>>,
     /// The identity that logged in.
     identity: String,
+    /// Whether `role` still has it.
+    is_itself: bool,
     /// The database that the client connected to.
     own: Arc<str>,
     /// The role's name as a tenant. The platform's tenants are named after their databases, so this has a character
@@ -145,6 +148,7 @@ impl<'a> Access<'a> {
         Self {
             hold,
             identity: role.identity.clone(),
+            is_itself: true,
             acting: None,
             principal: role.as_principal(),
             role,
@@ -164,12 +168,12 @@ impl<'a> Access<'a> {
     }
 
     pub fn is_administrator(&self) -> bool {
-        self.current().is_administrator() && self.role.identity == self.identity
+        self.current().is_administrator() && self.is_itself
     }
 
     /// Whether it may see all sessions and statistics, and `pg_cluster`.
     pub fn may_monitor(&self) -> bool {
-        self.is_administrator() || self.current().is_monitor && self.role.identity == self.identity
+        self.is_administrator() || self.current().is_monitor && self.is_itself
     }
 
     /// Whether the administrator has made this database read-only. For an administrator who is connected to it,
@@ -210,15 +214,20 @@ impl<'a> Access<'a> {
         let edition = self.hold.roles.edition();
         let is_new = std::mem::replace(&mut self.edition, edition) != edition;
         if is_new {
-            self.role = self.hold.role();
+            self.take_role();
             self.grant_wish().ok();
         }
         is_new
     }
 
+    fn take_role(&mut self) {
+        self.role = self.hold.role();
+        self.is_itself = self.role.identity == self.identity;
+    }
+
     pub fn privileges(&self, database: &str) -> Privileges {
         // Otherwise these may be the grants of a new role with the same name.
-        if self.role.identity != self.identity {
+        if !self.is_itself {
             return Privileges::empty();
         }
         let held = self.current().privileges(database);
@@ -266,7 +275,7 @@ impl<'a> Access<'a> {
     /// Whether it may write every database, as the administrator may. Such a role does all the merchants' work,
     /// so the defaults that keep one merchant from the others' share do not bind it.
     pub fn is_platform(&self) -> bool {
-        self.role.identity == self.identity && !(self.role.privileges(ALL) - Privileges::SELECT).is_empty()
+        self.is_itself && !(self.role.privileges(ALL) - Privileges::SELECT).is_empty()
     }
 
     /// See [`Terms::tenant`].
@@ -386,6 +395,9 @@ impl<'a> Access<'a> {
     /// role, for the database, for all. The database that a statement is sent to comes before the one
     /// that the client connected to.
     fn ceiling(&self, limit: Limit, database: &str) -> Option<u64> {
+        if self.role.settings.is_empty() && !self.hold.roles.has_databases() {
+            return None;
+        }
         // A search path may name any database. The role must neither learn nor gain the limits of another's.
         let database = if self.right(database).is_some() { database } else { &self.own };
         // These two describe a database, and not the connection that happens to write it.
