@@ -389,7 +389,7 @@ pub struct Writer {
     pub early_checks: Vec<(String, Scalar)>,
     /// Whether a check or a generated column reads this table.
     pub reads_itself: bool,
-    /// Whether something must see each changed row whole. All of them then pass through `Changer::apply`.
+    /// Whether something must see each changed row whole.
     pub is_watched: bool,
     pub published: Option<Box<crate::feed::Published>>,
     pub triggered: Option<Triggered>,

@@ -81,6 +81,7 @@ impl<'a> Binder<'a> {
         let mut inputs = BTreeSet::from_iter(
             writer.locator.iter().copied().chain(writer.generated.iter().map(|(at, _)| *at)),
         );
+        inputs.extend(writer.published.iter().flat_map(|published| published.positions()));
         if !scalars.all(|scalar| matches!(scalar, Scalar::Direct(direct) if note_inputs(direct, &mut inputs)))
             || inputs.len() > MOST_INPUTS
         {

@@ -295,8 +295,12 @@ impl<'a> Binder<'a> {
             && !self.reads.contains(&table.id)
             && !writer.reads_itself
             && !self.interpreted.contains(&values::Volatility::Stable);
-        let (at_once, alone) =
-            if writer.is_watched || !self.interpreted.is_empty() { (None, None) } else { (at_once, alone) };
+        let (at_once, alone) = if writer.triggered.is_some() || !self.interpreted.is_empty() {
+            (None, None)
+        } else {
+            (at_once, alone)
+        };
+        let at_once = at_once.filter(|_| !writer.is_watched);
         let mut write = Box::new(Write {
             table: writer,
             kind,

@@ -112,7 +112,8 @@ pub struct Published {
     digest: u64,
     /// Each with its position, and whether it is part of the key.
     columns: Vec<(usize, Type, bool)>,
-    is_full: bool,
+    /// Whether it captures an old row even though its key stays.
+    pub is_full: bool,
     /// What its own database publishes, and could not for want of a replica identity.
     refused: Operations,
 }
@@ -158,6 +159,11 @@ impl Published {
             is_full: key.is_none(),
             refused,
         }))
+    }
+
+    /// Those of the columns that it captures.
+    pub fn positions(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().map(|(at, ..)| *at)
     }
 
     pub fn note_row(

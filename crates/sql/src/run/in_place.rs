@@ -33,10 +33,13 @@ impl Changer<'_> {
                     old[at] = read(table.types[at], call.get_raw(argument + 1))?;
                 }
                 self.list_row(table.id, table.locator.iter().map(|&at| &old[at]));
+                let published = table.published.as_ref().is_some_and(|it| it.is_full).then(|| old.clone());
                 new = self.new_version(table, plan, assignment, old)?;
                 if !self.passes(table, assignment, &new)? {
                     return Err(self.violation(table, plan, assignment, &new)?);
                 }
+                // No key is changed in place, so the new row has the old one's.
+                self.publish(table, Some(published.as_ref().unwrap_or(&new)), Some(&new))?;
                 if let Some(returning) = &write.returning {
                     output.push(runner.connection, &runner.values(returning, Inputs::of(&new))?)?;
                 }

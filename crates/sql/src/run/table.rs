@@ -237,7 +237,18 @@ impl<'a> Changer<'a> {
         }
     }
 
-    /// Every changed row of a table that [is watched](Writer::is_watched) comes through here, once it is stored.
+    pub(super) fn publish(&self, table: &Writer, old: Option<&[Value]>, new: Option<&[Value]>) -> Result<()> {
+        if let Some(published) = &table.published {
+            let context = &mut *self.runner.connection.context();
+            // The system's databases hold passwords' verifiers, and the feed's own slots.
+            if !context.database.starts_with("pg_") {
+                published.note_row(&mut context.owed.rows, old, new)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Every row that [`Self::apply`] changes comes through here, once it is stored.
     fn changed(
         &mut self,
         table: &Arc<Writer>,
@@ -246,13 +257,7 @@ impl<'a> Changer<'a> {
         assigned: &[usize],
     ) -> Result<()> {
         old.iter().chain(&new).for_each(|row| self.touch(table, row));
-        if let Some(published) = &table.published {
-            let context = &mut *self.runner.connection.context();
-            // The system's databases hold passwords' verifiers, and the feed's own slots.
-            if !context.database.starts_with("pg_") {
-                published.note_row(&mut context.owed.rows, old.as_deref(), new.as_deref())?;
-            }
-        }
+        self.publish(table, old.as_deref(), new.as_deref())?;
         if table.triggered.is_none() {
             return self.note_foreign_keys(table, &old, &new);
         }
