@@ -11,7 +11,7 @@
 //! So one merchant's slow statement never holds another's lock for long. A part whose role may only read its shard
 //! never leads, so that role cannot stall the shard's writers.
 
-use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -119,6 +119,15 @@ impl Progress {
         let must_rehearse = plan.parts.iter().any(|part| part.is_large());
         vec![Self { must_rehearse, ..Self::default() }; plan.parts.len()]
     }
+}
+
+/// The order of locking: leaders first, slowest first, and then the rest, busiest last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Turn<'p> {
+    leads_for: Reverse<Option<Duration>>,
+    heat: Heat,
+    shard: &'p ShardId,
+    part: usize,
 }
 
 /// Takes the locks of the plans that this node coordinates.
@@ -230,16 +239,15 @@ impl Locking {
         Ok(())
     }
 
-    /// The index and heat of the part to lock next: leaders first, slowest first, and then the rest, busiest last.
-    /// It is chosen afresh for each lock, since heats may have changed while we waited for the one before.
-    fn next(&self, plan: &Plan, progress: &[Progress], held: &[Locked]) -> Option<(usize, Heat)> {
-        let unlocked = (0..plan.parts.len()).filter(|&index| held.iter().all(|locked| locked.part != index));
-        unlocked.map(|index| (index, self.router.heat(&plan.parts[index].shard))).min_by_key(
-            |&(index, heat)| {
-                let Progress { took, leads, .. } = progress[index];
-                (Reverse(leads.then_some(took)), heat, &plan.parts[index].shard)
-            },
-        )
+    /// The index and heat of the part to lock next. Its shard may have become busier while we waited for the one before.
+    fn next(&self, unlocked: &mut BinaryHeap<Reverse<Turn>>) -> Option<(usize, Heat)> {
+        loop {
+            let Reverse(first) = &mut *unlocked.peek_mut()?;
+            let heat = self.router.heat(first.shard);
+            if heat <= std::mem::replace(&mut first.heat, heat) {
+                return Some((first.part, heat));
+            }
+        }
     }
 
     /// Fails with the index of the part that it could not lock.
@@ -253,7 +261,12 @@ impl Locking {
     ) -> Result<(), (usize, Refusal)> {
         let mut highest: Option<(Rank, &ShardId)> = None;
         let mut earliest = None;
-        while let Some((index, heat)) = self.next(plan, progress, &locks.held) {
+        let mut unlocked = BinaryHeap::from_iter(progress.iter().enumerate().map(|(part, progress)| {
+            let (shard, leads_for) =
+                (&plan.parts[part].shard, Reverse(progress.leads.then_some(progress.took)));
+            Reverse(Turn { leads_for, heat: self.router.heat(shard), shard, part })
+        }));
+        while let Some((index, heat)) = self.next(&mut unlocked) {
             let (part, leads) = (&plan.parts[index], progress[index].leads);
             let is_last = locks.held.len() + 1 == plan.parts.len();
             let rank = match (is_last, leads) {
@@ -288,6 +301,7 @@ impl Locking {
                 }
                 Err(refusal) => return Err((index, refusal)),
             };
+            unlocked.pop();
             term.inspect(|&term| self.sequencing.hear_of(term, self.host.now()));
             locks.held.push(Locked {
                 part: index,
