@@ -128,6 +128,21 @@ async fn each_payment_arrives_whole_and_once_whatever_is_killed() -> Result<()> 
     Ok(())
 }
 
+/// Each statement is short, and rewrites 2 MB.
+#[tokio::test]
+async fn a_backlog_that_is_too_much_for_one_transaction_is_applied_in_several() -> Result<()> {
+    let both = Move::start().await?;
+    both.there(
+        "CREATE SCHEMA m1 CREATE TABLE files (id int PRIMARY KEY, name text, body text);
+        INSERT INTO m1.files SELECT n, '', repeat(md5(n::text), 65536) FROM generate_series(1, 40) n",
+    )
+    .await?;
+    both.follow(FOLLOW).await.kill().await;
+    both.there("DO $$ BEGIN FOR n IN 1..40 LOOP UPDATE m1.files SET name = 'new' WHERE id = n; COMMIT; END LOOP; END $$").await?;
+    cut_over(both.follow(FOLLOW).await).await.exits(0).says("40 rows equal");
+    Ok(())
+}
+
 #[tokio::test]
 async fn what_the_slot_cannot_carry_stops_it_before_the_cutover() -> Result<()> {
     let both = Move::with_merchants(2).await?;

@@ -15,9 +15,8 @@ use crate::{
     import::{inventory::Relation, survey::Tenant},
 };
 
-/// A transaction across databases may write 64 MiB of pages in each, and a row may change several pages.
-const ROWS_IN_ONE_DATABASE: usize = 2000;
-const BATCH_BYTES: usize = 4 << 20;
+/// Month-end at 40,000 transactions a second fills it in one second.
+const BATCH_BYTES: usize = 12 << 20;
 /// The cluster would refuse more, so there is no use in holding it.
 const TRANSACTION_BYTES: usize = 64 << 20;
 pub const START_OVER: &str = "Drop that database in the cluster, and run this again";
@@ -39,12 +38,11 @@ pub struct Batch<'a> {
     /// When its first transaction committed.
     pub time: Option<u64>,
     bytes: usize,
-    most_rows: usize,
 }
 
 impl<'a> Batch<'a> {
-    pub fn is_full(&self) -> bool {
-        self.bytes >= BATCH_BYTES || self.most_rows >= ROWS_IN_ONE_DATABASE
+    pub fn is_full(&self, most_transactions: u64) -> bool {
+        self.bytes >= BATCH_BYTES || self.transactions >= most_transactions
     }
 
     fn add(&mut self, database: &'a str, sql: &str, hits_one: &[bool]) {
@@ -52,7 +50,6 @@ impl<'a> Batch<'a> {
         statements.sql += sql;
         statements.hits_one.extend(hits_one);
         self.bytes += sql.len();
-        self.most_rows = self.most_rows.max(statements.hits_one.len());
     }
 }
 
@@ -65,7 +62,7 @@ pub struct Followed<'a> {
 /// It lasts as long as one connection to the slot.
 pub struct Changes<'a> {
     tables: HashMap<u32, (&'a str, &'a Relation, Arc<Horizon>)>,
-    shapes: HashMap<u32, Shape>,
+    described: HashMap<u32, Table<'a>>,
     /// The id of the transaction that is arriving, and where it committed.
     open: Option<(u32, u64)>,
     arriving: Batch<'a>,
@@ -79,7 +76,7 @@ impl<'a> Changes<'a> {
         });
         Self {
             tables: tables.collect(),
-            shapes: HashMap::new(),
+            described: HashMap::new(),
             open: None,
             arriving: Batch::default(),
             whole: Batch::default(),
@@ -96,7 +93,11 @@ impl<'a> Changes<'a> {
         match message {
             Message::Begin { committed_at, id } => self.open = Some((id, committed_at)),
             Message::Commit { end, time } => self.commit(end, time),
-            Message::Relation(oid, shape) => drop(self.shapes.insert(oid, shape)),
+            Message::Relation(oid, shape) => {
+                if let Some((database, relation, _)) = self.tables.get(&oid) {
+                    self.described.insert(oid, Table::new(database, relation, shape));
+                }
+            }
             Message::Insert(oid, new) => self.change(oid, |table| Ok((table.insert(&new)?, vec![true])))?,
             Message::Update(oid, old, new) => {
                 self.change(oid, |table| table.update(old.as_deref().unwrap_or(&new), &new))?
@@ -138,17 +139,15 @@ impl<'a> Changes<'a> {
         (!horizon.saw(id, committed_at)).then_some((database, table))
     }
 
-    fn change(&mut self, oid: u32, write: impl Fn(Table) -> Result<(String, Vec<bool>)>) -> Result<()> {
-        let Some((database, relation)) = self.lacking(oid) else { return Ok(()) };
-        let shape = self.shapes.get(&oid).context("pgoutput has sent a row before its table")?;
-        let (name, now) =
-            (full_name(database, relation), shape.columns.iter().map(|it| (&it.name, it.data_type)));
+    fn change(&mut self, oid: u32, write: impl Fn(&Table) -> Result<(String, Vec<bool>)>) -> Result<()> {
+        let Some((database, _)) = self.lacking(oid) else { return Ok(()) };
+        let table = self.described.get(&oid).context("pgoutput has sent a row before its table")?;
         ensure!(
-            now.eq(relation.columns.iter().map(|it| (&it.name, it.data_type))),
+            table.is_as_loaded,
             "the columns of {} have changed at the source. {START_OVER}",
-            printable(&name)
+            printable(&table.name)
         );
-        let (sql, hits_one) = write(Table { name, relation, shape })?;
+        let (sql, hits_one) = write(table)?;
         self.arriving.add(database, &sql, &hits_one);
         ensure!(
             self.arriving.bytes <= TRANSACTION_BYTES,
@@ -163,13 +162,31 @@ fn full_name(database: &str, relation: &Relation) -> String {
     format!("{}.{}", escape_identifier(database), relation.in_cluster())
 }
 
+/// One that the slot has described.
 struct Table<'a> {
     name: String,
+    quoted_columns: Vec<String>,
+    /// An INSERT as far as its rows.
+    insertion: String,
+    is_as_loaded: bool,
     relation: &'a Relation,
-    shape: &'a Shape,
+    shape: Shape,
 }
 
-impl Table<'_> {
+impl<'a> Table<'a> {
+    fn new(database: &str, relation: &'a Relation, shape: Shape) -> Self {
+        let (name, now) =
+            (full_name(database, relation), shape.columns.iter().map(|it| (&it.name, it.data_type)));
+        Self {
+            insertion: format!("INSERT INTO {name} ({}) OVERRIDING SYSTEM VALUE", relation.column_list()),
+            name,
+            quoted_columns: shape.columns.iter().map(|it| escape_identifier(&it.name)).collect(),
+            is_as_loaded: now.eq(relation.columns.iter().map(|it| (&it.name, it.data_type))),
+            relation,
+            shape,
+        }
+    }
+
     fn is_key(&self, at: usize) -> bool {
         if self.shape.is_full {
             self.relation.columns[at].key.is_some()
@@ -183,22 +200,13 @@ impl Table<'_> {
     }
 
     /// Each field, with its place and its column's quoted name.
-    fn fields<'f>(&self, row: &[Field<'f>]) -> impl Iterator<Item = (usize, String, Field<'f>)> {
-        self.shape
-            .columns
-            .iter()
-            .zip(row)
-            .enumerate()
-            .map(|(at, (column, &field))| (at, escape_identifier(&column.name), field))
+    fn fields<'f>(&self, row: &[Field<'f>]) -> impl Iterator<Item = (usize, &String, Field<'f>)> {
+        self.quoted_columns.iter().zip(row).enumerate().map(|(at, (name, &field))| (at, name, field))
     }
 
     fn insert(&self, new: &[Field]) -> Result<String> {
         let values = new.iter().copied().map(literal).collect::<Result<Vec<_>>>()?.join(", ");
-        Ok(format!(
-            "INSERT INTO {} ({}) OVERRIDING SYSTEM VALUE VALUES ({values});",
-            self.name,
-            self.relation.column_list()
-        ))
+        Ok([&self.insertion, " VALUES (", &values, ");"].concat())
     }
 
     fn update(&self, old: &[Field], new: &[Field]) -> Result<(String, Vec<bool>)> {
@@ -234,8 +242,8 @@ impl Table<'_> {
             true => delete + ";",
             // Only one of several equal rows is to go.
             false => format!(
-                "WITH gone AS ({delete} RETURNING {columns})
-                 INSERT INTO {name} ({columns}) OVERRIDING SYSTEM VALUE SELECT * FROM gone OFFSET 1;"
+                "WITH gone AS ({delete} RETURNING {columns}) {} SELECT * FROM gone OFFSET 1;",
+                self.insertion
             ),
         })
     }

@@ -49,6 +49,11 @@ pub(super) async fn stream(import: &Import, bookmark: &Bookmark) -> Result<Strea
     Stream::open(&import.source, &bookmark.source, &SETTINGS, Some(&start)).await
 }
 
+fn is_too_much(error: &anyhow::Error) -> bool {
+    let limits = [SqlState::PROGRAM_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY, SqlState::QUERY_CANCELED];
+    error.downcast_ref().is_some_and(|error: &Error| limits.iter().any(|limit| error.is(limit)))
+}
+
 struct Feed<'a> {
     stream: Stream,
     changes: Changes<'a>,
@@ -57,8 +62,8 @@ struct Feed<'a> {
 
 impl Feed<'_> {
     /// Nothing is lost if it is cancelled.
-    async fn fill(&mut self) -> Result<()> {
-        while !self.changes.whole.is_full() {
+    async fn fill(&mut self, most_transactions: u64) -> Result<()> {
+        while !self.changes.whole.is_full(most_transactions) {
             let left = LONGEST_SILENCE.saturating_sub(self.heard_at.elapsed());
             match timeout(left, self.stream.next()).await.map_err(lost)?? {
                 Event::Data(bytes) => self.changes.take(pgoutput::parse(&bytes)?)?,
@@ -80,6 +85,8 @@ pub struct Follower<'a> {
     /// There is nothing to apply between the bookmark and here.
     reached: u64,
     pub transactions: u64,
+    /// In one batch. Nothing in a statement says how many pages it will write, so only a refusal can tell.
+    most_transactions: u64,
     reported_at: Instant,
 }
 
@@ -103,6 +110,7 @@ impl<'a> Follower<'a> {
             feed: None,
             failing_since: None,
             transactions: 0,
+            most_transactions: u64::MAX,
             reported_at: Instant::now(),
         })
     }
@@ -122,13 +130,21 @@ impl<'a> Follower<'a> {
         };
         self.failing_since = None;
         let batch = std::mem::take(&mut feed.changes.whole);
-        let filled = {
+        let most = self.most_transactions;
+        let (applied, filled) = {
             let mut applying = pin!(self.apply(&batch));
             tokio::select! {
-                applied = &mut applying => applied.map(Ok)?,
-                filled = feed.fill() => applying.await.map(|()| filled)?,
+                applied = &mut applying => (applied, Ok(())),
+                filled = feed.fill(most) => (applying.await, filled),
             }
         };
+        if batch.transactions > 1 && applied.as_ref().is_err_and(is_too_much) {
+            // The slot sends them again.
+            self.most_transactions = batch.transactions / 2;
+            return Ok(());
+        }
+        applied?;
+        self.most_transactions = most.saturating_add(batch.transactions.div_ceil(32));
         if let Err(error) = filled {
             return self.bear(error).await;
         }
@@ -147,7 +163,7 @@ impl<'a> Follower<'a> {
             },
         };
         if feed.changes.whole.transactions == 0 {
-            timeout(GATHER_FOR, feed.fill()).await.unwrap_or(Ok(()))?;
+            timeout(GATHER_FOR, feed.fill(self.most_transactions)).await.unwrap_or(Ok(()))?;
         }
         Ok(feed)
     }
