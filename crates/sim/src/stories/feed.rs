@@ -17,7 +17,7 @@ use lab::{
 use sql::feed::Lsn;
 use values::Zone;
 
-use super::Step;
+use super::{Step, payments::Payment};
 use crate::{Cluster, Halt, Setup, aborts::storm_of_aborts, millis, past::skewed_storm, run::heal, secs};
 
 const FLEET: &str = "postgres";
@@ -106,6 +106,8 @@ struct Replica<'a> {
     cluster: &'a Cluster,
     scope: &'a str,
     slot: String,
+    /// The only node that it asks, until it is told where to stop.
+    favourite: Option<usize>,
     rows: Rows,
     position: u64,
     /// The client's transaction that ended at each position.
@@ -121,7 +123,15 @@ impl<'a> Replica<'a> {
             if let Some(answer) = insist(cluster, scope, &create, "42710").await?.pop() {
                 let position = answer.rows[0].integer(0).expect("it is a number") as u64;
                 let rows = contents(cluster, scope, position).await?;
-                return Ok(Self { cluster, scope, slot, rows, position, applied: BTreeMap::new() });
+                return Ok(Self {
+                    cluster,
+                    scope,
+                    slot,
+                    favourite: None,
+                    rows,
+                    position,
+                    applied: BTreeMap::new(),
+                });
             }
         }
     }
@@ -161,7 +171,10 @@ impl<'a> Replica<'a> {
     /// Stays with some node for a while. It says where it has got to, or leaves that to the slot.
     async fn consume(&mut self, end: &Cell<Option<u64>>) -> Step<Result<(), Failure>> {
         let Cluster { dice, world, .. } = self.cluster;
-        let Ok(stream) = self.cluster.connect(dice.within(self.cluster.machines())) else {
+        let favourite = self.favourite.filter(|_| end.get().is_none());
+        let Ok(stream) =
+            self.cluster.connect(favourite.unwrap_or_else(|| dice.within(self.cluster.machines())))
+        else {
             return Ok(Ok(()));
         };
         let (login, mut last) =
@@ -337,4 +350,50 @@ pub async fn a_transaction_is_open_when_the_first_slot_is_made(cluster: &Cluster
         client.query(statement).await.or_else(|failure| wrong(format!("{statement} gave {failure}")))?;
     }
     first_of(replica.follow(&end), call_time(cluster, &end)).await
+}
+
+/// A window is read while a prepare is on its way to a database that has not changed for a while.
+pub async fn a_prepare_is_late_for_an_idle_database(cluster: &Cluster) -> Step {
+    publish(cluster).await?;
+    let payment @ Payment { coordinator, participant, .. } = Payment::cast(cluster)?;
+    let (mut replica, end) = (Replica::begin(cluster, FLEET).await?, Cell::new(None));
+    replica.favourite = cluster.machines().find(|node| ![coordinator, participant].contains(node));
+    let story = async {
+        for _ in 0..8 {
+            cluster.sleep(secs(2) + cluster.dice.up_to(secs(1))).await;
+            let delay_the_prepare = async {
+                cluster.wires.set_cut(coordinator, participant, true);
+                cluster.process(participant, |process| process.resume());
+                cluster.sleep(millis(300) + cluster.dice.up_to(millis(500))).await;
+                cluster.wires.set_cut(coordinator, participant, false);
+            };
+            payment.send_as_far_as_the_lock(cluster, delay_the_prepare).await?;
+        }
+        call_time(cluster, &end).await
+    };
+    first_of(replica.follow(&end), story).await
+}
+
+pub fn prepare_loner(setup: &mut Setup) {
+    super::watched_trio(setup);
+    (setup.running, setup.shape.nodes) = (1, 2);
+}
+
+/// The replaced owner has had nothing to write, so it has not met its seals. The only node that knew of them has died.
+pub async fn an_idle_zombie_is_asked_for_its_changes(cluster: &Cluster) -> Step {
+    publish(cluster).await?;
+    let (zombie, successor) = (0, 1);
+    let (replica, end) = (Replica::begin(cluster, FLEET).await?, Cell::new(None));
+    let story = async {
+        cluster.sleep(secs(1) + cluster.dice.up_to(secs(1))).await;
+        let ignorance = cluster.make_zombie(zombie);
+        cluster.join(successor).await;
+        cluster.commit(successor).await?;
+        cluster.kill(successor);
+        drop(ignorance);
+        cluster.wake(zombie);
+        cluster.sleep(secs(8)).await;
+        call_time(cluster, &end).await
+    };
+    first_of(replica.follow(&end), story).await
 }

@@ -104,6 +104,8 @@ pub const STORIES: &[Story] = &stories![
         feed::keep_history(setup);
     },
     feed::a_zombie_is_asked_for_its_changes in watched_trio,
+    feed::a_prepare_is_late_for_an_idle_database in watched_trio,
+    feed::an_idle_zombie_is_asked_for_its_changes in feed::prepare_loner,
     feed::a_transaction_is_open_when_the_first_slot_is_made in watched_trio,
     overload::an_overload_ends_with_its_trigger in overload::prepare,
     overload::storm_on_a_finite_bucket in overload::prepare,

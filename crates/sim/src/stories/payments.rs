@@ -42,7 +42,11 @@ impl Payment {
     }
 
     /// Sends it, and runs `meanwhile` with the participant paused as it is about to grant its lock.
-    async fn send_as_far_as_the_lock(&self, cluster: &Cluster, meanwhile: impl Future<Output = ()>) -> Step {
+    pub async fn send_as_far_as_the_lock(
+        &self,
+        cluster: &Cluster,
+        meanwhile: impl Future<Output = ()>,
+    ) -> Step {
         let granting = cluster.traps.freeze(Point::before(Verb::Send, "").by(self.participant));
         let watch = async {
             cluster.reach(&granting).await?;
