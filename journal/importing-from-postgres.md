@@ -6,8 +6,7 @@ A platform with a schema for each merchant could move in only by a script that r
 source had to stand still throughout. The goal is 1,000 schemas of 10 GB in under three minutes on one machine, and a cutover of under 10 s.
 
 Figures are from the `quick` profile, with three nodes over the local bucket at 20-80 ms, and PostgreSQL 15 beside them. The machine has 32 cores, and had a
-load of 25 to 80 from other work. So processor times are high, and elapsed times are only a guide. Each is one run unless it gives a range. **The 10 GB have not been run.**
-`crates/bucketbound/tests/import/platform.sql` makes the source.
+load of 25 to 80 from other work. So processor times are high, and elapsed times are only a guide. Each is one run unless it gives a range. The runs at the full size are [further down](#at-the-full-size).
 
 ## Choices
 
@@ -76,6 +75,34 @@ The worst gap was waiting, not work. A database needs some twenty commits one af
 
 So it applies about 3,500 writing transactions a second. Batches go one at a time, through one session, which keeps the cluster at a state that the source had.
 To go faster, send the next batch before the last is answered, or merge each table's inserts.
+
+## At the full size
+
+`crates/bucketbound/tests/import/measure` ran once for each case, on a 32-core machine that ran nothing else, with the `quick` profile and all data in memory.
+
+**1,000 schemas of 10 MB, or 79,333,000 rows, took 78.6 s,** with 49 at a time and the comparison included. That needed no change.
+
+**Following did.** We had guessed that parsing at the one session was the limit. A profile at 1,000 merchants showed other things:
+
+| Found | Share of all samples | Change |
+|---|---|---|
+| To choose each lock, the coordinator compared every part with every lock that it held. That is cubic, on one thread, while the locks are held | About 10% | A heap. The same functions now have 3% |
+| The command quoted the table's name and columns, and compared its definition, for every row | The command's thread had 16% | Once for each table. It now has 12% of samples that also include the source's sender, so this gained little |
+| A batch ended at 4 MiB, or at 2,000 rows in one database, though most of its time is fixed: a lock in each database, one after another, and two writes to the bucket | | 12 MiB, and [halved if it is refused](bug-a-backlog-was-too-large-to-follow.md) |
+
+The three were timed only together. The source had 48 connections, at READ COMMITTED with `fsync` off, and ran 15 s at each rate.
+
+| Committed at the source | Behind, every 5 s or so |
+|---|---|
+| 11,000 tx/s | 2.6, 5.1 s |
+| 20,000 tx/s | 2.1, 2.4, 1.9 s |
+| 30,000 tx/s | 3.8, 6.0 s, and growing |
+
+The signal came as the writers stopped, with that backlog, and `Cut over` followed after 5.0 s. Both sides were equal.
+The first 5.1 s is probably the source's: its sender's largest cost in a profile was `SearchCatCacheList`, as it met each of 5,000 tables for the first time.
+
+**Where the rest goes.** The source's one sender takes about twice the processor time of our one reader. On our side, a batch's locks are still taken one after another, so more merchants,
+or nodes that are further apart, lower the rate. Neither was measured. Asking for all of a wide transaction's locks at once would be the next step, and was not built.
 
 ## Wrong guesses
 
