@@ -18,7 +18,9 @@ use sql::feed::Lsn;
 use values::Zone;
 
 use super::{Step, payments::Payment};
-use crate::{Cluster, Halt, Setup, aborts::storm_of_aborts, millis, past::skewed_storm, run::heal, secs};
+use crate::{
+    Cluster, Halt, Point, Setup, Verb, aborts::storm_of_aborts, millis, past::skewed_storm, run::heal, secs,
+};
 
 const FLEET: &str = "postgres";
 const TABLES: [&str; 4] = ["lists", "payments", "accounts", "entries"];
@@ -106,7 +108,7 @@ struct Replica<'a> {
     cluster: &'a Cluster,
     scope: &'a str,
     slot: String,
-    /// The only node that it asks, until it is told where to stop.
+    /// The node that it stays with, until it is told where to stop.
     favourite: Option<usize>,
     rows: Rows,
     position: u64,
@@ -184,8 +186,12 @@ impl<'a> Replica<'a> {
                 Some(Ok(consumer)) => consumer,
                 failed => return Ok(failed.transpose().map(drop)),
             };
-        let leaves_at =
-            world.now() + if end.get().is_some() { PATIENCE / 4 } else { dice.any_scale(secs(1), secs(20)) };
+        let leaves_at = world.now()
+            + if end.get().is_some() || favourite.is_some() {
+                PATIENCE / 4
+            } else {
+                dice.any_scale(secs(1), secs(20))
+            };
         while end.get().is_none_or(|end| self.position < end) {
             let position = match world.timeout(leaves_at - world.now(), consumer.next()).await {
                 Some(Ok(Event::Reached(position))) => position,
@@ -383,9 +389,12 @@ pub fn prepare_loner(setup: &mut Setup) {
 pub async fn an_idle_zombie_is_asked_for_its_changes(cluster: &Cluster) -> Step {
     publish(cluster).await?;
     let (zombie, successor) = (0, 1);
-    let (replica, end) = (Replica::begin(cluster, FLEET).await?, Cell::new(None));
+    let (mut replica, end) = (Replica::begin(cluster, FLEET).await?, Cell::new(None));
+    replica.favourite = Some(zombie);
     let story = async {
         cluster.sleep(secs(1) + cluster.dice.up_to(secs(1))).await;
+        let mark = format!("nodes/{}-gone", cluster.incarnation(zombie)?);
+        let news = cluster.traps.stall(Point::before(Verb::Put, mark).by(successor));
         let ignorance = cluster.make_zombie(zombie);
         cluster.join(successor).await;
         cluster.commit(successor).await?;
@@ -393,6 +402,7 @@ pub async fn an_idle_zombie_is_asked_for_its_changes(cluster: &Cluster) -> Step 
         drop(ignorance);
         cluster.wake(zombie);
         cluster.sleep(secs(8)).await;
+        drop(news);
         call_time(cluster, &end).await
     };
     first_of(replica.follow(&end), story).await
