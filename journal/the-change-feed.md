@@ -58,3 +58,8 @@ A window skips a shard that has not changed. Under a workload every shard has, s
 - **A shard whose lock a coordinator holds is not skipped.** `a_prepare_is_late_for_an_idle_database` holds the prepare on the wire while a third node reads a window.
 - **An owner confirms its log before it says that nothing has changed.** Our first story replaced one of three nodes, and caught nothing. Peers hang up on a node that they have given up,
   so it cannot agree on a window's end. It gets that far only if all who knew have died, which is what `an_idle_zombie_is_asked_for_its_changes` arranges.
+
+## A stalled consumer
+
+`pg_recvlogical` wrote into a pipe that nobody read, with 1 GB of rows waiting. The node's resident memory rose from 69 to 74 MB for a merchant's slot, and from 74 to 105 MB for the fleet's, and stayed there.
+Each stream was ended after 60 s. The fleet's slot then gave all its million rows, in 51 s on a dev build. How soon the fleet's feed catches up after a long absence at month-end was not measured.

@@ -14,13 +14,18 @@ pub struct Precaution {
     pub reason: String,
 }
 
-/// Those of the whole database.
+/// Those of the whole database. Revoking does not guard a trigger's function, which fires without `EXECUTE`.
 pub async fn precautions(source: &Connection<'_>) -> Result<Vec<Precaution>> {
     let select = format!(
         "SELECT nspname, sql, reason FROM (
              SELECT oid, pronamespace, format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', oid::regprocedure),
                  format('calling %I will take GRANT EXECUTE', proname)
              FROM pg_proc WHERE prosecdef OR NOT has_function_privilege('public', oid, 'EXECUTE')
+           UNION
+             SELECT oid, pronamespace, format('ALTER FUNCTION %s SECURITY INVOKER', oid::regprocedure),
+                 format('the trigger function %I will use its writer''s rights', proname)
+             FROM pg_proc WHERE prosecdef AND prorettype = 'trigger'::regtype
+                 AND proowner NOT IN (SELECT oid FROM pg_roles WHERE rolsuper)
            UNION
              SELECT v.oid, v.relnamespace,
                  CASE v.relkind WHEN 'v' THEN format('ALTER VIEW %s SET (security_invoker = true)', v.oid::regclass) ELSE '' END,

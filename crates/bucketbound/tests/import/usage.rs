@@ -51,17 +51,23 @@ async fn nothing_comes_to_lend_the_importers_rights() -> Result<()> {
         ALTER TABLE m1.t ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON m1.t USING (n = 1);
         CREATE VIEW m1.bound AS TABLE m1.t; ALTER VIEW m1.bound OWNER TO weak; CREATE VIEW m1.open AS TABLE m1.t;
         CREATE FUNCTION m1.total(m1.kind) RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT sum(n) FROM m1.t';
+        CREATE FUNCTION m1.peek() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN SELECT sum(n) INTO NEW.n FROM m1.t; RETURN NEW; END';
+        ALTER FUNCTION m1.peek OWNER TO weak; CREATE TABLE m1.seen (n int);
+        CREATE TRIGGER peeks BEFORE INSERT ON m1.seen FOR EACH ROW EXECUTE FUNCTION m1.peek();
         CREATE PROCEDURE m1.closed() LANGUAGE plpgsql AS 'BEGIN END'; REVOKE ALL ON PROCEDURE m1.closed FROM PUBLIC";
     both.there(&format!("CREATE ROLE weak; {schema}")).await?;
     answer(&both.source_client("shop").await?, schema).await?;
     both.import("--schemas m1").await.exits(0);
     both.import("--databases shop").await.exits(0);
-    both.here("postgres", "CREATE ROLE clerk; GRANT CONNECT, SELECT ON ALL DATABASES TO clerk").await?;
+    both.here("postgres", "CREATE ROLE clerk; GRANT CONNECT, SELECT, INSERT ON ALL DATABASES TO clerk")
+        .await?;
     for database in ["m1", "shop"] {
         let ask = async |sql| {
             both.here(database, &format!("SET ROLE clerk; SET search_path = m1, public; {sql}")).await
         };
         assert_eq!(ask("TABLE bound; TABLE open").await?, "1,1,2");
+        assert_eq!(ask("INSERT INTO seen VALUES (0) RETURNING n").await?, "1");
         for sql in ["SELECT total('a')", "CALL closed()"] {
             assert!(format!("{:?}", ask(sql).await).contains("permission denied"), "{sql}");
         }
