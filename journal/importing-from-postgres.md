@@ -86,11 +86,12 @@ To go faster, send the next batch before the last is answered, or merge each tab
 
 | Found | Share of all samples | Change |
 |---|---|---|
-| To choose each lock, the coordinator compared every part with every lock that it held. That is cubic, on one thread, while the locks are held | About 10% | A heap. The same functions now have 3% |
+| To choose each lock, the coordinator compared every part with every lock that it held. That is cubic, on one thread, while the locks are held | About 10% | The parts are sorted once, and the same functions have 3% |
 | The command quoted the table's name and columns, and compared its definition, for every row | The command's thread had 16% | Once for each table. It now has 12% of samples that also include the source's sender, so this gained little |
 | A batch ended at 4 MiB, or at 2,000 rows in one database, though most of its time is fixed: a lock in each database, one after another, and two writes to the bucket | | 12 MiB, and [halved if it is refused](bug-a-backlog-was-too-large-to-follow.md) |
 
-The three were timed only together. The source had 48 connections, at READ COMMITTED with `fsync` off, and ran 15 s at each rate.
+The three were timed only together, with the parts in a heap. That missed a shard that had cooled, where [narrow payments](lock-order.md) choose each lock afresh. So each is now chosen afresh from the next 16.
+The source had 48 connections, at READ COMMITTED with `fsync` off, and ran 15 s at each rate.
 
 | Committed at the source | Behind, every 5 s or so |
 |---|---|

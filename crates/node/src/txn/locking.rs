@@ -11,7 +11,7 @@
 //! So one merchant's slow statement never holds another's lock for long. A part whose role may only read its shard
 //! never leads, so that role cannot stall the shard's writers.
 
-use std::{cmp::Reverse, collections::BinaryHeap, pin::pin, sync::Arc, time::Duration};
+use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -35,6 +35,8 @@ use crate::{
 const ATTEMPTS: usize = 64;
 /// A brief part leads only after this many, because a busy shard that is locked first is held for round trips.
 const ORDERLY_ATTEMPTS: usize = 4;
+/// Each lock is chosen from so many parts. A transaction may have thousands.
+const RECONSIDERED: usize = 16;
 
 /// A part that has run under its shard's lock.
 pub struct Locked {
@@ -239,15 +241,13 @@ impl Locking {
         Ok(())
     }
 
-    /// The index and heat of the part to lock next. Its shard may have become busier while we waited for the one before.
-    fn next(&self, unlocked: &mut BinaryHeap<Reverse<Turn>>) -> Option<(usize, Heat)> {
-        loop {
-            let Reverse(first) = &mut *unlocked.peek_mut()?;
-            let heat = self.router.heat(first.shard);
-            if heat <= std::mem::replace(&mut first.heat, heat) {
-                return Some((first.part, heat));
-            }
-        }
+    /// Puts the part to lock next at the end, and returns its index and heat.
+    /// It is chosen afresh for each lock, since heats may have changed while we waited for the one before.
+    fn next(&self, unlocked: &mut [Reverse<Turn>]) -> Option<(usize, Heat)> {
+        let nearest = unlocked.rchunks_mut(RECONSIDERED).next()?;
+        nearest.iter_mut().for_each(|Reverse(turn)| turn.heat = self.router.heat(turn.shard));
+        nearest.sort_unstable();
+        nearest.last().map(|Reverse(turn)| (turn.part, turn.heat))
     }
 
     /// Fails with the index of the part that it could not lock.
@@ -261,11 +261,12 @@ impl Locking {
     ) -> Result<(), (usize, Refusal)> {
         let mut highest: Option<(Rank, &ShardId)> = None;
         let mut earliest = None;
-        let mut unlocked = BinaryHeap::from_iter(progress.iter().enumerate().map(|(part, progress)| {
+        let mut unlocked = Vec::from_iter(progress.iter().enumerate().map(|(part, progress)| {
             let (shard, leads_for) =
                 (&plan.parts[part].shard, Reverse(progress.leads.then_some(progress.took)));
             Reverse(Turn { leads_for, heat: self.router.heat(shard), shard, part })
         }));
+        unlocked.sort_unstable();
         while let Some((index, heat)) = self.next(&mut unlocked) {
             let (part, leads) = (&plan.parts[index], progress[index].leads);
             let is_last = locks.held.len() + 1 == plan.parts.len();
