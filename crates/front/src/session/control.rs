@@ -111,8 +111,8 @@ impl<B: Backend> Session<'_, B> {
                 self.statements.remove_all_named();
                 "DEALLOCATE ALL"
             }
-            Control::Fetch { name, motion, returns_rows } => {
-                return self.fetch(name, *motion, *returns_rows, reply).boxed().await;
+            &Control::Fetch { ref name, motion, returns_rows } => {
+                return self.fetch(name, super::cursor::Travel { motion, returns_rows }, reply).boxed().await;
             }
             Control::Close(Some(name)) => {
                 if self.portals.cursor(name).is_none() {

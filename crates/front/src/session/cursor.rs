@@ -70,6 +70,13 @@ fn overtaken(cursor: &str, hint: &str) -> SqlError {
     SqlError::unsupported(format_args!("a write before FETCH from a cursor {cursor}"), hint)
 }
 
+/// A FETCH, or else a MOVE.
+#[derive(Clone, Copy)]
+pub struct Travel {
+    pub motion: Motion,
+    pub returns_rows: bool,
+}
+
 impl Cursor {
     pub fn new(id: PortalId, declaration: Declaration, all: Answer) -> Self {
         let (rest, locked) = (all.clone(), all.listed_rows.iter().map(|&row| (row, false)).collect());
@@ -138,7 +145,7 @@ impl Cursor {
     }
 
     /// Moves, and returns the rows to show, counted from 1, and whether it met them backwards.
-    fn advance(&mut self, motion: Motion, returns_rows: bool) -> Result<(Range<i64>, bool)> {
+    fn advance(&mut self, Travel { motion, returns_rows }: Travel) -> Result<(Range<i64>, bool)> {
         let (from, end) = (self.position, self.end());
         let (to, rows, goes_back) = match motion {
             Motion::Rows(0) | Motion::Relative(0) => {
@@ -183,9 +190,9 @@ impl Cursor {
     }
 
     /// For one that has all its rows at hand, which have been [revised](super::revision).
-    pub fn move_again(&mut self, motion: Motion, returns_rows: bool, formats: &Formats) -> Result<Answer> {
-        let (mut rows, is_backwards) = self.advance(motion, returns_rows)?;
-        if !returns_rows {
+    pub fn move_again(&mut self, travel: Travel, formats: &Formats) -> Result<Answer> {
+        let (mut rows, is_backwards) = self.advance(travel)?;
+        if !travel.returns_rows {
             return Ok(Answer::counted(Command::Move, (rows.end - rows.start) as u64));
         }
         let answer = self.take_rows(&mut rows);
@@ -244,13 +251,7 @@ impl<B: Backend> Session<'_, B> {
         Ok(Reply::Cursor { declaration: Box::new(declaration.clone()), describes })
     }
 
-    pub(super) async fn fetch(
-        &mut self,
-        name: &str,
-        motion: Motion,
-        returns_rows: bool,
-        reply: Reply,
-    ) -> Result<()> {
+    pub(super) async fn fetch(&mut self, name: &str, travel: Travel, reply: Reply) -> Result<()> {
         // A move cannot be taken back if a statement before it turns out to have failed.
         self.run_pending_in_passing().await?;
         let Some(cursor) = self.portals.cursor(name) else {
@@ -258,35 +259,29 @@ impl<B: Backend> Session<'_, B> {
             return Err(SqlError::unsupported("FETCH or MOVE on a portal that Bind made", "Send Execute."));
         };
         let (id, start) = (cursor.id, self.replies.bytes.len());
-        if cursor.may_fail_on_other_rows(motion, &reply) {
+        if cursor.may_fail_on_other_rows(travel.motion, &reply) {
             self.rely_on_cursor(id);
         }
         let again = reply.clone();
-        self.move_cursor(name, motion, returns_rows, reply).await?;
-        self.note_motion(id, start, again, motion, returns_rows);
+        self.move_cursor(name, travel, reply).await?;
+        self.note_motion(id, start, again, travel);
         Ok(())
     }
 
-    async fn move_cursor(
-        &mut self,
-        name: &str,
-        motion: Motion,
-        returns_rows: bool,
-        reply: Reply,
-    ) -> Result<()> {
+    async fn move_cursor(&mut self, name: &str, travel: Travel, reply: Reply) -> Result<()> {
         let cursor = self.portals.cursor(name).expect("it has just been found");
         let from = cursor.position;
-        if matches!(motion, Motion::Absolute(..0)) && cursor.declaration.scrolls == Some(true) {
+        if matches!(travel.motion, Motion::Absolute(..0)) && cursor.declaration.scrolls == Some(true) {
             self.seek(name, UNKNOWN_END - 1).await?;
         }
         let cursor = self.portals.cursor(name).expect("it has just been found");
-        let (rows, is_backwards) = cursor.advance(motion, returns_rows)?;
+        let (rows, is_backwards) = cursor.advance(travel)?;
         cursor.check_unchanged(rows.start.min(from + 1)..rows.end)?;
         let Reply::Rows { formats, describe, fetch } = &reply else {
             unreachable!("a client's statement has a reply of rows")
         };
         let mut fetching = Fetching { cursor: name.into(), rows, is_backwards, formats: formats.clone() };
-        if !returns_rows {
+        if !travel.returns_rows {
             let Range { start, end } = fetching.rows;
             let is_known = cursor.windows.last().is_none_or(|&(_, seen)| end <= seen + 1);
             let last = if is_known { cursor.end() } else { self.seek(name, end - 1).await?.end() };

@@ -6,12 +6,12 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use sql::{Answer, Column, scan::Motion};
+use sql::{Answer, Column};
 use values::SqlError;
 
 use super::{
     Session,
-    cursor::Cursor,
+    cursor::{Cursor, Travel},
     pending::{Fetch, Reply},
     portal::PortalId,
 };
@@ -40,8 +40,7 @@ enum Saying {
     Answer(Reply, Option<Arc<[Column]>>, Option<Duration>),
     /// Its cursor, as it was at first.
     Declaration(Box<Cursor>),
-    /// With whether it is a FETCH.
-    Motion(Reply, Motion, bool),
+    Motion(Reply, Travel),
     Error(SqlError),
 }
 
@@ -96,16 +95,9 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// For a FETCH or MOVE whose replies began at `start`.
-    pub(super) fn note_motion(
-        &mut self,
-        cursor: PortalId,
-        start: usize,
-        reply: Reply,
-        motion: Motion,
-        returns_rows: bool,
-    ) {
+    pub(super) fn note_motion(&mut self, cursor: PortalId, start: usize, reply: Reply, travel: Travel) {
         if let Some(&query) = self.revisions().and_then(|revisions| revisions.sources.get(&cursor)) {
-            self.note_draft(query, start, Saying::Motion(reply, motion, returns_rows));
+            self.note_draft(query, start, Saying::Motion(reply, travel));
         }
     }
 
@@ -192,9 +184,9 @@ impl<B: Backend> Session<'_, B> {
                 answer.columns.clone_from(&first.at_hand.columns);
                 *cursor = Some(Cursor::new(first.id, first.declaration.clone(), answer.clone()));
             }
-            (Saying::Motion(reply @ Reply::Rows { formats, .. }, motion, returns_rows), None) => {
+            (Saying::Motion(reply @ Reply::Rows { formats, .. }, travel), None) => {
                 let cursor = cursor.as_mut().expect("it was declared first");
-                match cursor.move_again(*motion, *returns_rows, formats) {
+                match cursor.move_again(*travel, formats) {
                     Ok(answer) => self.answer(reply.clone(), answer),
                     // Only a bug leads here. The transaction may have committed, which a lost connection allows for.
                     Err(error) => {

@@ -69,17 +69,14 @@ impl Client {
     pub async fn read_past(
         &self,
         moment: Timestamp,
-        shard: ShardId,
-        statements: Vec<Statement>,
-        terms: Terms,
+        part: &Arc<Part>,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
-        let part = self.past_part(shard, statements, terms);
         let ask = |creates| {
             self.ask_as_of(moment, &part.shard, Task::ReadPast(part.clone(), moment), creates, cancel)
         };
         let reply = match ask(part.creates).await {
-            Err(Refusal::NoSuchShard(_)) => match self.refusal_of_absent(&part) {
+            Err(Refusal::NoSuchShard(_)) => match self.refusal_of_absent(part) {
                 Some(error) => return Ok(Results { error: Some(error), ..Results::default() }),
                 // The statement does not mind, and only an owner may answer it.
                 None => ask(true).await?,

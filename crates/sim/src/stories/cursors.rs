@@ -135,3 +135,23 @@ pub async fn a_cursor_outlives_its_owner(cluster: &Cluster) -> Step {
     let sum = talk.await.map_err(|failure| Halt::Wrong(format!("the cursor gave {failure}")))??;
     (sum == 0).then_some(()).ok_or(Halt::Wrong("the cursor saw a later write".into()))
 }
+
+pub async fn a_cursor_reads_on_during_a_takeover(cluster: &Cluster) -> Step {
+    load(cluster).await?;
+    let owner = cluster.owner_of("shop").ok_or(Halt::Astray)?;
+    let declare = cluster.dice.pick(&["BEGIN; DECLARE c CURSOR", "DECLARE c CURSOR WITH HOLD"]);
+    let talk = async {
+        let mut client = cluster.log_in((owner + 1) % cluster.machines().len()).await?;
+        client.query(&format!("{declare} FOR {QUERY}")).await?;
+        let fail = async {
+            cluster.sleep(cluster.dice.up_to(millis(50))).await;
+            match cluster.dice.within(0..3) {
+                0 => cluster.kill(owner),
+                1 => cluster.pause(owner),
+                _ => cluster.set_isolated(owner, true),
+            }
+        };
+        join!(read_on(cluster, &mut client, 0), fail).0
+    };
+    talk.await.map_err(|failure| Halt::Wrong(format!("{declare} gave {failure}")))?.map(drop)
+}

@@ -390,6 +390,7 @@ pub const STORIES: &[Story] = &stories![
     cursors::storm_with_cursors in cursors::prepare,
     cursors::a_commit_checks_the_rows_that_were_fetched in cursors::prepare_calm,
     cursors::a_cursor_outlives_its_owner in cursors::prepare_calm,
+    cursors::a_cursor_reads_on_during_a_takeover in cursors::prepare_calm,
     row_locks::a_lock_does_not_outlast_its_holder in trio_of_owners,
     sequences::a_reservation_dies_with_its_owner in trio,
     sequences::a_reservation_is_rewound in trio,

@@ -22,10 +22,11 @@ impl Interactive {
         step: Task,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
-        let mut reply = self.client.ask_cancellably(part, step.clone(), cancel).await;
+        // Unboxed, this large future would be copied at each level of its callers.
+        let mut reply = Box::pin(self.client.ask_cancellably(part, step.clone(), cancel)).await;
         if let Err(Refusal::Retry(Cause::PinLost, _)) = reply {
             Box::pin(self.repin(index, cancel)).await?;
-            reply = self.client.ask_cancellably(part, step, cancel).await;
+            reply = Box::pin(self.client.ask_cancellably(part, step, cancel)).await;
         }
         let (reply, anchor) = match reply? {
             Reply::Anchored(results, anchors) if anchors.len() == 1 => {
@@ -58,11 +59,12 @@ impl Interactive {
         self.client.describe_on(routed, pin, true, cancel).await
     }
 
-    async fn repin(&self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
+    async fn repin(&mut self, index: usize, cancel: &Cancel) -> Result<(), Refusal> {
         let touched = &self.touched[index];
         let (anchor, has_written) = (touched.anchor.ok_or(Cause::PinLost)?, touched.steps.may_write());
         let part = Arc::new(Part { course: touched.steps.course(), ..self.part(index, &[]) });
         let task = Task::Repin { part: part.clone(), pin: touched.pin, anchor, has_written };
-        self.client.ask_cancellably(&part, task, cancel).await.map(drop)
+        let repinned = self.client.ask_cancellably(&part, task, cancel).await;
+        repinned.map(drop).map_err(|refusal| self.fail(index, refusal))
     }
 }

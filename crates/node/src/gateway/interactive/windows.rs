@@ -2,20 +2,27 @@
 //!
 //! The query stays one step, which comes to ask for the furthest window that the client has had. That answer's digest
 //! covers all the rows before it, so a transaction keeps nothing more however many it reads.
+//!
+//! A client cannot ask for a window again, as it can for a transaction. So we do, for as long as a takeover may last.
+
+use std::time::Duration;
 
 use front::{Cancel, Routed, Terms};
+use host::Instant;
 use protocol::{ShardId, Timestamp};
 use sql::{Answer, Statement};
 
 use super::Interactive;
 use crate::{
-    gateway::client::Client,
+    gateway::client::{Client, why_canceled},
     rpc::{
         message::{Reply, Task},
-        plan::Results,
+        plan::{Part, Results},
         refusal::{Cause, Refusal},
     },
 };
+
+const LONGEST_TAKEOVER: Duration = Duration::from_secs(30);
 
 impl Interactive {
     /// The indexes of a query's shard, and of its step there.
@@ -37,6 +44,22 @@ impl Interactive {
                 .read_past_window(self.as_past(query).ok_or(Cause::PinLost)?, number, cancel)
                 .await;
         };
+        let began = self.client.node.shared.host.now();
+        loop {
+            match self.ask_for_window(index, at, number, cancel).await {
+                Err(refusal) => self.client.outwait(refusal, began, cancel).await?,
+                answer => return answer,
+            }
+        }
+    }
+
+    async fn ask_for_window(
+        &mut self,
+        index: usize,
+        at: usize,
+        number: u32,
+        cancel: &Cancel,
+    ) -> Result<Answer, Refusal> {
         let (pin, steps) = (self.touched[index].pin, &self.touched[index].steps.all);
         let statement = steps[at].statement.for_window(number);
         let mut part = self.part(index, std::slice::from_ref(&statement));
@@ -67,13 +90,15 @@ impl Interactive {
         terms: Terms,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
-        let results =
-            self.client.read_past(moment, shard.clone(), statements.clone(), terms.clone(), cancel).await?;
-        for (statement, _) in statements.into_iter().zip(&results.answers).filter(|(_, it)| it.has_more()) {
-            let index = self.touch(&shard);
+        let part = self.client.past_part(shard, statements, terms);
+        let results = self.client.read_past(moment, &part, cancel).await?;
+        let Part { shard, statements, terms, .. } = &*part;
+        for (statement, _) in statements.iter().zip(&results.answers).filter(|(_, it)| it.has_more()) {
+            let index = self.touch(shard);
             self.touched[index].terms.tenant.clone_from(&terms.tenant);
-            self.make_room(index, std::slice::from_ref(&statement))?;
-            self.past_queries.push(Routed { database: shard.0.clone(), statement, terms: terms.clone() });
+            self.make_room(index, std::slice::from_ref(statement))?;
+            let (database, statement, terms) = (shard.0.clone(), statement.clone(), terms.clone());
+            self.past_queries.push(Routed { database, statement, terms });
         }
         Ok(results)
     }
@@ -109,10 +134,26 @@ impl Client {
         let (moment, statements) =
             (Timestamp::from_micros(terms.as_of.ok_or(Cause::PinLost)?), vec![statement.for_window(number)]);
         let part = self.past_part(ShardId(database), statements, terms);
-        match self.ask_cancellably(&part, Task::ReadPast(part.clone(), moment), cancel).await? {
-            Reply::Results(results) => only_answer(results.into_inner()),
-            reply => Err(Refusal::unexpected(reply)),
+        let began = self.node.shared.host.now();
+        loop {
+            match self.ask_cancellably(&part, Task::ReadPast(part.clone(), moment), cancel).await {
+                Ok(Reply::Results(results)) => return only_answer(results.into_inner()),
+                Ok(reply) => return Err(Refusal::unexpected(reply)),
+                Err(refusal) => self.outwait(refusal, began, cancel).await?,
+            }
         }
+    }
+
+    /// Pauses before a window is asked for again, or else gives the refusal back.
+    async fn outwait(&self, refusal: Refusal, began: Instant, cancel: &Cancel) -> Result<(), Refusal> {
+        use Cause::{BucketSlow, Fenced, Lost, Moving, Silent, Unreachable};
+        let host = &self.node.shared.host;
+        let may_pass =
+            matches!(refusal, Refusal::Retry(Unreachable | Silent | Lost | Fenced | Moving | BucketSlow, _));
+        if !may_pass || host.now() - began > LONGEST_TAKEOVER {
+            return Err(refusal);
+        }
+        host.timeout(host::TICK, cancel.wait()).await.map_or(Ok(()), |_| Err(why_canceled(cancel)))
     }
 }
 
