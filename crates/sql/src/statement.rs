@@ -490,7 +490,7 @@ impl Statement {
             || self.defines(&["alter table"]) && only_validates()
     }
 
-    pub(crate) fn slice(&self) -> Option<(crate::Slice, u64)> {
+    pub fn slice(&self) -> Option<(crate::Slice, u64)> {
         if let Piece::Slice(slice) = self.piece { Some((slice, self.seed)) } else { None }
     }
 

@@ -18,7 +18,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Host, Instant, POLL_EVERY};
+use crate::{Host, Instant, Machine, POLL_EVERY};
 
 /// Most long work is over by then, and stopping it would waste more than waiting does.
 const SHORTEST_TURN: Duration = Duration::from_millis(100);
@@ -104,7 +104,7 @@ impl TenantThreads {
                 self.share_out(state);
             }
         }
-        Thread { claim, stop }
+        Thread { claim, stop, is_urgent: false }
     }
 
     /// With a `grant`, it joins the queue for a thread.
@@ -145,6 +145,8 @@ impl TenantThreads {
 pub struct Thread {
     claim: Claim,
     stop: StopOnDrop,
+    /// Its work is short and others wait for it, so it runs at their priority.
+    pub is_urgent: bool,
 }
 
 impl Thread {
@@ -160,13 +162,17 @@ impl Thread {
         self,
         work: impl FnOnce(Arc<AtomicBool>) -> Option<T> + Send + 'static,
     ) -> Option<Option<T>> {
-        let Self { claim, stop } = self;
+        let Self { claim, stop, is_urgent } = self;
+        let offload = if is_urgent { Machine::offload } else { Machine::offload_for_tenant };
         let (host, flag, (done, result)) = (claim.threads.host.clone(), stop.0.clone(), oneshot::channel());
-        host.machine.offload_for_tenant(Box::new(move || {
-            let outcome = if flag.load(Relaxed) { None } else { work(flag) };
-            drop(claim);
-            let _ = done.send(outcome);
-        }));
+        offload(
+            &*host.machine,
+            Box::new(move || {
+                let outcome = if flag.load(Relaxed) { None } else { work(flag) };
+                drop(claim);
+                let _ = done.send(outcome);
+            }),
+        );
         result.await.ok()
     }
 }

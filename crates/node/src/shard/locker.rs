@@ -215,7 +215,7 @@ impl Locker {
         if job.goal == Goal::Commit {
             shard.await_write_rate(&self.host, &job.part).await?;
         }
-        let thread = match job.needs_thread() {
+        let mut thread = match job.needs_thread() {
             // Work that has run once is worth finishing, so this wait is not held to its patience.
             true => Some(self.runner.await_thread(job.part.tenant()).await),
             false => None,
@@ -226,6 +226,8 @@ impl Locker {
             () = taken_away(thread.as_ref()) => return Err(Need::Thread.into()),
         };
         lock.set_rank(Rank::SLOW);
+        let is_slice = job.part.statements.first().is_some_and(|first| first.slice().is_some());
+        thread.iter_mut().for_each(|thread| thread.is_urgent = is_slice);
         let (part, goal, effort) = (&job.part, job.goal, &mut job.effort);
         let ran = match thread {
             Some(_) => self.runner.run_on(thread, shard, &tip.state, part, goal, effort).await,

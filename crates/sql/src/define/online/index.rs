@@ -11,7 +11,7 @@ use values::{Result, SqlError, SqlState, fail};
 use super::{
     JOBS, Job, PREFIX, Slice, disturbed,
     loading::Mark,
-    rows::{Allowance, Query, Raw, Scan},
+    rows::{Allowance, Entry, Query, Raw, Scan},
 };
 use crate::{
     bind::{Place, STORED},
@@ -26,6 +26,10 @@ const TRIGGERS: [(&str, &[&str]); 3] =
 
 /// About 100 ms of the database's lock.
 const MOST_FREE_NOTES: i64 = 20_000;
+/// Each note may change another leaf, and writers wait while those are uploaded.
+const WRITES_PER_NOTE: usize = 12;
+/// A full leaf and its neighbours, and one to spare.
+const PAGES_PER_NOTE: usize = 4;
 
 pub fn named(job: u64, part: &str) -> String {
     format!("\"{PREFIX} {job} {part}\"")
@@ -40,6 +44,8 @@ pub struct Build {
     pub is_loaded: bool,
     /// The rowid of the newest note that the last slice left, or zero.
     newest_note: Option<i64>,
+    /// How many came between the last two slices.
+    arrivals: i64,
     /// Only on a snapshot: the sum of the hashes of the entries of the rows that have been checked.
     sum: u64,
 }
@@ -170,6 +176,7 @@ impl<'a> Shape<'a> {
             mark: Mark::default(),
             is_loaded: false,
             newest_note: None,
+            arrivals: 0,
             sum: 0,
         };
         let [tree, changed] = ["tree", "changed"].map(|it| named(self.job, it));
@@ -274,9 +281,10 @@ impl<'a> Shape<'a> {
         let (changed, tree) = (named(self.job, "changed"), open_tree(self.connection, self.job)?);
         let ((filter, fields), keys) = (self.entry(build, STORED)?, self.index.keys.len());
         let (look_up, same) = (scan.look_up(&filter, &fields), equal(fields.len(), "IS"));
-        let [notes, forget, remove, add, alike] = [
+        let [notes, forget, find, remove, add, alike] = [
             format!("SELECT rowid, * FROM {changed}"),
             format!("DELETE FROM {changed} WHERE rowid <= ?"),
+            format!("SELECT 1 FROM {tree} WHERE {same}"),
             format!("DELETE FROM {tree} WHERE {same}"),
             format!("INSERT INTO {tree} VALUES ({})", list(fields.len(), |_| "?".into())),
             format!("SELECT * FROM {tree} WHERE {}", equal(keys, "=")),
@@ -303,11 +311,7 @@ impl<'a> Shape<'a> {
             let mut query = self.connection.prepare(&format!("SELECT max(rowid) FROM {changed}"))?;
             query.query_row((), |row| row.get::<_, Option<i64>>(0)).map_err(failure)
         };
-        // As many as have come since the last slice are free, so that it gains on the busiest writers.
-        let (mut free, mut last) =
-            (newest_note()?.zip(build.newest_note).map_or(0, |(now, then)| now - then), Raw::Null);
-        free = free.min(MOST_FREE_NOTES);
-        notes.each(&[], |note| {
+        let apply = |note: &Entry| {
             let (is_new, entry) = (note[1] == Raw::Integer(1), &note[2..]);
             if is_new { put(entry) } else { remove.run(entry) }?;
             // Either may be of a row that has changed since, or was loaded from a later snapshot.
@@ -320,13 +324,46 @@ impl<'a> Shape<'a> {
                     return Err(self.duplicated());
                 }
             }
-            (last, free) = (note[0].clone(), free - 1);
-            allowance.spend(entry, if free < 0 { 4 } else { 0 });
+            Ok(())
+        };
+        // As many as come between two slices are free, so that it gains on the busiest writers. That is an earlier count, so
+        // that the run under the lock takes the very notes whose pages its rehearsal has fetched.
+        let arrivals = newest_note()?.zip(build.newest_note).map_or(0, |(now, then)| now - then);
+        let (mut free, mut taken) =
+            (std::mem::replace(&mut build.arrivals, arrivals).min(MOST_FREE_NOTES), Vec::new());
+        notes.each(&[], |note| {
+            free -= 1;
+            allowance.spend(&note[2..], if free < 0 { WRITES_PER_NOTE } else { 0 });
+            taken.push(note);
             Ok(!allowance.is_spent())
         })?;
-        forget.run(&[last])?;
+        self.apply_all(&taken, |note| find.first(&note[2..]).is_ok(), apply)?;
+        taken.last().map_or(Ok(()), |last| forget.run(&last[..1]))?;
         build.newest_note = newest_note()?.or(Some(0));
         Ok(build.newest_note == Some(0))
+    }
+
+    /// Once one has had to wait for its leaf, those of the rest are fetched together.
+    fn apply_all(
+        &self,
+        mut notes: &[Entry],
+        has_its_pages: impl Fn(&Entry) -> bool,
+        apply: impl Fn(&Entry) -> Result<()>,
+    ) -> Result<()> {
+        let file = &self.connection.file;
+        while file.waits() == 0
+            && let Some(note) = notes.split_off_first()
+        {
+            apply(note)?;
+        }
+        notes.chunks((file.read_ahead_allowance() / PAGES_PER_NOTE).max(64)).try_for_each(|notes| {
+            let mut lacking = Vec::from_iter(notes);
+            let apply = || {
+                self.connection.context().error = None;
+                notes.iter().try_for_each(&apply)
+            };
+            file.fetch_for(|| lacking.retain(|note| !has_its_pages(note)), apply).map_err(failure)?
+        })
     }
 
     fn attach(&self) -> Result<()> {
