@@ -13,7 +13,8 @@ use host::Instant;
 /// The batch window applies in full to a bucket whose PUTs take this long, or longer.
 const ORDINARY_PUT: Duration = Duration::from_millis(25);
 
-/// The gap, in batch windows, before a batch that a holder of row locks waits for.
+/// A batch that a holder of row locks waits for is sent after this share of the usual gap, and at most so many windows.
+const HURRIED_SHARE: f64 = 0.35;
 const HURRIED: f64 = 0.6;
 
 /// `journal/paying-for-the-right-puts.md` has the settings that we tried.
@@ -63,7 +64,11 @@ impl Pacer {
         let Pace { worthwhile, narrowest, widest } = self.pace;
         let windows =
             if self.is_lone { narrowest } else { (worthwhile / self.load).clamp(narrowest, widest) };
-        let gap = self.window().mul_f64(if self.is_hurried { windows.min(HURRIED) } else { windows });
+        let gap = self.window().mul_f64(if self.is_hurried {
+            HURRIED.min(windows * HURRIED_SHARE)
+        } else {
+            windows
+        });
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 

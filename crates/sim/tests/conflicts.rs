@@ -113,10 +113,7 @@ fn readers_that_run_step_by_step_cost_a_writer_no_more_than_others() {
             let times = beside([&[READ, STEP], &[READ, STEP, SLOW, STEP]]).await;
             let longest = times.iter().max().unwrap();
             assert!(times.len() >= usual, "{} commits of {usual}", times.len());
-            let slow = times.iter().filter(|&&time| time >= SECOND / 4).count();
-            assert!(slow * 100 <= times.len(), "{slow} of {} writes were slow", times.len());
-            // Had it waited for a slow reader, that would be a second.
-            assert!(*longest < SECOND / 2, "a write took {longest:?}");
+            assert!(*longest < SECOND / 4, "a write took {longest:?}");
             Ok(())
         })
     });

@@ -60,9 +60,10 @@ async fn pay(cluster: &Cluster, seconds: u32) -> Vec<Duration> {
         waits.borrow_mut().extend((legs.len() == 2).then(|| cluster.world.now() - began));
         idle.borrow_mut().push(client);
     };
+    let rate = lab::fuzz::setting("RATE", RATE.into()) as u32;
     let arrive =
-        async |number| (cluster.sleep(cluster.dice.up_to(Duration::from_secs(2) / RATE)).await, number).1;
-    stream::iter(0..RATE * seconds).then(arrive).for_each_concurrent(None, transact).await;
+        async |number| (cluster.sleep(cluster.dice.up_to(Duration::from_secs(2) / rate)).await, number).1;
+    stream::iter(0..rate * seconds).then(arrive).for_each_concurrent(None, transact).await;
     let mut waits = waits.take();
     waits.sort_unstable();
     waits

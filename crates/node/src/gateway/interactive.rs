@@ -188,12 +188,12 @@ impl Interactive {
                     if shortage.sets() && (self.is_leased() || !self.touched[index].revealed) =>
                 {
                     self.touched.iter_mut().for_each(|touched| touched.terms.reads = Reads::Confirmed);
-                    if let Err(refusal) = self.snapshot_jointly(index, &[], cancel).await {
+                    if let Err(refusal) = Box::pin(self.snapshot_jointly(index, &[], cancel)).await {
                         return Err(self.fail(index, refusal));
                     }
                 }
                 Err(Refusal::Short(at, shortage)) if at < statements.len() => {
-                    self.reserve(index, &shortage, &mut statements, at, cancel).await?;
+                    Box::pin(self.reserve(index, &shortage, &mut statements, at, cancel)).await?;
                 }
                 Err(Refusal::NoSuchShard(absent)) if absent == shard && !self.touched[index].creates => {
                     match self.client.refusal_of_absent(&self.part(index, &statements)) {
@@ -284,7 +284,7 @@ impl Interactive {
                 reply => return Err(Refusal::unexpected(reply)),
             }
         }
-        self.snapshot_jointly(index, statements, cancel).await
+        Box::pin(self.snapshot_jointly(index, statements, cancel)).await
     }
 
     async fn step(
@@ -656,7 +656,9 @@ impl Transaction for Interactive {
 
 impl Drop for Interactive {
     fn drop(&mut self) {
-        self.touched.iter().for_each(|touched| self.unpin(touched, Some(self.token)));
+        for touched in &self.touched {
+            self.unpin(touched, touched.steps.may_hold_locks().then_some(self.token));
+        }
         *self.client.reservations.lock() = self.reservations.hand_on();
     }
 }

@@ -71,7 +71,8 @@ pub enum Frame {
     Piece(Bytes),
 }
 
-/// Whether a frame may wait a moment for company. Only the call that begins a whole transaction may.
+/// Whether a frame may wait a moment for company. Only the call that begins a whole transaction may, and the end
+/// of a pin that holds no locks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Haste {
     Urgent,
@@ -81,8 +82,16 @@ pub enum Haste {
 impl Haste {
     pub fn of_call(request: &Request) -> Self {
         match request {
-            Request::Owner { task: Task::Run(..) | Task::Coordinate(..), .. } => Self::Patient,
-            Request::Owner { task: Task::Lock(bid, _), .. } if bid.wait.is_first() => Self::Patient,
+            Request::Owner { task: task @ (Task::Run(..) | Task::Coordinate(..)), .. }
+                if task.begins().is_some() =>
+            {
+                Self::Patient
+            }
+            Request::Owner { task: Task::Lock(bid, _), .. }
+                if bid.wait.is_first() && !bid.part.course.stops_writers =>
+            {
+                Self::Patient
+            }
             _ => Self::Urgent,
         }
     }
@@ -124,7 +133,8 @@ impl Outbox {
     }
 
     pub fn send(&self, frame: &Frame) {
-        self.send_with(Haste::Urgent, frame);
+        let may_wait = matches!(frame, Frame::Notice(Notice::Unpin(_, None)));
+        self.send_with(if may_wait { Haste::Patient } else { Haste::Urgent }, frame);
     }
 
     pub fn send_with(&self, haste: Haste, frame: &Frame) {

@@ -314,7 +314,7 @@ impl Request {
 pub enum Notice {
     Renew(Token),
     Release(Token),
-    /// With the transaction, if that has ended.
+    /// With the transaction, if that has ended and may have held locks.
     Unpin(Token, Option<Token>),
     /// These steps on a pin have been rolled back, so their locks end.
     Unlock {

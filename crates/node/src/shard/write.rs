@@ -66,7 +66,8 @@ impl Writer {
         if sql::is_condemned(&image) {
             return Ok(base.read(&self.log));
         }
-        if part.course.stops_writers {
+        // Every part of such a commit hurries, since a database that it has only read waits for all their votes.
+        if part.course.stops_writers || part.interactive.is_some() && prepare.is_some() {
             self.log.hurry();
         }
         // A prepare was checked when it took the lock. To refuse it now would abort what stands on its other parts.

@@ -149,7 +149,14 @@ impl JointSnapshots {
         for _ in
             (0..4 * ATTEMPTS).take_while(|&made| made < ATTEMPTS || self.host.now() - began < PERSEVERE_FOR)
         {
-            let frontiers = try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
+            let mut frontiers =
+                try_join_all(plan.parts.iter().map(|part| self.frontier(part, cancel))).await?;
+            // The busiest is our own, and has probably moved on while the others answered.
+            for (part, frontier) in plan.parts.iter().zip(&mut frontiers) {
+                if self.router.route(&part.shard).node == self.me {
+                    *frontier = self.frontier(part, cancel).await?;
+                }
+            }
             let Some(unlisted) = self.unlisted(&frontiers).await else { break };
             let pin = async |index: usize| {
                 let (part, cut) = (&plan.parts[index], cut_of(&frontiers[index], &unlisted));

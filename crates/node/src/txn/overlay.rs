@@ -6,12 +6,12 @@
 mod locks;
 mod windows;
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use front::{Cancel, Reads, Terms};
 use host::Host;
 use pages::Image;
-use protocol::{Cut, Log};
+use protocol::{Cut, Log, Ticket};
 use sql::{Drawn, Statement, schema_fingerprint};
 
 use self::locks::Taken;
@@ -102,6 +102,12 @@ impl Overlays {
         let needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
+        // Asked for now, the confirmation travels while we ask the sequencer, fetch pages and run.
+        let early = match is_new && !needs_tip && reveal.when_settled {
+            true => Some(shard.newest_durable(self.host.now())?),
+            false => None,
+        };
+        let early = early.map(|seen| (seen.version, self.prover.ticket(&seen, part.terms.reads).gate));
         let (mut runs, mut newer, mut has_moved) = (0..MOST_RUNS, None, false);
         let (mut pin, image, mut ran) = loop {
             runs.next().ok_or(Cause::Conflict)?;
@@ -114,7 +120,7 @@ impl Overlays {
             };
             pin.locks = locks.take();
             let Some((image, mut ran)) =
-                self.health.unless_canceled(cancel, self.run(shard, part, &pin, footing)).await?
+                self.health.unless_canceled(cancel, pin!(self.run(shard, part, &pin, footing))).await?
             else {
                 return Ok(Reply::Forgotten);
             };
@@ -122,11 +128,11 @@ impl Overlays {
             let is_told_here =
                 reveal.when_settled || ran.results.answers.iter().all(sql::Answer::is_nonzero_count);
             let may_wait = footing == Footing::Newest || footing != Footing::Pinned && is_told_here;
-            match self
+            let taken = self
                 .health
-                .unless_canceled(cancel, self.take_locks(shard, part, &mut pin, &ran, may_wait))
-                .await?
-            {
+                .unless_canceled(cancel, pin!(self.take_locks(shard, part, &mut pin, &ran, may_wait)))
+                .await?;
+            match taken {
                 Taken::All => break (pin, image, ran),
                 Taken::Refused(index @ 1.., error) if reveal.when_settled => {
                     ran.fail_at(index, error);
@@ -146,13 +152,17 @@ impl Overlays {
             locks = pin.locks;
         };
         ran.results.answers.iter_mut().for_each(locks::abridge);
-        let has_locked = ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
+        let has_locked =
+            part.course.stops_writers || ran.results.answers.iter().any(|answer| !answer.locks.is_empty());
         if let Some(after) = &ran.image {
             pin.overlay.advance(part, [&pin.base.state, &image, after], self.shared.engine.pool())?;
         }
         pin.overlay.drawn = Drawn::latest(pin.overlay.drawn.iter().chain(&ran.drawn)).collect();
 
-        let proof = self.health.unless_canceled(cancel, self.proof_of(&pin)).await?;
+        if has_locked && matches!(&pin.basis, Basis::Ticket(ticket) if !ticket.gate.is_durable()) {
+            self.log.hurry();
+        }
+        let proof = self.health.unless_canceled(cancel, pin!(self.proof_of(&pin))).await?;
         let reply = match (proof, Counts::of(ran.results)) {
             (None, Ok(counts)) if reveal.early_counts => Reply::Early(counts, pin.anchor()),
             // The pin is wanted for its locks, and the joint snapshot that follows must hold its version.
@@ -170,7 +180,10 @@ impl Overlays {
                         if has_locked {
                             self.log.hurry();
                         }
-                        let ticket = self.prover.ticket(&pin.base, part.terms.reads);
+                        let ticket = match early.filter(|(seen, _)| pin.base.version <= *seen) {
+                            Some((_, gate)) => Ticket { gate, depends_on: pin.base.depends_on.clone() },
+                            None => self.prover.ticket(&pin.base, part.terms.reads),
+                        };
                         self.health.unless_canceled(cancel, self.prover.settle(ticket, false)).await?
                     }
                 };
@@ -207,8 +220,10 @@ impl Overlays {
         let mut effort = windows::effort_on(pin, part);
         pin.reader.tenant.get_or_init(|| part.tenant().clone());
         let before = image.fetched_so_far();
-        let run = self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort);
-        let mut ran = pin.reader.unless_evicted(run).await?;
+        let mut ran = pin
+            .reader
+            .unless_evicted(pin!(self.runner.run_unlocked(shard, &image, part, Goal::Pin, &mut effort)))
+            .await?;
         if let Some(answer) = ran.results.answers.last_mut().filter(|it| it.command == sql::Command::Explain)
         {
             let after = image.fetched_so_far();

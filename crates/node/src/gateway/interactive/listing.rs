@@ -88,10 +88,10 @@ impl Interactive {
             return Ok(());
         };
         if !writes {
-            return self.list_again(among, shard, cancel).await.map(drop);
+            return Box::pin(self.list_again(among, shard, cancel)).await.map(drop);
         }
         self.is_outdated = true;
-        if self.probe_each(among.as_ref(), cancel).await? != *found {
+        if Box::pin(self.probe_each(among.as_ref(), cancel)).await? != *found {
             return Err(Cause::Conflict.into());
         }
         (self.listing, self.is_outdated) = (None, false);

@@ -48,6 +48,10 @@ impl Steps {
         self.all.iter().any(|step| step.statement.may_write())
     }
 
+    pub fn may_hold_locks(&self) -> bool {
+        self.stops_writers || self.may_write()
+    }
+
     /// Whether the owner's latest image has been given up.
     pub fn has_gone_back(&self) -> bool {
         self.from != self.all.len()

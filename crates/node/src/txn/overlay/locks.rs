@@ -86,7 +86,7 @@ impl Overlays {
                 }
                 Asked::Queued(granted) => {
                     if let Err(error) =
-                        self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted).await?
+                        Box::pin(self.runner.lock_waits.wait(shard, part, holder, &wanted, &granted)).await?
                     {
                         return Ok(Taken::Refused(index, error));
                     }
@@ -114,7 +114,7 @@ impl Overlays {
                 let oldest = after_holder.as_ref().unwrap_or(&pin.base);
                 let needs_tip = has_waited && !relied_on.is_empty() && after_holder.is_none()
                     || oldest.version < tip.version
-                        && self.tell_apart(shard, part, answers, [&oldest.state, &tip.state]).await;
+                        && Box::pin(self.tell_apart(shard, part, answers, [&oldest.state, &tip.state])).await;
                 if needs_tip { Some(tip) } else { after_holder }
             }
         };
@@ -153,10 +153,13 @@ impl Overlays {
 }
 
 /// Leaves only what the client's node needs: the rows that SKIP LOCKED took, and one lock that stops writers.
+/// Even FOR KEY SHARE stops some.
 pub(super) fn abridge(answer: &mut Answer) {
-    let mut is_first = true;
+    let (mut is_first, is_query) = (true, answer.command == sql::Command::Select);
     let needed = answer.locks.iter().filter(|it| {
-        it.if_locked == IfLocked::Skip || it.mode.stops_writers() && std::mem::take(&mut is_first)
+        it.if_locked == IfLocked::Skip
+            || (is_query && matches!(it.target, Target::Row(_)) || it.mode.stops_writers())
+                && std::mem::take(&mut is_first)
     });
     answer.locks = needed.copied().collect();
 }
