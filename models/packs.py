@@ -28,6 +28,7 @@ class State(NamedTuple):
     sent: frozenset[Link] = frozenset()  # each may yet land
     attempts: int = 0
     publishing: Link | None = None
+    is_stored: bool = False  # its pack is, and the owner has yet to hear
     is_name_free: bool = True
     vacated: Manifest | None = None  # its pack may now be deleted
     reader: tuple[Link, str] | None = None  # with where it has yet to look: P for the pack, K for the key
@@ -63,13 +64,16 @@ class Model:
                     link = Link(manifest, packs)
                     yield f"sends {link}", state._replace(publishing=link, attempts=state.attempts + 1)
             return
+        if link.is_packed and not state.is_stored:
+            yield f"{link} is stored", landed(state, link)._replace(is_stored=True)
+        was_stored, state = state.is_stored, state._replace(is_stored=False)
         yield f"abandons {link}", state._replace(publishing=None, is_name_free=False, sent=state.sent | {link})
         after = landed(state, link)
         if not link.is_packed and link.manifest not in after.own:
             name, nonce = link.manifest
             yield "finds its name taken", state._replace(publishing=Link((name + 1, nonce), False))
             return
-        after = state if link.is_packed and self.mistake == "pack-unawaited" else after
+        after = state if was_stored or (link.is_packed and self.mistake == "pack-unawaited") else after
         after = after._replace(publishing=None, is_name_free=True, chain=(*state.chain, link))
         yield f"has published {link}", after._replace(sent=state.sent | {link}) if link.is_packed else after
 
@@ -84,6 +88,10 @@ class Model:
             return
         for member in state.packs:
             alone, vacated = Link(member, False), state._replace(vacated=member)
+            searched = state.chain[-1:] if self.mistake == "salvage-without-the-past" else state.chain
+            is_settled = state.publishing is None or self.mistake == "salvage-while-publishing"
+            if is_settled and Link(member, True) not in searched:
+                yield f"finds the table of {member} damaged, and no link to it", vacated
             if member[0] < state.base + (self.mistake == "pack-deleted-whole"):
                 yield f"finds that {member} is garbage", vacated
             elif self.mistake == "pack-deleted-early":
@@ -127,6 +135,8 @@ MISTAKES = {
     "pack-only": ("three-snapshots", "look for a member only in its pack"),
     "key-first": ("three-snapshots", "look under the key, then in the pack, and no more"),
     "name-packed-again": ("three-snapshots", "give a packed manifest the name of one that was abandoned"),
+    "salvage-without-the-past": ("three-snapshots", "without a pack's table, keep only the newest manifest"),
+    "salvage-while-publishing": ("three-snapshots", "without a pack's table, overlook a snapshot that is under way"),
     "unpack-overwrites": ("three-snapshots", "unpack with a PUT that has no condition"),
 }
 

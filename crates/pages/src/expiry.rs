@@ -81,6 +81,11 @@ impl Expiry {
         !self.has_published
     }
 
+    /// All that images may stand on.
+    pub(crate) fn into_snapshots(self) -> Vec<Arc<Snapshot>> {
+        self.superseded.iter().filter_map(Weak::upgrade).chain([self.newest]).collect()
+    }
+
     pub async fn base(self, horizon: Stamp) -> Result<Base, PageError> {
         let Stretch { base, next } = Stretch::find(&self.newest, horizon).await?;
         let snapshot = self.newest.ancestor_if_any(base).await?;
@@ -259,7 +264,7 @@ impl Snapshot {
 impl Shelf {
     /// Caches nothing, because a manifest that is not in our chain may give our objects' numbers to others.
     /// `None` if it is gone, as when the pin came too late.
-    async fn read_pinned(&self, name: SnapshotName) -> Result<Option<Arc<Root>>, PageError> {
+    pub(crate) async fn read_pinned(&self, name: SnapshotName) -> Result<Option<Arc<Root>>, PageError> {
         let key = name.key(&self.prefix);
         match self.store.read_head(&Address::of(&key), manifest::guess_head(u64::MAX), Urgency::Bulk).await {
             Err(PageError::Missing(_)) => Ok(None),

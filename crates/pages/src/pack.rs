@@ -15,6 +15,8 @@
 //! So a reader that misses the pack finds the member there. And no pack outlives the retention, so that one shard's data
 //! never keeps another's from being erased. `models/packs.py` checks this.
 
+mod salvage;
+
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bucket::{
@@ -70,6 +72,13 @@ impl PackName {
 pub struct Spot {
     pub pack: PackName,
     pub offset: u32,
+}
+
+impl Spot {
+    fn member(self, key: String, bytes: u64) -> Member {
+        let start = u64::from(self.offset);
+        Member { key, pack: self.pack, range: start..start.saturating_add(bytes) }
+    }
 }
 
 /// An object's own key, and its spot if it was uploaded in a pack.
@@ -244,19 +253,30 @@ impl PageStore {
         if (end.len() as u64 + 1..=size).contains(&table_bytes(&end)) {
             end = read(table_bytes(&end)).await?;
         }
-        Ok(decode_table(pack, size, &end)?)
+        match decode_table(pack, size, &end) {
+            Err(_) if size > 0 => {
+                let whole = self.read_member(&Member { key: pack.key(), pack, range: 0..size }).await?;
+                Ok(decode_table(pack, whole.len() as u64, &whole)?)
+            }
+            members => Ok(members?),
+        }
     }
 
-    /// Stores a member under its own key. A damaged one is copied as it is, and so stays for a reader to report.
-    pub async fn unpack(&self, Member { key, pack, range }: &Member) -> Result<(), PageError> {
-        let _turn = self.copying.acquire().await;
+    /// If the result is damaged, that was not done on the way.
+    async fn read_member(&self, Member { key, pack, range }: &Member) -> Result<Bytes, PageError> {
         let address = Address::of(pack.key());
         let read = || self.download(&address, Wanted::Range(range.clone()), Urgency::Bulk);
         let (mut body, mut earlier) = (read().await?, None);
-        // The damage may have been done on the way.
         while check_object(key, &body).is_err() && earlier.as_ref() != Some(&body) {
             earlier = Some(std::mem::replace(&mut body, read().await?));
         }
+        Ok(body)
+    }
+
+    /// Stores a member under its own key. A damaged one is copied as it is, and so stays for a reader to report.
+    pub async fn unpack(&self, member: &Member) -> Result<(), PageError> {
+        let _turn = self.copying.acquire().await;
+        let (key, body) = (&member.key, self.read_member(member).await?);
         // Another sound manifest of that name was published in the place of ours, which had been abandoned.
         if let Created::Taken(found) = self.bucket.create(key, body.clone()).await
             && check_object(key, &found).is_err()
@@ -273,10 +293,9 @@ impl crate::Image {
         let Some((base, spot)) = self.0.base.as_ref().and_then(|base| Some((base, base.spot?))) else {
             return Ok(());
         };
-        let start = u64::from(spot.offset);
-        let range = start..(start + u64::from(base.bytes)).saturating_add(base.era.tail_bytes);
+        let bytes = base.era.tail_bytes.saturating_add(base.bytes.into());
         if !base.is_borrowed() && base.is_unpacked.get().is_none() {
-            match base.shelf.store.unpack(&Member { key: base.key(), pack: spot.pack, range }).await {
+            match base.shelf.store.unpack(&spot.member(base.key(), bytes)).await {
                 // Its pack has been dissolved.
                 Ok(()) | Err(PageError::Missing(_)) => _ = base.is_unpacked.set(()),
                 Err(error) => return Err(error),

@@ -185,3 +185,75 @@ fn a_pack_that_lands_again_is_dissolved_again() {
         expect_changes(cluster, names, 3).await;
     });
 }
+
+fn damage_packs(cluster: &Cluster, damage: impl Fn(&mut Vec<u8>)) {
+    let mut content = cluster.bucket.content();
+    for (_, body) in content.iter_mut().filter(|(key, _)| key.contains("/pack/")) {
+        let mut bytes = body.to_vec();
+        damage(&mut bytes);
+        *body = bytes.into();
+    }
+    cluster.bucket.restore(&content);
+}
+
+fn damage_tables(cluster: &Cluster) {
+    damage_packs(cluster, |bytes| *bytes.iter_mut().nth_back(9).unwrap() ^= 1);
+}
+
+#[test]
+fn a_pack_with_a_damaged_table_is_erased_and_databases_and_copies_keep_their_rows() {
+    for restarts in [false, true] {
+        with_packs(async |cluster, names| {
+            run(cluster, &format!("CREATE DATABASE branch TEMPLATE {}", names[1])).await;
+            run(cluster, &format!("DROP DATABASE {}; DROP DATABASE {}", names[0], names[1])).await;
+            change(cluster, &names[2..], 2).await;
+            damage_tables(cluster);
+            if restarts {
+                restart(cluster).await;
+            }
+            let_packs_dissolve(cluster).await;
+            assert!(cluster.bucket.stored_bytes(&format!("/db/{}/", names[0])) < 400);
+            restart(cluster).await;
+            expect_changes(cluster, &["branch".into()], 3).await;
+            expect_changes(cluster, &names[2..], 5).await;
+        });
+    }
+}
+
+#[test]
+fn the_past_outlives_a_pack_with_a_damaged_table() {
+    with_packs(async |cluster, names| {
+        let damaged = cluster.bucket.keys("/pack/");
+        damage_tables(cluster);
+        cluster.sleep(600 * SECOND).await;
+        let then = ask(cluster, "SELECT now()").await;
+        run(cluster, &format!("DROP DATABASE {}", names[0])).await;
+        cluster.sleep(20 * SECOND).await;
+        run(cluster, "ALTER SYSTEM SET bucketbound.retention = '400s'").await;
+        cluster.sleep(200 * SECOND).await;
+        assert!(damaged.iter().all(|key| cluster.bucket.keys(key).is_empty()));
+        restart(cluster).await;
+        let sql = format!("SET bucketbound.as_of = '{then}'; {}", question(&names[0]));
+        assert_eq!(ask(cluster, &sql).await, "3");
+    });
+}
+
+#[test]
+fn packs_that_were_cut_short_are_erased_and_putting_them_back_mends_their_databases() {
+    with_packs(async |cluster, names| {
+        let earlier = cluster.bucket.content();
+        damage_packs(cluster, |bytes| bytes.truncate(bytes.len() / 2));
+        restart(cluster).await;
+        let_packs_dissolve(cluster).await;
+        let answers = join_all(names.iter().map(async |name| ask(cluster, &question(name)).await)).await;
+        assert!(answers.iter().all(|it| it == "3" || it.contains("XX001")), "{answers:?}");
+        assert!(answers.iter().any(|it| it != "3"));
+
+        let mut content = cluster.bucket.content();
+        content.extend(earlier.into_iter().filter(|(key, _)| key.contains("/pack/")));
+        cluster.bucket.restore(&content);
+        cluster.sleep(400 * SECOND).await;
+        restart(cluster).await;
+        expect_changes(cluster, names, 3).await;
+    });
+}

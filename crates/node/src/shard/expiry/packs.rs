@@ -2,18 +2,20 @@
 //!
 //! Each shard's expiry says which of its members are garbage, and all others get their own keys. That is safe at any time,
 //! and whatever is wrong with a shard. So a damaged one never keeps its neighbours' data in the bucket.
+//!
+//! If a pack's table is damaged, every shard of the group is asked what it has there.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Set;
-use pages::{Garbage, Member, PackName};
+use pages::{Garbage, Member, PackName, PageError};
 use protocol::{ShardId, Timestamp, keys};
 
 use super::{Expirer, LOOK_AGAIN, gap_before_look};
 use crate::{
     rpc::{place::LOCK_PATIENCE, refusal::Refusal},
-    shard::{checkpoints::least_life_of_a_pack, group::Group},
+    shard::{checkpoints::least_life_of_a_pack, group::Group, storage::Snapshotted},
 };
 
 const GROUPS_AT_ONCE: usize = 4;
@@ -40,7 +42,7 @@ impl Expirer {
         groups.retain(|group| group.state.lock().packs_expire.take_if_due(through, now));
         let visit = |group: Arc<Group>| async move {
             let (packs, next) = self.shared.pages.list_packs(group.id.0, through.0).await;
-            let is_done = self.dissolve(packs, horizon).await;
+            let is_done = self.dissolve(&group, packs, horizon).await;
             let (period, expires) =
                 (self.shared.retention.known().period, &mut group.state.lock().packs_expire);
             next.inspect(|&stamp| expires.expect_at(Timestamp(stamp)));
@@ -51,28 +53,66 @@ impl Expirer {
     }
 
     /// Returns whether it could with all.
-    async fn dissolve(&self, packs: Vec<(PackName, u64)>, horizon: Timestamp) -> bool {
-        let (mut by_shard, mut staying) = (BTreeMap::<_, Vec<_>>::new(), Set::default());
+    async fn dissolve(&self, group: &Group, packs: Vec<(PackName, u64)>, horizon: Timestamp) -> bool {
+        let (mut members, mut damaged, mut staying) = (Vec::new(), Vec::new(), Set::default());
         let read = |(pack, size)| async move { (pack, self.shared.pages.members_of(pack, size).await) };
-        for (pack, members) in
-            stream::iter(packs.clone()).map(read).buffered(AT_ONCE).collect::<Vec<_>>().await
+        for (pack, table) in stream::iter(packs.clone()).map(read).buffered(AT_ONCE).collect::<Vec<_>>().await
         {
-            match members {
-                Ok(members) => members
-                    .into_iter()
-                    .filter_map(|it| Some((keys::uploader_of(&it.key)?, it)))
-                    .for_each(|(shard, it)| by_shard.entry(shard).or_default().push(it)),
+            match table {
+                Ok(table) => members.extend(table),
+                Err(PageError::Missing(_)) => _ = staying.insert(pack),
                 Err(error) => {
-                    tracing::warn!(%error, "history cannot be expired");
-                    staying.insert(pack);
+                    tracing::warn!(%error, "a pack must be dissolved without its table");
+                    damaged.push(pack);
                 }
             }
+        }
+        if !damaged.is_empty() {
+            let names = Vec::from_iter(group.state.lock().directory.records.keys().cloned());
+            let salvaged = stream::iter(names).map(|id| self.salvage(group, id, &damaged, horizon));
+            match salvaged.buffer_unordered(AT_ONCE).try_concat().await {
+                Ok(salvaged) => members.extend(salvaged),
+                Err(error) => {
+                    tracing::warn!(%error, "history cannot be expired");
+                    staying.extend(damaged.iter().copied());
+                }
+            }
+        }
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for (shard, member) in members.into_iter().filter_map(|it| Some((keys::uploader_of(&it.key)?, it))) {
+            by_shard.entry(shard).or_default().push(member);
         }
         let vacated = stream::iter(by_shard).map(|(id, members)| self.vacate(id, members, horizon));
         staying.extend(vacated.buffer_unordered(AT_ONCE).concat().await);
         let keys =
             packs.iter().filter(|(pack, _)| !staying.contains(pack)).map(|(pack, _)| pack.key()).collect();
         self.collect(Garbage { keys, ..Garbage::default() }).await && staying.is_empty()
+    }
+
+    /// What one shard needs from packs that have no table.
+    async fn salvage(
+        &self,
+        group: &Group,
+        id: ShardId,
+        packs: &[PackName],
+        horizon: Timestamp,
+    ) -> Result<Vec<Member>, PageError> {
+        let record = || group.state.lock().directory.records.get(&id).cloned().unwrap_or_default();
+        if !record().logs.is_empty() {
+            let _ = self.shards.open(&id, false, false, Some(LOCK_PATIENCE)).await;
+        }
+        let (in_use, head) = match self.shards.get(&id) {
+            Some(shard) => shard.archive.lock().map(|archive| (archive.expiry(), archive.head())).await,
+            None => (None, None),
+        };
+        let record = record();
+        if head.is_none() && !record.logs.is_empty() {
+            // A log that cannot be read may name a later snapshot than the record does.
+            return Err(PageError::Missing(keys::snapshots(&id)));
+        }
+        let newest = head.or(Snapshotted::head(&id, &record));
+        self.shards.groups.filer.compactor.has_named(&id).await;
+        self.shared.pages.salvage(packs, &keys::shard(&id), newest, in_use, horizon.0).await
     }
 
     /// Makes one shard do without these packs. Returns those that it still needs.
