@@ -5,6 +5,9 @@
 //! that has had far less time than another takes a thread away from it. The work that loses its thread
 //! starts again later, which is safe because running a statement changes nothing. The older half of
 //! the runs are never stopped, so that the longest honest statement still ends.
+//!
+//! In the queue, that time counts only until the others have had as much. A tenant that has been loading for a
+//! minute would otherwise wait until every newcomer had loaded for a minute too.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +23,8 @@ use tokio::sync::oneshot;
 
 use crate::{Host, Instant, Machine, POLL_EVERY};
 
-/// Most long work is over by then, and stopping it would waste more than waiting does.
+/// Most long work is over by then, and stopping it would waste more than waiting does. A tenant whose runs do
+/// finish gets twice as long as they took, up to ten times this.
 const SHORTEST_TURN: Duration = Duration::from_millis(100);
 /// Work that has found no first thread for this long is refused. What has run once is worth finishing.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,6 +54,10 @@ struct Tenant {
     running: usize,
     /// The time that its runs have had, up to `State::looked_at`.
     used: Duration,
+    /// The part of that by which it is ahead of the last tenant to get a thread.
+    lead: Duration,
+    /// The longest that one of its runs took to finish. Each that is stopped halves this.
+    needs: Duration,
 }
 
 struct Run {
@@ -130,8 +138,12 @@ impl TenantThreads {
         state.keep_time(now);
         while let Some(name) = state.next_in_line((self.threads / 4).max(2)) {
             if state.runs.len() >= self.threads {
-                return state.make_room(state.tenants[&name].used, now);
+                let waiting = state.tenants.values().filter(|it| it.running == 0 && !it.waiting.is_empty());
+                return state
+                    .make_room(waiting.map(|it| it.used).fold(state.tenants[&name].used, Ord::min), now);
             }
+            let lead = state.tenants[&name].lead;
+            state.tenants.values_mut().for_each(|it| it.lead = it.lead.saturating_sub(lead));
             let tenant = state.tenants.get_mut(&name).expect("it is in line");
             let (ticket, grant, stop) = tenant.waiting.pop_front().expect("it is in line");
             tenant.running += 1;
@@ -181,13 +193,14 @@ impl State {
     fn keep_time(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.looked_at, now);
         for run in &self.runs {
-            self.tenants.get_mut(&run.tenant).expect("a run is a presence").used += elapsed;
+            let tenant = self.tenants.get_mut(&run.tenant).expect("a run is a presence");
+            (tenant.used, tenant.lead) = (tenant.used + elapsed, tenant.lead + elapsed);
         }
     }
 
     fn next_in_line(&self, most_threads: usize) -> Option<Arc<str>> {
         let places = self.tenants.iter().filter(|(_, tenant)| tenant.running < most_threads);
-        let places = places.filter_map(|(name, it)| Some((it.running, it.used, it.waiting.front()?.0, name)));
+        let places = places.filter_map(|(name, it)| Some((it.running, it.lead, it.waiting.front()?.0, name)));
         places.min().map(|(.., name)| name.clone())
     }
 
@@ -200,7 +213,7 @@ impl State {
         }
         let victim = younger
             .iter()
-            .filter(|run| now - run.since >= SHORTEST_TURN)
+            .filter(|run| now - run.since >= SHORTEST_TURN.max(2 * self.tenants[&run.tenant].needs))
             .max_by_key(|run| self.tenants[&run.tenant].used)
             .filter(|run| self.tenants[&run.tenant].used > used * 2);
         victim.inspect(|run| run.stop.store(true, Relaxed));
@@ -218,8 +231,13 @@ impl Drop for Claim {
     fn drop(&mut self) {
         let state = &mut *self.threads.state.lock();
         state.keep_time(self.threads.host.now());
-        let had_thread = state.runs.extract_if(.., |run| run.ticket == self.ticket).count();
+        let run = state.runs.extract_if(.., |run| run.ticket == self.ticket).next();
+        let had_thread = usize::from(run.is_some());
         let tenant = state.tenants.get_mut(&self.tenant).expect("a claim is a presence");
+        if let Some(Run { since, stop, .. }) = run {
+            let took = (state.looked_at - since).min(5 * SHORTEST_TURN);
+            tenant.needs = if stop.load(Relaxed) { tenant.needs / 2 } else { tenant.needs.max(took) };
+        }
         if let Ok(place) = tenant.waiting.binary_search_by_key(&self.ticket, |waiter| waiter.0) {
             tenant.waiting.remove(place);
         }
@@ -287,6 +305,26 @@ mod tests {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         busy.1.load(Relaxed)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_load_does_not_wait_for_newcomers_to_catch_up() {
+        let (host, batch) = (&Host::paused(|| 0), Duration::from_millis(50));
+        let threads = &TenantThreads::new(host, 2);
+        let load = async |number: u32| {
+            host.sleep(batch * 150 * number.min(1)).await;
+            let (tenant, mut longest_wait) = (number.to_string().into(), Duration::ZERO);
+            let _presence = threads.claim(&tenant, None, Arc::default());
+            for _ in 0..200 {
+                let began = host.now();
+                let _thread = threads.reserve(&tenant).await;
+                longest_wait = longest_wait.max(host.now() - began);
+                host.sleep(batch).await;
+            }
+            longest_wait
+        };
+        let waits = join_all((0..9).map(load)).await;
+        assert!(waits.iter().all(|&wait| wait < 10 * batch), "{waits:?}");
     }
 
     #[tokio::test]
