@@ -9,13 +9,15 @@ use std::{sync::Arc, time::Duration};
 
 use host::Host;
 
-use super::{open::Shards, snapshots::Snapshotter};
+use super::{open::Shards, snapshots::Snapshotter, state::Shard};
 use crate::{budget::OPEN_SHARD_BYTES, shared::Context};
 
 /// Placement looks at every open shard each second. Beyond so many, those that have long been idle are closed.
 const MANY_OPEN: usize = 8192;
-/// That is five minutes.
-const LONG_IDLE_IN_RESTS: u32 = 600;
+/// Each use keeps a shard open for 15 s, up to five minutes in all. So a sweep over the fleet, or a flood of new databases,
+/// is closed again before the merchants that were at work.
+const RESTS_FOR_A_USE: u32 = 30;
+const MOST_USES: u32 = 20;
 
 pub struct Closer {
     host: Host,
@@ -41,9 +43,7 @@ impl Closer {
     pub async fn keep_closing(self) {
         loop {
             self.shards.outnumber(self.most_open.min(MANY_OPEN)).await;
-            self.host
-                .timeout(self.rest * LONG_IDLE_IN_RESTS / 10, self.shards.outnumber(self.most_open))
-                .await;
+            self.host.timeout(self.rest * RESTS_FOR_A_USE, self.shards.outnumber(self.most_open)).await;
             self.close_idlest().await;
             self.host.sleep(self.rest).await;
         }
@@ -52,13 +52,18 @@ impl Closer {
     /// It leaves some room, so that the next round is not due at once.
     async fn close_idlest(&self) {
         let (now, mut shards) = (self.host.now(), self.shards.all());
-        shards.sort_by_cached_key(|shard| shard.state.lock().traffic.used_at);
+        let kept_until = |shard: &Arc<Shard>| {
+            let traffic = &shard.state.lock().traffic;
+            traffic.used_at + self.rest * RESTS_FOR_A_USE * traffic.all_uses.clamp(1, MOST_USES)
+        };
+        shards.sort_by_cached_key(kept_until);
         let excess = shards.len().checked_sub(self.most_open).map_or(0, |over| over + self.most_open / 8);
-        let mut closed = 0;
+        let (mut closed, beyond_many) = (0, shards.len().saturating_sub(MANY_OPEN));
         for (rank, shard) in shards.into_iter().enumerate() {
-            let least_idle = if closed < excess { self.rest } else { self.rest * LONG_IDLE_IN_RESTS };
-            if now - shard.state.lock().traffic.used_at < least_idle {
+            if closed >= excess && (closed >= beyond_many || now < kept_until(&shard)) {
                 break;
+            } else if now - shard.state.lock().traffic.used_at < self.rest {
+                continue;
             } else if shard.state.lock().snapshot_due.is_none() {
                 closed += usize::from(self.shards.close(shard));
             } else if rank < excess {

@@ -20,6 +20,9 @@ use crate::shared::{Context, Shared};
 /// How long a snapshot waits to be filed, in times that a change waits for a snapshot. That is ten minutes, so a
 /// cluster that is busy in every group makes 14 PUTs a second for this.
 const PATIENCE_IN_SNAPSHOTS: u32 = 4;
+/// Or until the group has had so many that each took a PUT. A burst over a million databases would otherwise leave every one
+/// of them to each truncation point, and to every node after a restart.
+const MOST_UNFILED: u32 = 32;
 
 pub struct Filer {
     host: Host,
@@ -63,6 +66,12 @@ impl Filer {
         self.compactor.hold(shard, holding, summary);
         let mut state = group.state.lock();
         state.directory.records.entry(shard.clone()).or_default().note_snapshot(holding, Some(summary));
+        state.unfiled_snapshots += u32::from(summary.packed.is_none());
+        if state.unfiled_snapshots == MOST_UNFILED {
+            state.unfiled_snapshots = 0;
+            let (this, group) = (self.clone(), group.clone());
+            self.host.duty(async move { this.file(&group).await });
+        }
         drop(state);
         self.file_later(group);
     }
@@ -105,6 +114,7 @@ impl Filer {
             if state.has_passed_on {
                 return;
             }
+            state.unfiled_snapshots = 0;
             let directory = &mut state.directory;
             let garbage = directory.garbage();
             (directory.revision, directory.is_lease) = (directory.revision + 1, false);

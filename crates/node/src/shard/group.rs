@@ -36,6 +36,7 @@ pub struct GroupState {
     pub directory: Directory,
     /// The names in it that no stored directory has yet.
     pub unfiled_names: Set<ShardId>,
+    pub unfiled_snapshots: u32,
     pub is_filing_due: bool,
     pub closed: Map<ShardId, Closed>,
     pub newest_pack: Weak<Pack>,
@@ -93,6 +94,7 @@ impl Group {
             state: Mutex::new(GroupState {
                 directory,
                 unfiled_names: Set::default(),
+                unfiled_snapshots: 0,
                 is_filing_due: false,
                 closed: Map::default(),
                 newest_pack: Weak::new(),

@@ -368,6 +368,8 @@ impl Shard {
 pub struct Traffic {
     since: Instant,
     pub used_at: Instant,
+    /// Since it was opened.
+    pub all_uses: u32,
     uses: u32,
     locks: u32,
     use_rate: f32,
@@ -378,6 +380,7 @@ pub struct Traffic {
 impl Traffic {
     fn count_use(&mut self, now: Instant) {
         (self.uses, self.used_at) = (self.uses + 1, now);
+        self.all_uses = self.all_uses.saturating_add(1);
         let elapsed = now - self.since;
         if elapsed < RATE_WINDOW && self.locks < 256 {
             return;
