@@ -14,6 +14,10 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use front::{Cancel, Routed};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, try_join},
+};
 use protocol::ShardId;
 use sql::{ALWAYS_THERE, Statement};
 use values::SqlError;
@@ -21,7 +25,7 @@ use values::SqlError;
 use crate::{
     gateway::interactive::Interactive,
     rpc::{
-        message::existing,
+        message::{Task, existing},
         refusal::{Cause, Refusal},
     },
 };
@@ -129,7 +133,11 @@ impl Interactive {
         cancel: &Cancel,
     ) -> Result<Arc<Names>, Refusal> {
         let (host, mut new_names_wait) = (self.client.node.shared.host.clone(), Duration::ZERO);
-        let mut census = self.client.census(among.as_ref(), None, new_names_wait, cancel).await?;
+        // In a cold fleet, opening it takes as long as the census does.
+        let opening =
+            OptionFuture::from(among.is_none().then(|| self.client.ask(beside, Task::Exists, true, cancel)));
+        let census = self.client.census(among.as_ref(), None, new_names_wait, cancel);
+        let (mut census, _) = try_join(census, Box::pin(opening).map(Ok)).await?;
         let mut probed = Names::new();
         // Until the list has been checked where the pins are, not even ROLLBACK TO may let it read on.
         self.is_outdated = self.listing.is_some();
