@@ -99,7 +99,7 @@ fn a_fleet_is_whole_after_restarts_and_is_listed_while_it_grows() {
     let bars = figures_of(
         "fleet --nodes 2 --merchants 20 --idle 100 --rate 100 --duration 1s --askers 16 --back-up",
     );
-    assert_eq!(bars.len(), 6);
+    assert_eq!(bars.len(), 7);
 }
 
 #[test]
@@ -108,6 +108,11 @@ fn the_books_balance_while_uploads_are_counted() {
         figures_of("uploads --merchants 5 --size 2MB --memories 256MiB --rate 100 --duration 1s").len(),
         1
     );
+}
+
+#[test]
+fn other_rows_outlive_a_purge() {
+    assert_eq!(figures_of("purge --merchants 3 --size 1MB --duration 2s").len(), 1);
 }
 
 /// Three machines, as loopback addresses that no other test uses.

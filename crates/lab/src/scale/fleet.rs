@@ -55,14 +55,14 @@ pub struct Fleet {
 
 impl Fleet {
     pub async fn run(self, site: &Site, findings: &mut Findings) -> Result<()> {
-        let (Self { nodes, merchants, idle, rate, .. }, millis) = (&self, self.duration.as_millis());
+        let (Self { nodes, merchants, idle, .. }, millis) = (&self, self.duration.as_millis());
         let flags = format!(
             "--nodes {nodes} --merchants {merchants} --warm-up {}ms --duration {millis}ms",
             millis / 4
         );
         let bench = site.month_end(&flags).await?;
         let cluster = bench.cluster().context("it started one")?;
-        let alone = bench.stage(Some(*rate), |_| {}).await?.worst_p99_ms();
+        let alone = self.offer_load(&bench, findings).await?;
         findings.note("worst p99 of the merchants alone", alone, "ms");
 
         let (pool, began) = (site::connect(cluster, self.askers).await?, Instant::now());
@@ -73,8 +73,12 @@ impl Fleet {
         site::await_collection(cluster).await?;
         let before = census(cluster).await?;
         sleep(self.duration).await;
-        findings.note_traffic("without load: ", &census_since(cluster, &before).await?);
-        let beside = bench.stage(Some(*rate), |_| {}).await?.worst_p99_ms();
+        let requests = census_since(cluster, &before).await?;
+        findings.note_traffic("without load: ", &requests);
+        let for_databases = ["image", "pages"].iter().filter_map(|kind| requests.get(*kind));
+        let for_databases = for_databases.map(Stats::requests).sum::<u64>() as f64;
+        findings.bar("without load: requests for single databases", for_databases, "", 0.0);
+        let beside = self.offer_load(&bench, findings).await?;
         findings.bar("worst p99 beside the idle databases", beside, "ms", 1.1 * alone);
         findings.note("peak resident memory of a node", site::peak_resident_bytes(cluster)? / MIB, "MiB");
 
@@ -93,12 +97,25 @@ impl Fleet {
         audit(&bench).await
     }
 
+    /// Returns the worst p99.
+    async fn offer_load(&self, bench: &Bench, findings: &mut Findings) -> Result<f64> {
+        let stage = bench.stage(Some(self.rate), |_| {}).await?;
+        stage
+            .machine
+            .server_cpu_us
+            .inspect(|&it| findings.note("processor time for a transaction", it, "us"));
+        Ok(stage.worst_p99_ms())
+    }
+
     async fn restart(&self, bench: &Bench, findings: &mut Findings) -> Result<()> {
         let cluster = bench.cluster().context("it started one")?;
+        let killed_at = Instant::now();
+        try_join_all(cluster.nodes().iter().map(|node| node.wipe())).await?;
+        findings.note("killing the nodes, and emptying their disks", killed_at.elapsed().as_secs_f64(), "s");
         let (before, began) = (census(cluster).await?, Instant::now());
-        site::kill_all(cluster).await;
         site::restart_all_empty(cluster).await?;
         let pool = site::connect(cluster, self.askers).await?;
+        findings.note("from a restart until all have connected", began.elapsed().as_secs_f64(), "s");
         let ask = |name| {
             let pool = pool.clone();
             async move {
@@ -116,6 +133,7 @@ impl Fleet {
             15.0,
         );
         let requests = census_since(cluster, &before).await?;
+        findings.note_traffic("for that: ", &requests);
         let of = |kind| requests.get(kind).copied().unwrap_or_default();
         let count =
             of("lease").put + of("lease").list + of("image").list + of("pages").list + of("pack").list;

@@ -13,6 +13,7 @@ mod keys;
 mod large;
 mod merchants;
 mod pressure;
+mod purge;
 mod restart;
 mod serve;
 mod site;
@@ -45,6 +46,8 @@ enum Case {
     Keys(keys::Keys),
     /// Count what a month-end transaction uploads, and its processor time, with data beyond memory and within it
     Uploads(uploads::Uploads),
+    /// Delete one row in each database, and count what is uploaded again, before and after VACUUM FULL
+    Purge(purge::Purge),
     /// Kill every node under month-end load, over real data and a finite bucket, and restart them
     Restart(restart::Restart),
     /// Time the first read and the first commit on a large and on a small cold database
@@ -75,6 +78,7 @@ pub async fn run(Args { case, site, json }: Args) -> Result<()> {
         Case::Fleet(case) => case.run(&site, &mut findings).await,
         Case::Keys(case) => case.run(&site, &mut findings).await,
         Case::Uploads(case) => case.run(&site, &mut findings).await,
+        Case::Purge(case) => case.run(&site, &mut findings).await,
         Case::Restart(case) => case.run(&site, &mut findings).await,
         Case::Cold(case) => case.run(&site, &mut findings).await,
         Case::Takeover(case) => case.run(&site, &mut findings).await,
