@@ -89,7 +89,9 @@ pub(crate) fn unanswered(database: &str) -> SqlError {
 }
 
 pub fn is_conflict(error: &SqlError) -> bool {
-    error.state == SqlState::RETRY && error.message.ends_with(CONFLICT)
+    // A drop is planned on whether the cluster has any roles yet.
+    let has_roles_now = || error.message == sql::created_meanwhile(crate::roles::ROLES_DATABASE).message;
+    error.state == SqlState::RETRY && (error.message.ends_with(CONFLICT) || has_roles_now())
 }
 
 /// What the client may now be told.

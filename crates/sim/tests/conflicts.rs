@@ -242,8 +242,7 @@ fn known_bug_a_whole_transaction_conflicts_if_it_waits_for_a_lock_after_a_setval
 
 /// A drop that finds no roles has no grants to take away, and commits only if there are still none.
 #[test]
-#[should_panic(expected = "was created meanwhile")]
-fn known_bug_a_drop_conflicts_with_the_first_role() {
+fn a_drop_runs_again_if_it_meets_the_first_role() {
     holds(5, |cluster| {
         Box::pin(async move {
             let (mut one, mut other) = (log_in(cluster, "postgres").await, log_in(cluster, "postgres").await);

@@ -71,13 +71,14 @@ pub fn check_identity(image: &Image, name: &str, statement: &Statement) -> Resul
     match statement.confined_to {
         None => Ok(()),
         Some(id) if id == DatabaseId::of(image) => Ok(()),
-        Some(DatabaseId::NONE) => created_meanwhile(name),
+        Some(DatabaseId::NONE) => Err(created_meanwhile(name)),
         Some(_) => fail!(INSUFFICIENT_PRIVILEGE, "permission denied for database {name}"),
     }
 }
 
-fn created_meanwhile<T>(name: &str) -> Result<T> {
-    fail!(RETRY, "the transaction was not committed: database \"{name}\" was created meanwhile")
+pub fn created_meanwhile(name: &str) -> SqlError {
+    let message = format!("the transaction was not committed: database \"{name}\" was created meanwhile");
+    SqlError::new(SqlState::RETRY, message)
 }
 
 /// How many tables and indexes a database can create in its life, and still get root pages that do not depend on
@@ -225,7 +226,7 @@ impl Management {
                 return Ok(Answer::counted(self.command, DatabaseId::of(image).0));
             }
             (_, false) if self.identifies => fail!(UNKNOWN_DATABASE, "database \"{name}\" does not exist"),
-            (Command::Select, true) if !self.lenient => return created_meanwhile(name),
+            (Command::Select, true) if !self.lenient => return Err(created_meanwhile(name)),
             (Command::Select, _) => return Ok(Answer::counted(self.command, exists.into())),
             _ if self.read_only => return Err(crate::transaction::read_only(self.command)),
             _ if self.copies => return Err(not_alone()),

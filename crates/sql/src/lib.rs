@@ -66,7 +66,9 @@ use ::syntax::{self, column_names, grammar};
 pub use ::syntax::{Command, Object};
 pub use account::{FREE_BYTES, NEGLIGIBLE_BYTES, Pool, Reclaim, Reservation};
 pub use answer::{Answer, Column, Description, Row};
-pub use database::{ALWAYS_THERE, Copying, DatabaseId, condemned, drops_database, is_condemned};
+pub use database::{
+    ALWAYS_THERE, Copying, DatabaseId, condemned, created_meanwhile, drops_database, is_condemned,
+};
 pub use define::online::{Headway, Slice};
 pub use engine::{Engine, PlantedBug, Run, RunOptions, Stop, check_syntax, may_be_syntax_error};
 pub use limits::{
