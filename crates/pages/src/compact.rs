@@ -6,27 +6,40 @@
 use crate::{
     Tuning,
     index::Extent,
-    manifest::{Object, Root},
+    manifest::{Object, ObjectNumber, Root},
+    page::PAGE_SIZE,
 };
 
 /// Dead pages are allowed up to this many tenths of the live ones. Superseded objects wait for
 /// collection on top of that, which keeps the bucket under twice the data.
 const DEAD_TENTHS: u64 = 6;
-/// Past the limit above, some object is under 1/1.6 live, so freeing a page never takes writing
-/// more than two. Twice that lets a backlog drain.
+/// The same where compression saves a quarter or more, which pays for the difference.
+const DEAD_TENTHS_IF_COMPRESSED: u64 = 8;
+/// Past the limit above, some object is under 1/1.6 live, so freeing a page need never take writing
+/// more than two. Twice that is the most that it may take, and lets a backlog drain.
 const REWRITES_PER_CHANGE: u64 = 4;
 
 /// How many dead pages are over the limit.
 pub fn excess(root: &Root, page_count: u32) -> u64 {
-    let dead: u64 = root.objects.iter().map(|object| u64::from(object.pages - object.live)).sum();
-    dead.saturating_sub(u64::from(page_count) * DEAD_TENTHS / 10)
+    let total = |of: fn(&Object) -> u32| root.objects.iter().map(of).map(u64::from).sum::<u64>();
+    let is_compressed = total(|it| it.bytes) <= total(|it| it.pages) * PAGE_SIZE as u64 / 4 * 3;
+    let tenths = if is_compressed { DEAD_TENTHS_IF_COMPRESSED } else { DEAD_TENTHS };
+    total(|it| it.pages - it.live).saturating_sub(u64::from(page_count) * tenths / 10)
+}
+
+/// The pages that rewriting it frees for each that it moves, times its age. A young object's pages are still dying by
+/// themselves, and an old one's have shown that they will not.
+fn gain(object: &Object, newest: ObjectNumber) -> u64 {
+    let (dead, live) = (u64::from(object.pages - object.live), u64::from(object.live.max(1)));
+    let is_worthwhile = live <= dead * REWRITES_PER_CHANGE;
+    ((dead << 20) / live).saturating_mul(if is_worthwhile { newest - object.number + 1 } else { 1 })
 }
 
 /// The objects whose live pages should join the `changed` ones that are being uploaded.
 pub fn victims(root: &Root, page_count: u32, changed: usize, tuning: &Tuning) -> Vec<Object> {
     let mut others = root.objects.clone();
-    // Emptiest last.
-    others.sort_by_key(|object| u64::MAX - (u64::from(object.live) << 20) / u64::from(object.pages.max(1)));
+    let newest = others.last().map_or(0, |object| object.number);
+    others.sort_by_key(|object| gain(object, newest));
     let (mut victims, mut excess, mut moved) = (Vec::new(), excess(root, page_count), 0);
     while excess > 0 && moved <= changed as u64 * REWRITES_PER_CHANGE {
         let victim = others.pop().expect("dead pages are in some object");

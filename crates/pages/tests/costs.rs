@@ -587,3 +587,23 @@ async fn frequent_snapshots_of_a_fair_size_are_not_merged() {
     let sparing = written(Tuning::default()).await;
     assert!(sparing < merging * 19 / 20, "{sparing} bytes, and {merging} if they are merged");
 }
+
+/// Two pages in five keep changing, and lie among the others.
+#[tokio::test(start_paused = true)]
+async fn compaction_moves_few_pages_for_each_that_changes() {
+    let world = loaded(60_000, Tuning { object_bytes: 256 << 10, ..Tuning::default() }).await;
+    let node = world.node(256 * MIB);
+    let mut owner = world.open(&node, 2).await.unwrap();
+    let mut draws = (0u64..)
+        .map(|it| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()) % 60_000)
+        .filter(|id| id % 1000 < 400);
+    for round in 0..100 {
+        let ids = Vec::from_iter(draws.by_ref().take(60).map(|id| id.to_string())).join(",");
+        let letter = format!("char(97 + {round} % 26)");
+        owner
+            .write(&format!("UPDATE t SET v = substr(v, 1, length(v) - 1) || {letter} WHERE id IN ({ids})"))
+            .await;
+        owner.publish().await;
+    }
+    assert!((1..100 * 60 * 2 / 5).contains(&node.stats().pages_compacted), "{:?}", node.stats());
+}
