@@ -34,7 +34,7 @@ On paper, with Zipf traffic, its snapshots fall from about 570 PUTs a second to 
 
 ## What it costs
 
-A lost or damaged pack harms every database with a member in it, as a segment does. Storing it twice would double the bytes. A pack whose table is damaged is never dissolved: nodes warn, and `verify` names it.
+A lost or damaged pack harms every database with a member in it, as a segment does. Storing it twice would double the bytes. A pack whose table is damaged is [dissolved without it](bug-a-damaged-pack-was-never-deleted.md).
 
 ## What went wrong
 
