@@ -118,10 +118,7 @@ impl Binder<'_> {
         let ordered = format!("ordered_{}", call.name);
         if call.within_group {
             let varies = self.scope().references > references || most_volatile(&written).is_volatile();
-            syntax::refuse_any(&[(
-                varies || written.iter().any(|it| it.ty.is_array()),
-                "a fraction that is a column or an array",
-            )])?;
+            syntax::refuse_any(&[(varies, "a fraction that is a column")])?;
             let value = self.expression(&call.order[0].expr)?;
             written.insert(0, self.resolved(value)?);
         }

@@ -290,7 +290,7 @@ impl Binder<'_> {
                         (syntax::object_name(name)?, named_arguments(arguments)?);
                     let of_json = name.name.strip_prefix("json_").or(name.name.strip_prefix("jsonb_"));
                     if let (
-                        Some("to_record" | "to_recordset" | "populate_record" | "populate_recordset"),
+                        Some("to_record" | "to_recordset" | "populate_recordset"),
                         None | Some("pg_catalog"),
                         false,
                     ) = (of_json, name.schema.as_deref(), with_ordinality || !names.is_empty())
@@ -903,21 +903,4 @@ fn join_kind(operator: &JoinOperator) -> Result<(JoinKind, &JoinConstraint)> {
         fail!(SYNTAX_ERROR, "JOIN needs ON or USING");
     }
     Ok((JoinKind { keeps_left, keeps_right }, constraint))
-}
-
-/// `SELECT json_populate_recordset(NULL::t, ...)`, with the call moved to FROM.
-#[inline(never)]
-pub(super) fn records_in_from(query: &ast::Query) -> Result<Option<Box<ast::Query>>> {
-    let ast::SetExpr::Select(select) = &*query.body else { return Ok(None) };
-    if let ([ast::SelectItem::UnnamedExpr(Expr::Function(call))], []) =
-        (&select.projection[..], &select.from[..])
-        && let name @ ("json_populate_recordset" | "jsonb_populate_recordset") =
-            &*call.name.to_string().to_ascii_lowercase()
-        && let ast::FunctionArguments::List(list) = &call.args
-        && let [Expr::Cast { data_type, .. }, _] = named_arguments(&list.args)?.0[..]
-        && query.to_string() == format!("SELECT {call}")
-    {
-        return Ok(Some(syntax::query(&format!("SELECT {name}::{data_type} FROM {call} AS {name}"))?));
-    }
-    Ok(None)
 }

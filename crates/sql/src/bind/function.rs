@@ -203,6 +203,8 @@ impl Binder<'_> {
             return Ok(value);
         }
         match (name, &arguments[..]) {
+            ("json_populate_record", [row, object]) => self.populated(row, object, Type::Json),
+            ("jsonb_populate_record", [row, object]) => self.populated(row, object, Type::Jsonb),
             ("pg_typeof", [value]) => {
                 self.constants.defer();
                 let oid = self.regtype(value.alias.and_then(Alias::oid).unwrap_or(value.declared().oid()))?;

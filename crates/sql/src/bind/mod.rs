@@ -17,6 +17,7 @@ mod constants;
 mod effects;
 mod expression;
 mod from;
+mod from_json;
 mod function;
 mod hidden;
 mod in_place;

@@ -1,8 +1,8 @@
 //! Rows that are written out, and relations' whole rows. Most go straight into JSON, text, `count` or a test for NULL,
 //! which is quicker without making [a value](super::rows) of them.
 
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, TableAliasColumnDef};
-use values::{Coercion, Result, Type, Typmod, fail};
+use sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr};
+use values::{Result, Type, Typmod};
 
 use super::{
     Binder, Typed,
@@ -13,7 +13,6 @@ use super::{
 };
 use crate::{
     catalog::Part,
-    objects::Declared,
     syntax::{self, refuse},
 };
 
@@ -152,66 +151,6 @@ impl Binder<'_> {
         let field = |field: Field| Ok(Field::new(field.name.clone(), self.refer(level, field)?));
         let fields = entry.fields.into_iter().map(field).collect::<Result<_>>()?;
         Ok(Some(Record { fields, witness, relation }))
-    }
-
-    pub(super) fn defined_columns(
-        &mut self,
-        list: &[TableAliasColumnDef],
-    ) -> Result<Vec<(String, Declared)>> {
-        let mut columns = Vec::<(String, _)>::new();
-        for TableAliasColumnDef { name, data_type } in list {
-            let (name, Some(data_type)) = (syntax::name(name), data_type) else { break };
-            if columns.iter().any(|(own, _)| *own == name) {
-                fail!(DUPLICATE_COLUMN, "column name \"{name}\" specified more than once");
-            }
-            columns.push((name, self.data_type(data_type)?));
-        }
-        if columns.is_empty() {
-            fail!(SYNTAX_ERROR, "a column definition list is required for functions returning \"record\"");
-        }
-        Ok(columns)
-    }
-
-    /// From `NULL::t`, where `t` is a table, a view or a composite type.
-    pub(super) fn columns_of_row_type(&mut self, written: Option<&Expr>) -> Result<Vec<(String, Declared)>> {
-        let (Some(Expr::Cast { expr, data_type, kind: _, format: None }), None) = (written, self.stored)
-        else {
-            return refuse("filling any row but NULL::type from JSON, or doing so in a definition,");
-        };
-        let relation = syntax::own_type(data_type).filter(|(_, is_array)| !is_array);
-        let columns = match relation.and_then(|(name, _)| self.catalog.find(&name, self.path)) {
-            Some(relation) => relation.columns().into(),
-            None => self.catalog.fields(self.data_type(data_type)?.ty),
-        };
-        if columns.is_empty() || !matches!(&**expr, Expr::Value(value) if value.value == ast::Value::Null) {
-            return refuse("filling any row but NULL::type from JSON");
-        }
-        Ok(columns.iter().filter(|it| !it.dropped).map(|it| (it.name.clone(), it.declared())).collect())
-    }
-
-    /// A member of a JSON object, read as a column of this type would read it.
-    pub(super) fn member_as(&mut self, object: Typed, name: &str, declared: Declared) -> Result<Typed> {
-        let key = Typed::constant(name.into(), Type::Text);
-        let text = self.operator(object.clone(), "->>", key.clone())?;
-        let member = match declared.ty {
-            // PostgreSQL would check these even in a column that nothing reads, and we could not.
-            _ if declared.domain.is_some() => return refuse("a domain in a row from JSON"),
-            Type::Composite(_) | Type::CompositeArray(_) | Type::Array(Type::Json | Type::Jsonb) => {
-                return refuse(format_args!("type {} in a row from JSON", declared.ty));
-            }
-            Type::Json | Type::Jsonb => {
-                let member = self.operator(object, "->", key)?;
-                member.moved_to(format!("iif({} IS NULL, NULL, {})", text.sql, member.sql))
-            }
-            ty if ty.is_array() => {
-                let member = self.operator(object, "->", key)?;
-                let member = self.coerce(member, Type::Text, Coercion::Explicit)?;
-                self.function("json_array_literal", vec![member])?
-            }
-            _ => text,
-        };
-        let value = self.coerce(member, declared.ty, Coercion::Explicit)?;
-        Ok(Typed { nullable: true, ..self.conform(value, declared, Coercion::Assignment)? })
     }
 
     fn as_json(&mut self, row: Record) -> Result<Typed> {

@@ -5,18 +5,11 @@ use crate::{Result, Type, Value, error::check_size, fail, routine::Call};
 
 pub fn add(table: &mut Aggregates) {
     table.add("ordered_mode(anyelement) -> anyelement", || start(mode));
-    table.add("ordered_percentile_disc(anyelement, float8) -> anyelement", || {
-        start(|values, fraction, _| {
-            values[((fraction * values.len() as f64).ceil() as usize).max(1) - 1].clone()
-        })
-    });
-    table.add("ordered_percentile_cont(float8, float8) -> float8", || {
-        start(|values, fraction, _| {
-            let place = fraction * (values.len() - 1) as f64;
-            let (low, high) = (values[place.floor() as usize].float(), values[place.ceil() as usize].float());
-            Value::Float(if place.fract() == 0.0 { low } else { low + place.fract() * (high - low) })
-        })
-    });
+    table.add("ordered_percentile_disc(anyelement, float8) -> anyelement", || start(discrete));
+    table.add("ordered_percentile_disc(anyelement, float8[]) -> anyarray", || start(discrete));
+    table.add("ordered_percentile_cont(float8, float8) -> float8", || start(continuous));
+    table.add("ordered_percentile_cont(float8, float8[]) -> float8[]", || start(continuous));
+    table.refuse("ordered_percentile_cont(interval, float8[]) -> interval[]");
     table.refuse("ordered_percentile_cont(interval, float8) -> interval");
 }
 
@@ -25,12 +18,23 @@ type Pick = fn(&[Value], f64, Type) -> Value;
 struct Sorted {
     values: Vec<Value>,
     bytes: usize,
-    fraction: f64,
+    /// One, or an array of them.
+    fractions: Value,
     pick: Pick,
 }
 
 fn start(pick: Pick) -> Box<dyn Fold> {
-    Box::new(Sorted { values: Vec::new(), bytes: 0, fraction: 0.0, pick })
+    Box::new(Sorted { values: Vec::new(), bytes: 0, fractions: Value::Float(0.0), pick })
+}
+
+fn discrete(values: &[Value], fraction: f64, _: Type) -> Value {
+    values[((fraction * values.len() as f64).ceil() as usize).max(1) - 1].clone()
+}
+
+fn continuous(values: &[Value], fraction: f64, _: Type) -> Value {
+    let place = fraction * (values.len() - 1) as f64;
+    let (low, high) = (values[place.floor() as usize].float(), values[place.ceil() as usize].float());
+    Value::Float(if place.fract() == 0.0 { low } else { low + place.fract() * (high - low) })
 }
 
 /// The first of the commonest.
@@ -41,9 +45,8 @@ fn mode(values: &[Value], _: f64, ty: Type) -> Value {
 
 impl Fold for Sorted {
     fn step(&mut self, row: &Call) -> Result<()> {
-        self.fraction = row.get(1).map_or(0.0, Value::float);
-        if !(0.0..=1.0).contains(&self.fraction) {
-            fail!(OUT_OF_RANGE, "percentile value {} is not between 0 and 1", self.fraction);
+        if let (true, Some(fractions)) = (self.values.is_empty(), row.get(1)) {
+            self.fractions = fractions.copy()?;
         }
         self.values.push(row[0].clone());
         self.bytes += row[0].size();
@@ -52,10 +55,15 @@ impl Fold for Sorted {
 
     fn value(&self, result: Type) -> Result<Value> {
         account::spend(self.values.len())?;
-        Ok(if self.values.is_empty() {
-            Value::Null
-        } else {
-            (self.pick)(&self.values, self.fraction, result)
-        })
+        let pick = |fraction: &Value| match *fraction {
+            Value::Float(fraction @ 0.0..=1.0) => Ok((self.pick)(&self.values, fraction, result)),
+            Value::Float(other) => fail!(OUT_OF_RANGE, "percentile value {other} is not between 0 and 1"),
+            _ => Ok(Value::Null),
+        };
+        match &self.fractions {
+            _ if self.values.is_empty() => Ok(Value::Null),
+            Value::Array(fractions) => Value::gather(fractions.iter().map(pick)),
+            fraction => pick(fraction),
+        }
     }
 }

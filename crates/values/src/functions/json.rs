@@ -58,6 +58,11 @@ pub fn add(table: &mut Scalars) {
     table.add("row_to_json(record) -> json", |call| json::document(call.result, encode(call, 0))).stable();
     table.refuse("row_to_json(any, bool) -> json");
     table.add("json_array_literal(text) -> text", array_literal);
+    for ty in ["json", "jsonb"] {
+        table.add(&format!("json_only_object({ty}) -> bool"), |call| {
+            check_object(&call[0]).map(|()| true.into())
+        });
+    }
     // A row as an object, from each column's name and value.
     table
         .add("json_row([any...]) -> json", |call| {
@@ -180,10 +185,15 @@ fn members<'a>(call: &'a Call) -> Result<Vec<(String, &'a str)>> {
     }
 }
 
-fn objects(all: Vec<Value>) -> Result<crate::Rows> {
-    if !all.iter().all(|it| it.is_null() || it.text().trim_start().starts_with('{')) {
+fn check_object(document: &Value) -> Result<()> {
+    if !document.is_null() && !document.text().trim_start().starts_with('{') {
         fail!(INVALID_PARAMETER, "only an object can be made into a row");
     }
+    Ok(())
+}
+
+fn objects(all: Vec<Value>) -> Result<crate::Rows> {
+    all.iter().try_for_each(check_object)?;
     Ok(rows(all))
 }
 

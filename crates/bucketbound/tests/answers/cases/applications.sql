@@ -205,6 +205,40 @@ SELECT * FROM jsonb_populate_record(NULL::t, '{"tags": 1}')
 SELECT * FROM jsonb_populate_record(NULL::t, '{"state": "lost"}')
 SELECT * FROM jsonb_to_record('{"a": [1, 2], "b": "open"}') AS r (a int[], b state)
 
+## a row filled from JSON
+CREATE DOMAIN cents AS bigint NOT NULL CHECK (VALUE >= 0)
+CREATE TABLE t (id int PRIMARY KEY, due cents, tags text[], more jsonb, code varchar(3), at timestamptz, rate numeric(4, 2))
+INSERT INTO t VALUES (1, 5, '{a}', '{"b": 1}', 'x y', '2026-01-01 10:00+02', 1), (2, 6, NULL, NULL, '', NULL, NULL)
+SELECT jsonb_populate_record(t, '{"due": "7", "code": null, "more": [1], "rate": 1.005, "other": 1}') FROM t ORDER BY id
+SELECT (json_populate_record(t, '{"id": 3, "id": 4, "at": "2026-02-01T00:00:00Z", "tags": ["a,b", null]}')).* FROM t ORDER BY t.id
+SELECT r.* FROM t, jsonb_populate_record(t, jsonb_build_object('due', id * 10)) r ORDER BY 1
+SELECT jsonb_populate_record(t, NULL), jsonb_populate_record(t, '{}'), jsonb_populate_record(NULL::t, NULL) FROM t ORDER BY id
+SELECT jsonb_populate_record(NULL::t, to_jsonb(t)) FROM t ORDER BY id
+SELECT jsonb_populate_record(NULL::t, '{"id": 1}')
+SELECT jsonb_populate_record(t, '{"due": -1}') FROM t
+SELECT jsonb_populate_record(t, '{"code": "long"}') FROM t
+SELECT jsonb_populate_record(t, '{"id": "x"}') FROM t WHERE id > 9
+SELECT jsonb_populate_record(t, '[1]') FROM t
+SELECT jsonb_populate_record(t, 'null') FROM t
+SELECT jsonb_populate_record(t, '{}'::json) FROM t
+SELECT jsonb_populate_record(1, '{}')
+CREATE FUNCTION patch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW := jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[0], NEW.id)); RETURN NEW; END $$
+CREATE TRIGGER patch BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION patch('code')
+INSERT INTO t SELECT (jsonb_populate_record(NULL::t, to_jsonb(t) || jsonb_build_object('id', id + 10))).* FROM t WHERE id = 1 RETURNING *
+CREATE TYPE bill AS (due cents, b int)
+CREATE VIEW v AS SELECT id, jsonb_populate_record(NULL::bill, more || '{"due": 1}') AS bill FROM t
+SELECT * FROM v ORDER BY id
+
+## several percentiles at once
+CREATE TABLE t (n int, s text)
+SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY n) FROM t
+INSERT INTO t VALUES (1, 'a'), (4, 'b'), (NULL, NULL), (9, 'c'), (10, 'd')
+SELECT percentile_cont(ARRAY[0.9, NULL, 0, 0.5]) WITHIN GROUP (ORDER BY n DESC), percentile_disc(ARRAY[0.5, 1]) WITHIN GROUP (ORDER BY s) FROM t
+SELECT percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY n), percentile_cont(NULL::float8[]) WITHIN GROUP (ORDER BY n) FROM t
+SELECT percentile_cont(ARRAY[0.5, 2]) WITHIN GROUP (ORDER BY n) FROM t
+SELECT percentile_cont('0.5') WITHIN GROUP (ORDER BY n) FROM t
+SELECT percentile_cont($1) WITHIN GROUP (ORDER BY n) FROM t \bind 0.5
+
 ## periods, moving sums and money
 CREATE TABLE t (day date, at timestamp, price money DEFAULT 1.005)
 INSERT INTO t VALUES ('2026-01-01', '2026-01-01 10:00', '$1,000'), ('2026-01-07', '2026-01-02 11:00', 2), ('2026-01-09', 'infinity', DEFAULT), (NULL, NULL, -7), ('infinity', '-infinity', 5)
