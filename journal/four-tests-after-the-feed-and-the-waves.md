@@ -27,4 +27,4 @@ Spacing the positions out as they near that limit should remove it.
 - Two new mistakes were never caught, and we took them out: a replaced owner says that its groups have not changed, and a shard is passed over though a coordinator holds its lock.
   **Only `models/feed.py` checks those two rules.** They need stories in which the databases are otherwise idle.
 - `storm_of_past_databases` got 57014 for a list that no client had cancelled. An owner cancels for a caller that it takes for gone, and the list now gives 40001 for that, as other requests do.
-  **That story does not replay exactly:** seed 1 failed only after seed 0 on the same thread. We suspect each thread's cache of regular expressions.
+  **That story did not replay exactly:** seed 1 failed only after seed 0 on the same thread. We suspect each thread's cache of regular expressions, so every seed now has a new thread. A seed costs about 6% more for it.

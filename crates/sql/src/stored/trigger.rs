@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use catalog::{
     STORED_PATH, Table,
+    objects::Declared,
     polymorphic::Routine,
     routine::{Function, Language, Returns},
     trigger::{Event, Trigger},
 };
-use values::{Result, Value};
+use values::{Result, Typmod, Value};
 
 use super::{
-    assign::check_structure,
+    assign::{check_structure, refit},
     call::enter,
     compile::{Compiled, TRIGGER_VARIABLES},
     frame::Frame,
@@ -90,6 +91,13 @@ impl Firing<'_> {
         connection.context().running().trigger_depth -= 1;
         let Some(Datum::Row(Some(shape), Some(row))) = returned?.pop() else { return Ok(None) };
         if !Arc::ptr_eq(&shape, self.shape) && trigger.moment.is_per_row {
+            // NEW and OLD lose their columns' modifiers on their way through an expression, but not their names.
+            let outline = |(name, own): &(String, Declared)| (name.clone(), own.ty.opened());
+            if shape.fields.iter().all(|(_, own)| own.typmod == Typmod::NONE)
+                && shape.fields.iter().map(outline).eq(self.shape.fields.iter().map(outline))
+            {
+                return refit(connection, &shape, row, self.shape).map(Some);
+            }
             let what = "returned row structure does not match the structure of the triggering table";
             check_structure(&shape, &Datum::Row(Some(self.shape.clone()), None), what)?;
         }

@@ -225,6 +225,8 @@ SELECT jsonb_populate_record(1, '{}')
 CREATE FUNCTION patch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW := jsonb_populate_record(NEW, jsonb_build_object(TG_ARGV[0], NEW.id)); RETURN NEW; END $$
 CREATE TRIGGER patch BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION patch('code')
 INSERT INTO t SELECT (jsonb_populate_record(NULL::t, to_jsonb(t) || jsonb_build_object('id', id + 10))).* FROM t WHERE id = 1 RETURNING *
+CREATE OR REPLACE FUNCTION patch() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r record := CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END; BEGIN RETURN r; END $$
+INSERT INTO t (id, due, code, rate) VALUES (12, 1, 'a', 1.005) RETURNING *
 CREATE TYPE bill AS (due cents, b int)
 CREATE VIEW v AS SELECT id, jsonb_populate_record(NULL::bill, more || '{"due": 1}') AS bill FROM t
 SELECT * FROM v ORDER BY id
