@@ -4,13 +4,14 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use front::Cancel;
 use futures::future::BoxFuture;
-use host::{Pushed, Stage, Work};
+use host::{Instant, Pushed, Stage, Work};
 use protocol::{ShardId, Timestamp};
 
 use crate::{
     incarnation::Incarnation,
     rpc::{
         call::{Caller, Handler},
+        deadline::Deadline,
         message::{Load, Notice, Reply, Request, Response, Task},
         place::LOCK_PATIENCE,
         refusal::{Cause, Refusal},
@@ -34,7 +35,7 @@ impl Handler for Incarnation {
             // Its large future is made only when it runs, in memory that the read before it has just used.
             Request::Owner { task: Task::Run(..), .. } => {
                 self.host.spawn_for(Work::Reads, async move {
-                    Box::pin(this.run_and_park(request, caller)).await
+                    Box::pin(this.run_and_park(request, caller, this.host.now())).await
                 });
             }
             _ => {
@@ -50,8 +51,9 @@ impl Handler for Incarnation {
     fn handle(&self, request: Request, cancel: Option<Cancel>) -> BoxFuture<'_, Response> {
         let plain = |result| Response { result, heat: None };
         match request {
-            Request::Owner { shard, task, creates, resolve } => {
-                Box::pin(self.as_owner(shard, task, creates, resolve, cancel.unwrap_or_default()))
+            Request::Owner { shard, task, patience, creates, resolve } => {
+                let deadline = Deadline::with(patience, self.host.now());
+                Box::pin(self.as_owner(shard, task, creates, resolve, deadline, cancel.unwrap_or_default()))
             }
             Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters } => {
                 let deadline = has_slow_voter.then(|| self.decisions.allow_for_own_slow_vote());
@@ -154,6 +156,7 @@ impl Handler for Incarnation {
             Notice::Replaced(node, symptom) => self.court.note_replaced(node, symptom),
             Notice::Wanted(owner, shard) => self.heir.expect(owner, shard),
             Notice::StandBy(shard, head) => self.standbys.hear(shard, *head),
+            Notice::Opened(term) => self.sequencing.hear_of_successor(term),
             Notice::Unsteady => self.peers.hear_of_hiccups(),
             Notice::RetentionChanged => {
                 let retention = self.shared.retention.clone();
@@ -188,28 +191,26 @@ impl Incarnation {
         if !delay.is_zero() {
             self.host.sleep(delay).await;
         }
-        let begin = |(mut request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
-            let queued = self.host.now() - came;
+        let begin = |(request, caller, came): (_, Caller, _)| -> BoxFuture<()> {
             if caller.cancel.initialized() {
                 return Box::pin(async { caller.refuse(Refusal::Canceled) });
-            } else if queued > LOCK_PATIENCE {
+            } else if self.host.now() - came > LOCK_PATIENCE {
                 return Box::pin(async { caller.refuse(Cause::LockBusy.into()) });
-            } else if let Request::Owner { task: Task::Run(.., waited), .. } = &mut request {
-                *waited = waited.saturating_add(queued);
             }
-            Box::pin(self.run_and_park(request, caller))
+            Box::pin(self.run_and_park(request, caller, came))
         };
         self.lanes.run(&self.host, &shard, begin).await;
     }
 
-    async fn run_and_park(&self, mut request: Request, caller: Caller) {
-        let Request::Owner { shard, task, creates, resolve } = &mut request else { return };
-        let shard = match self.enter(shard, task, *creates, *resolve, &caller.cancel).await {
+    async fn run_and_park(&self, request: Request, caller: Caller, came: Instant) {
+        let Request::Owner { shard, task, patience, creates, resolve } = &request else { return };
+        let deadline = Deadline::with(*patience, came);
+        let shard = match self.enter(shard, task, *creates, *resolve, deadline, &caller.cancel).await {
             Ok(shard) => shard.expect("only a plan goes on without its shard"),
             Err(refusal) => return caller.refuse(refusal),
         };
-        let Task::Run(part, goal, waited) = task else { return };
-        match self.local.run_alone(&shard, part.clone(), *goal, *waited, &caller.cancel).await {
+        let Task::Run(part, goal) = task else { return };
+        match self.local.run_alone(&shard, part.clone(), *goal, deadline, &caller.cancel).await {
             Ok((results, awaited)) => self.parking.park(shard, results, awaited, caller),
             Err(refusal) => caller.respond(Response { result: Err(refusal), heat: Some(shard.heat()) }),
         }
@@ -219,16 +220,17 @@ impl Incarnation {
     async fn enter(
         &self,
         shard: &ShardId,
-        task: &mut Task,
+        task: &Task,
         creates: bool,
         resolve: bool,
+        deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<Option<Arc<Shard>>, Refusal> {
-        let (arrived, mut is_open) = (self.host.now(), false);
+        let (patience, mut is_open) = (task.patience_for_opening(deadline.left(self.host.now())), false);
         let entered = {
             let admitted = pin!(async {
-                let opened = self.shards.open(shard, creates, resolve, task.patience_for_opening()).await;
-                let shard = match (opened, &*task) {
+                let opened = self.shards.open(shard, creates, resolve, patience).await;
+                let shard = match (opened, task) {
                     // The shard is ours to open, and the plan will open it along with the others.
                     (Err(Refusal::Unready(_)), Task::Coordinate(..)) => None,
                     (Err(Refusal::Failed(_)), Task::OpenToDrop) => {
@@ -242,9 +244,6 @@ impl Incarnation {
             });
             self.health.unless_canceled(cancel, admitted).await
         };
-        if let Task::Run(.., waited) | Task::Coordinate(_, waited) = task {
-            *waited = waited.saturating_add(self.host.now() - arrived);
-        }
         match entered {
             // A takeover used up its time. "Timed out" would tell its client not to try again.
             Err(Refusal::Canceled) if !is_open => Err(Cause::Moving.into()),
@@ -255,9 +254,10 @@ impl Incarnation {
     async fn as_owner(
         &self,
         shard: ShardId,
-        mut task: Task,
+        task: Task,
         creates: bool,
         resolve: bool,
+        deadline: Deadline,
         cancel: Cancel,
     ) -> Response {
         // Opening it would cost bucket requests, and whoever changes it will have done that.
@@ -265,14 +265,14 @@ impl Incarnation {
             return Response { result: Ok(Reply::Revision(1 << 127 | u128::from(self.me.0))), heat: None };
         }
         let cancel = &cancel;
-        let shard = match self.enter(&shard, &mut task, creates, resolve, cancel).await {
+        let shard = match self.enter(&shard, &task, creates, resolve, deadline, cancel).await {
             Ok(shard) => shard,
             Err(refusal) => return Response { result: Err(refusal), heat: None },
         };
-        if let Task::Coordinate(plan, waited) = &task {
+        if let Task::Coordinate(plan) = &task {
             let result = match plan.only_reads() {
                 true => Box::pin(self.joint_snapshots.run(plan, cancel)).await,
-                false => Box::pin(self.coordinator.coordinate(plan, *waited, cancel)).await,
+                false => Box::pin(self.coordinator.coordinate(plan, deadline, cancel)).await,
             };
             return Response { result, heat: shard.map(|shard| shard.heat()) };
         }

@@ -305,13 +305,15 @@ impl Incarnation {
 
     /// Passes each change of membership on to the parts that act on it.
     async fn follow_roster(self: Arc<Self>) {
-        let mut before = self.members.roster();
+        let (mut before, joined_at) = (self.members.roster(), self.host.now());
         loop {
             let roster = self.members.roster();
             roster.live.keys().for_each(|&node| self.peers.dial(node));
             if roster.changed_at != before.changed_at {
                 self.placement.tell_new_homes(&before, &roster);
-                self.shards.crowd.follow(&before, &roster, self.host.now());
+                if self.host.now() - joined_at > bucket::LONGEST_WAIT {
+                    self.router.crowd.follow(&before, &roster, self.host.now());
+                }
                 before = roster.clone();
             }
             self.cleanup.follow(&roster);
@@ -331,6 +333,7 @@ impl Incarnation {
             self.peers.check_links(round, now, now - due, &observed);
             self.participant.holds.lapse(now, &self.peers);
             self.bucket.note_peers_wait(self.peers.takeover_wait(now));
+            self.router.crowd.review(now, |former| self.heir.has_caught_up(former));
             self.pacing.review(&self.members.roster(), &self.bucket, now);
             // These are in no hurry, and take longer.
             if round % 5 == 0 {

@@ -23,6 +23,7 @@ mod proof;
 mod rpc;
 mod shard;
 mod shared;
+mod times;
 mod txn;
 
 use std::{pin::pin, sync::Arc, time::Duration};

@@ -39,9 +39,9 @@ pub use audit::Audit;
 pub use clock::Clock;
 pub use commit::{
     Ballot, DecisionQuery, DecisionReport, Decisions, Doomed, Outcome, Proposal, Resolver, Sealed, Sequencer,
-    Sequencers, dependency,
+    Sequencers, VOTE_TIME, dependency,
 };
-pub use membership::{Beat, Location, Member, Members, Roster, upgrade};
+pub use membership::{Beat, LEASE_TERM, Location, Member, Members, Roster, upgrade};
 pub use names::{
     Decision, Epoch, GroupId, IncarnationId, NodeId, Position, ShardId, SnapshotId, Term, Timestamp, TxnId,
     Version,

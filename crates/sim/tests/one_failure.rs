@@ -27,6 +27,12 @@ fn a_node_that_is_cut_from_the_bucket_does_not_fill_the_pool() {
 }
 
 #[test]
+fn a_limping_node_does_not_fill_the_pool() {
+    let [_, others] = forecast("--fault limp").run().unwrap().longest_waits().unwrap();
+    assert!(others < Duration::from_secs(1), "the others waited {others:?}");
+}
+
+#[test]
 fn a_paused_sequencer_stalls_the_others_for_under_a_second() {
     is_over_soon("--fault pause --sequencer", 1000);
 }

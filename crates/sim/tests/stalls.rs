@@ -331,8 +331,7 @@ fn pause_after_an_overload(cluster: &Cluster, limit: Duration) -> LocalBoxFuture
 }
 
 #[test]
-#[should_panic(expected = "a bystander's payment took over 1s")]
-fn known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails() {
+fn a_stall_after_an_overload_is_no_longer_than_any_other() {
     holds(seven_nodes, 200, |cluster| pause_after_an_overload(cluster, SECOND));
 }
 

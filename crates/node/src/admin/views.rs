@@ -49,7 +49,7 @@ fn observed<T>(answer: T) -> Proven<T> {
 /// Whether the task is for [`Views::consult`] and not for an owner.
 pub fn is_for_views(shard: &protocol::ShardId, task: &Task) -> bool {
     match task {
-        Task::Coordinate(plan, _) => plan.parts.iter().any(|part| *part.shard.0 == *DATABASE),
+        Task::Coordinate(plan) => plan.parts.iter().any(|part| *part.shard.0 == *DATABASE),
         _ => *shard.0 == *DATABASE,
     }
 }

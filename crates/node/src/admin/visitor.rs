@@ -26,8 +26,6 @@ use crate::{
 
 /// A snapshot may have much to upload.
 const TASK_PATIENCE: Duration = Duration::from_secs(20);
-/// A node whose heartbeat takes longer has lost its lease.
-const HEARTBEAT_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Visitor {
     host: Host,
@@ -69,7 +67,7 @@ impl Visitor {
     pub async fn serving(&self) -> Option<Arc<str>> {
         let (_, address) = self.running().await.into_iter().next()?;
         self.host
-            .timeout(HEARTBEAT_PATIENCE, until_heartbeat(&self.host, &self.bucket))
+            .timeout(protocol::LEASE_TERM, until_heartbeat(&self.host, &self.bucket))
             .await
             .map(|()| address)
     }
@@ -160,7 +158,7 @@ impl Visitor {
     }
 
     async fn ask(&self, node: &Node, shard: &ShardId, task: Task, resolve: bool) -> Result<Reply, Refusal> {
-        let request = Request::Owner { shard: shard.clone(), task, creates: false, resolve };
+        let request = Request::for_owner(shard, task, resolve);
         self.host.timeout(TASK_PATIENCE, self.call(node, None, request)).await.ok_or(Cause::Unreachable)?
     }
 

@@ -12,7 +12,10 @@ use tokio::sync::Notify;
 
 use super::{
     audience::Audience,
-    judge::{Action, Circumstances, FRESH, Report, SILENT_FOR, SLOW_FOR, is_widespread, judge, observers_of},
+    judge::{
+        ABSENT_FOR, Action, Circumstances, FRESH, Report, SILENT_FOR, SLOW_FOR, is_widespread, judge,
+        observers_of,
+    },
     observer::{Finding, Observer},
     watchdog::{SLOW, Watchdog},
 };
@@ -23,14 +26,10 @@ use crate::{
         testimony::{Complaint, Standing, Symptom, Testimony},
     },
     shared::Context,
+    times::{LATELY, LONGEST_OUTAGE},
 };
 
 pub const CUT_OFF: &str = "we reach the bucket but not our peers";
-
-/// How long a report, a slow vote, a replacement or a change of sequencer is remembered.
-pub const LATELY: Duration = Duration::from_secs(10);
-/// How long a node takes to get over a restart of the whole cluster.
-const RESTART_LASTS: Duration = Duration::from_secs(30);
 
 /// Our trials of what a peer complains of.
 #[derive(Default)]
@@ -97,6 +96,10 @@ impl Court {
         self.state.lock().verdict.contains(&Action::Avoid(node))
     }
 
+    pub fn gives_up_on(&self, node: IncarnationId) -> bool {
+        self.state.lock().verdict.contains(&Action::GiveUpOn(node))
+    }
+
     pub fn relieves(&self, node: IncarnationId) -> bool {
         self.state.lock().verdict.contains(&Action::Relieve(node))
     }
@@ -128,11 +131,11 @@ impl Court {
 
     pub fn note_deposed(&self, sequencer: IncarnationId) {
         let mut state = self.state.lock();
-        let lagged = state
-            .reports
-            .values()
-            .flatten()
-            .any(|it| (it.subject, it.symptom) == (sequencer, Symptom::Lagging));
+        // Its observers may have stopped finding that it lags, but its own complaints are remembered.
+        let is_of_bucket =
+            |it| matches!(it, Symptom::Lagging | Symptom::SlowRequests | Symptom::CutFromBucket);
+        let lagged =
+            state.reports.values().flatten().any(|it| it.subject == sequencer && is_of_bucket(it.symptom));
         state.deposed.insert(sequencer, (self.host.now(), lagged));
     }
 
@@ -145,7 +148,7 @@ impl Court {
         let cause = match symptom {
             Symptom::CutFromBucket => "it does not reach the bucket, and its observers do",
             Symptom::SlowRequests => "its work has stalled, and that of its observers has not",
-            Symptom::Limping => "it is paused most of the time",
+            Symptom::Limping | Symptom::Starved => "it is paused most of the time",
             Symptom::Late => "its observers hardly get an answer from it",
             _ => "its observers get no answer from it",
         };
@@ -186,10 +189,10 @@ impl Court {
             let gist =
                 Vec::from_iter(reports(&testimony, now).map(|it| (it.subject, it.symptom, it.standing)));
             let is_urgent = |it: &Complaint| {
-                it.symptom == Symptom::CutFromBucket && it.stuck_for.abs_diff(SILENT_FOR) < SLOW
+                it.symptom == Symptom::CutFromBucket && it.stuck_for.abs_diff(ABSENT_FOR) < SLOW
             };
             let has_just_counted = |&(_, symptom, time): &Finding| {
-                symptom == Symptom::Silent && (SILENT_FOR..SILENT_FOR + (now - told_at)).contains(&time)
+                symptom == Symptom::Silent && (ABSENT_FOR..SILENT_FOR + (now - told_at)).contains(&time)
             };
             let is_urgent =
                 testimony.complaints.iter().any(is_urgent) || testimony.findings.iter().any(has_just_counted);
@@ -222,7 +225,7 @@ impl Court {
             kept.extend(new);
             // What has only lasted longer can wait for our own next look, unless that is just long enough.
             let may_convict = |it: &Report| {
-                it.symptom == Symptom::Silent && (SILENT_FOR..SILENT_FOR + TICK).contains(&it.stuck_for)
+                it.symptom == Symptom::Silent && (ABSENT_FOR..SILENT_FOR + TICK).contains(&it.stuck_for)
             };
             if node == self.me || kept.len() != before || kept.iter().any(may_convict) {
                 self.news.notify_one();
@@ -302,7 +305,7 @@ impl Court {
                 match action {
                     Action::Avoid(_) => self.verdicts.notify_waiters(),
                     Action::Suspect(node) => suspects.push(node),
-                    Action::Relieve(_) => {}
+                    Action::GiveUpOn(_) | Action::Relieve(_) => {}
                     // It is waiting for its trouble to end, and would only come back the same.
                     Action::Replace(node, _)
                         if self
@@ -342,7 +345,8 @@ impl Court {
             roster: &roster,
             sees_heartbeats,
             clock_races,
-            is_restarting: roster.is_restarting() && now - self.joined_at < RESTART_LASTS,
+            is_restarting: roster.is_restarting() && now - self.joined_at < LONGEST_OUTAGE,
+            is_unsteady: !self.peers.longest_hiccup().is_zero(),
             replaced: state.replaced.len(),
             deposed: state.deposed.len(),
             lagged: state.deposed.values().filter(|(_, lagged)| *lagged).count(),

@@ -16,6 +16,8 @@ use crate::rpc::testimony::{
 
 const OBSERVERS: usize = 5;
 /// A node that does nothing at all for this long is replaced, if it is the only one.
+pub const ABSENT_FOR: Duration = Duration::from_millis(1200);
+/// No healthy node is silent for this long, even in a restart or on a machine that keeps stalling.
 pub const SILENT_FOR: Duration = Duration::from_millis(1500);
 /// One that is slow is given this long, so that a spell can pass.
 pub const SLOW_FOR: Duration = Duration::from_secs(8);
@@ -52,6 +54,8 @@ pub struct Circumstances<'a> {
     pub clock_races: bool,
     /// Whether most nodes have just been started, and so are busier than they will be.
     pub is_restarting: bool,
+    /// Whether nodes keep stalling and coming back.
+    pub is_unsteady: bool,
     /// How many nodes have lately been replaced.
     pub replaced: usize,
     /// How many sequencers have lately been followed by another.
@@ -64,6 +68,8 @@ pub struct Circumstances<'a> {
 pub enum Action {
     /// Seal its term rather than wait for it, and do not make it sequencer. That moves no data.
     Avoid(IncarnationId),
+    /// It is silent, so let the transactions that it coordinates expire.
+    GiveUpOn(IncarnationId),
     /// It will be replaced in a second unless it recovers, so send it no work, and [get ready](crate::shard::heir).
     Suspect(IncarnationId),
     /// It has more work than it can do. It gives shards away, and is sent none.
@@ -84,9 +90,16 @@ pub fn judge(reports: &[Report], circumstances: &Circumstances) -> Vec<Action> {
     let mut actions = Vec::new();
     for &node in case.about.keys() {
         actions.extend(case.should_avoid(node).then_some(Action::Avoid(node)));
+        let hiccup = if circumstances.is_unsteady || circumstances.is_restarting {
+            ABSENT_FOR
+        } else {
+            Duration::ZERO
+        };
+        let is_silent = node != circumstances.me && case.is_convicted(node, &[Silent], hiccup, Well);
+        actions.extend(is_silent.then_some(Action::GiveUpOn(node)));
         actions.extend(case.is_suspect(node).then_some(Action::Suspect(node)));
         actions.extend(case.is_swamped(node).then_some(Action::Relieve(node)));
-        let symptoms = [Silent, CutFromBucket, Late, SlowRequests, Limping];
+        let symptoms = [Silent, CutFromBucket, Starved, Late, SlowRequests, Limping];
         let symptom = symptoms.into_iter().find(|&symptom| case.should_replace(node, symptom));
         actions.extend(symptom.map(|symptom| Action::Replace(node, symptom)));
     }
@@ -164,6 +177,7 @@ impl<'a> Case<'a> {
         is_cut_from_us
             || has_company && self.is_convicted(node, &[Silent], SILENT_FOR + 4 * wait, Alone)
             || self.is_convicted(node, &[Silent, Unreached], wait, standing)
+            || self.fails_alone(node, Starved, SILENT_FOR / 3)
             || self.is_convicted(node, &[Lagging], wait_after(deposed), Alone)
             || self.is_convicted(node, &[Lagging], SLOW_FOR, Alone)
             || self.is_convicted(node, &[Late], SILENT_FOR + 4 * wait, standing)
@@ -176,7 +190,7 @@ impl<'a> Case<'a> {
                 || self.find(node, node, &[symptom]).is_some_and(|it| self.cx.now - it.heard_at < FRESH / 2)
         };
         !self.cx.roster.is_cordoned(node)
-            && [Silent, CutFromBucket]
+            && [Silent, CutFromBucket, Starved]
                 .into_iter()
                 .any(|it| goes_on(it) && self.fails_alone(node, it, SILENT_FOR / 3))
     }
@@ -195,6 +209,8 @@ impl<'a> Case<'a> {
         }
         let alike = match symptom {
             Silent => self.serving().filter(|&it| it != node && self.silence(it).is_some()).count(),
+            // On a busy host, it is chance which node is worst off.
+            Starved if self.others(node, Limping) > 0 || self.is_swamped(node) => return false,
             _ => self.others(node, CutFromBucket).max(self.others(node, SlowRequests)),
         };
         (symptom == Silent
@@ -224,7 +240,14 @@ impl<'a> Case<'a> {
             |time, standing| ours.standing >= standing && self.is_convicted(node, &[symptom], time, standing);
         let slow_for = if is_restarting { DOUBTFUL_FOR } else { SLOW_FOR };
         match symptom {
-            Silent | CutFromBucket => ours.standing == Well && self.fails_alone(node, symptom, SILENT_FOR),
+            Silent | CutFromBucket | Starved => {
+                let time = match symptom {
+                    Starved => SLOW_FOR / 4,
+                    _ if self.cx.is_unsteady || self.is_swamped(node) => SILENT_FOR,
+                    _ => ABSENT_FOR,
+                };
+                ours.standing == Well && self.fails_alone(node, symptom, time)
+            }
             _ if self.is_swamped(node) => false,
             Late => {
                 let would_have_given_way =

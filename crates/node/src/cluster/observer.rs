@@ -7,7 +7,7 @@ use host::{Instant, TICK};
 use protocol::{Decisions, IncarnationId, Log, Roster};
 
 use super::{
-    judge::{DOUBTFUL_FOR, FRESH, SILENT_FOR, SLOW_FOR, subjects_of},
+    judge::{ABSENT_FOR, DOUBTFUL_FOR, FRESH, SILENT_FOR, SLOW_FOR, subjects_of},
     watchdog::{SLOW, Watchdog},
 };
 use crate::{
@@ -146,7 +146,7 @@ impl Observer {
             self.is_uneasy |= load.is_sequencer
                 && (is_nearly(self.peers.silent_for(node, now), patience)
                     || !lags && load.lag() > tolerable_lag * 3 / 5);
-            self.is_uneasy |= (SILENT_FOR - 2 * TICK..SILENT_FOR).contains(&self.peers.silent_for(node, now));
+            self.is_uneasy |= (ABSENT_FOR - 2 * TICK..ABSENT_FOR).contains(&self.peers.silent_for(node, now));
             subject.lagging_since = lags.then(|| subject.lagging_since.unwrap_or(now));
             findings.extend(subject.lagging_since.map(|since| (node, Symptom::Lagging, now - since)));
         }

@@ -11,7 +11,7 @@ use protocol::IncarnationId;
 
 use super::{
     court::{CUT_OFF, Court},
-    judge::{SILENT_FOR, SLOW_FOR},
+    judge::{ABSENT_FOR, SILENT_FOR, SLOW_FOR},
     watchdog::SLOW,
 };
 use crate::{
@@ -48,7 +48,7 @@ impl Probation {
         }
         // Our peers may have begun to wait for us before we did for them.
         let is_cut_off =
-            cause == CUT_OFF || !is_true_of_most(cx, |node| peers.silent_for(node, now) < SILENT_FOR / 2);
+            cause == CUT_OFF || !is_true_of_most(cx, |node| peers.silent_for(node, now) < ABSENT_FOR / 2);
         let had_bad_links = is_cut_off || !has_sound_links(cx, peers, |_| true);
         let least = if complaints.iter().any(|it| it.symptom != Symptom::CutFromBucket) {
             SLOW_FOR

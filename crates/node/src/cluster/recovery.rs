@@ -4,7 +4,7 @@
 //! to start, so we wait for that one node for as long as it answers. If it is stuck, its peers replace it like any
 //! other node, and all pass to the same next one. Whoever is asked does the work itself, so waits never form a circle.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{FutureExt, future::join_all};
 use host::{Host, Instant, Map, TICK};
@@ -23,12 +23,9 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shared::Context,
+    times::SETTLES_IN,
     txn::sequencing::Sequencing,
 };
-
-/// Nodes that are restarted together join within this of each other, and all within [`ALL_JOIN`].
-const NEXT_JOINS: Duration = Duration::from_secs(1);
-const ALL_JOIN: Duration = Duration::from_secs(3);
 
 /// Gets a dead node's log recovered, by us or by the node that it hashes to.
 pub struct Recovery {
@@ -94,7 +91,7 @@ impl Recovery {
     /// every log, and each later node on its share of them again.
     fn expects_successor(&self, roster: &Roster, dead: IncarnationId) -> bool {
         let now = self.host.now();
-        let are_joining = now - self.joined_at < ALL_JOIN && now - roster.changed_at < NEXT_JOINS;
+        let are_joining = now - self.joined_at < SETTLES_IN && now - roster.changed_at < SETTLES_IN / 3;
         let is_awaited = roster.gone.contains(&dead) && !roster.successors.contains_key(&dead);
         are_joining && is_awaited && roster.is_restarting() && !self.is_requested(dead)
     }

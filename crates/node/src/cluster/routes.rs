@@ -16,6 +16,8 @@ use protocol::{GroupId, IncarnationId, Members, ShardId};
 use super::judge::FRESH;
 use crate::{
     rpc::{
+        crowd::{Crowd, Full, Waiting},
+        deadline::Deadline,
         link::HANG_UP_AFTER,
         message::{Notice, Reply, Request, Response, Survey, Task},
         peers::{CallError, Peers},
@@ -61,6 +63,7 @@ pub struct Router {
     /// Those whom the judge is about to replace, with the shards of which we have told their heirs.
     suspects: RwLock<Map<IncarnationId, Set<ShardId>>>,
     has_suspects: AtomicBool,
+    pub crowd: Crowd,
     /// The folders in which every group had a holder at our last [census](crate::gateway::census). They need no listing.
     pub full_folders: RwLock<Map<String, Vec<GroupId>>>,
 }
@@ -77,6 +80,7 @@ impl Router {
             heats: RwLock::default(),
             suspects: RwLock::default(),
             has_suspects: AtomicBool::default(),
+            crowd: Crowd::default(),
             full_folders: RwLock::default(),
         })
     }
@@ -101,6 +105,40 @@ impl Router {
             self.peers.tell(heir, Notice::Wanted(owner, shard.clone()));
         }
         Err(Refusal::from(Cause::Silent).at(shard))
+    }
+
+    /// The node that owned a shard until it failed, a moment ago.
+    fn late_owner(&self, shard: &ShardId) -> Option<IncarnationId> {
+        let (former, group) = (self.crowd.former_roster(shard)?, shard.group());
+        let hint = self.hints.read().get(&group).map(|it| it.holder);
+        let has_failed = |node: &_| former.live.contains_key(node) && self.members.has_departed(*node);
+        hint.into_iter().chain(former.home_of(group, |_| true)).find(has_failed)
+    }
+
+    /// Whether a transaction on this shard must be [admitted](Self::admit).
+    pub fn is_troubled(&self, shard: &ShardId) -> bool {
+        self.has_suspects.load(Relaxed) && self.is_suspect(self.route(shard).node)
+            || self.late_owner(shard).is_some()
+    }
+
+    /// Refuses a client's transaction if it would wait for a suspect, or for an orphan among too many others.
+    pub fn admit<'a>(
+        &self,
+        shards: impl IntoIterator<Item = &'a ShardId>,
+    ) -> Result<Option<Waiting>, Refusal> {
+        let mut waiting = None;
+        for shard in shards {
+            self.spare_suspect(shard)?;
+            let Some(owner) = self.late_owner(shard) else { continue };
+            waiting =
+                Some(self.crowd.join(shard, self.shared.front.sessions()).map_err(|Full { is_first }| {
+                    if is_first {
+                        self.peers.tell(self.route(shard).node, Notice::Wanted(owner, shard.clone()));
+                    }
+                    Refusal::from(Cause::Silent).at(shard)
+                })?);
+        }
+        Ok(waiting)
     }
 
     pub fn set_holder(&self, group: GroupId, holder: Option<IncarnationId>) {
@@ -153,9 +191,21 @@ impl Router {
         (node, resolve)
     }
 
-    /// Gives a task to a shard's owner, following redirects. Also says who replied.
-    pub async fn ask_owner(
+    /// For a task that has yet to wait for anything.
+    pub fn ask_owner(
         self: &Arc<Self>,
+        shard: &ShardId,
+        task: Task,
+        creates: bool,
+        cancel: &Cancel,
+    ) -> impl Future<Output = Result<(IncarnationId, Reply), Refusal>> {
+        self.ask_owner_by(Deadline::of_arrival(self.host.now()), shard, task, creates, cancel)
+    }
+
+    /// Gives a task to a shard's owner, following redirects. Also says who replied.
+    pub async fn ask_owner_by(
+        self: &Arc<Self>,
+        deadline: Deadline,
         shard: &ShardId,
         task: Task,
         creates: bool,
@@ -164,7 +214,9 @@ impl Router {
         let task = &task;
         task.begins().map_or(Ok(()), |_| self.spare_suspect(shard))?;
         self.follow(shard.group(), |node, resolve| async move {
-            let request = Request::Owner { shard: shard.clone(), task: task.clone(), creates, resolve };
+            let patience = deadline.left(self.host.now());
+            let request =
+                Request::Owner { shard: shard.clone(), task: task.clone(), patience, creates, resolve };
             let response = self.peers.call_cancellably(node, request, Some(cancel)).await;
             self.hear(shard, task, response)
         })
@@ -228,8 +280,10 @@ impl Router {
     ) -> Result<Reply, Refusal> {
         let response = response.map_err(|error| self.refusal(error, task))?;
         response.heat.inspect(|&heat| self.set_heat(shard, heat));
-        if let Err(Refusal::Busier(busiest, heat)) = &response.result {
-            self.set_heat(busiest, *heat);
+        match &response.result {
+            Ok(_) => self.crowd.note_answer(shard),
+            Err(Refusal::Busier(busiest, heat)) => self.set_heat(busiest, *heat),
+            Err(_) => {}
         }
         response.result
     }

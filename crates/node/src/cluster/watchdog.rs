@@ -40,6 +40,8 @@ const BURST: usize = 24;
 struct State {
     complaints: BTreeMap<Symptom, Complaint>,
     limping_since: Option<Instant>,
+    /// When the first timer was due of those that have all been late.
+    late_since: Option<Instant>,
     /// How late our timers have lately been.
     lateness: Duration,
     /// When the last timer fired, and the processor time that we had had by then.
@@ -88,15 +90,24 @@ impl Watchdog {
         let smooth = |mean: Duration, sample: Duration| (mean * 7 + sample) / 8;
         let (last, used_before) = std::mem::replace(&mut state.sampled, (now, used));
         let got = used.saturating_sub(used_before) / self.host.threads() as u32;
-        state.share = (smooth(state.share.0, now - last), smooth(state.share.1, got));
+        let was_late_since = state.late_since.filter(|_| late_by > LIMPING);
+        state.late_since = was_late_since.or((late_by > LIMPING).then(|| Instant(now.0 - late_by.min(SLOW))));
+        // What we got before we began to limp says nothing of why we do.
+        state.share = match state.late_since.or(state.limping_since) {
+            Some(_) => (smooth(state.share.0, now - last), smooth(state.share.1, got)),
+            None => Default::default(),
+        };
         let is_at_work = state.share.1 > state.share.0.mul_f32(SWAMPED);
         let lateness = smooth(state.lateness, late_by.min(SLOW));
         let since =
             state.limping_since.filter(|_| lateness > LIMPING / 2).or((lateness > LIMPING).then_some(now));
         (state.lateness, state.limping_since) = (lateness, since);
         drop(state);
-        for (symptom, since) in [(Symptom::Limping, since), (Symptom::Swamped, since.filter(|_| is_at_work))]
-        {
+        for (symptom, since) in [
+            (Symptom::Limping, since),
+            (Symptom::Swamped, since.filter(|_| is_at_work)),
+            (Symptom::Starved, since.and(was_late_since).filter(|_| !is_at_work)),
+        ] {
             match since {
                 Some(since) => self.complain(symptom, since, None, lateness),
                 None => self.recover_from(symptom),

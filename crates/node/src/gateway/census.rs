@@ -20,15 +20,12 @@ use protocol::{
 use super::client::{Client, why_canceled};
 use crate::rpc::{
     message::{Edition, Existence, Listed, Reply, Survey, Task},
+    place::LOCK_PATIENCE,
     refusal::{Cause, Refusal},
 };
 
 /// For requests that may make an owner go to the bucket.
 pub(super) const QUESTIONS_AT_ONCE: usize = 1024;
-/// For how long a group is asked again while it moves. One refusal fails the whole list, and there are thousands to ask.
-const MOVES_WITHIN: Duration = Duration::from_secs(8);
-/// The same for any other trouble.
-const PASSES_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a group's owner said. The names are in order, so that a million are compared without a search.
 type Return = (Listed, Option<Edition>);
@@ -168,8 +165,12 @@ impl Client {
                 Err(Refusal::Canceled) => return Err(why_canceled(cancel)),
                 Err(refusal) => return Err(refusal),
             };
-            let limit =
-                if matches!(cause, Cause::Moving | Cause::Silent) { MOVES_WITHIN } else { PASSES_WITHIN };
+            // One refusal fails the whole list, and there are thousands to ask, so a move gets two deadlines.
+            let limit = if matches!(cause, Cause::Moving | Cause::Silent) {
+                2 * LOCK_PATIENCE
+            } else {
+                LOCK_PATIENCE / 4
+            };
             if host.now() - *first_refused.get_or_insert(host.now()) > limit {
                 return Err(cause.into());
             }

@@ -29,6 +29,7 @@ use crate::{
     metrics::Kind,
     proof::Proven,
     rpc::{
+        deadline::Deadline,
         link::HANG_UP_AFTER,
         message::{Notice, Reply, Request, Task},
         place::LOCK_PATIENCE,
@@ -157,7 +158,7 @@ impl Client {
     async fn retry(
         &self,
         shard: &ShardId,
-        mut task: Task,
+        task: Task,
         creates: bool,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
@@ -179,7 +180,7 @@ impl Client {
             Some(flight) => (flight.counted.take(), asked_at),
             None => (self.admit(&task, cancel).await?, host.now()),
         };
-        let mut tries = Tries::new(asked_at, began);
+        let mut tries = Tries::new(Deadline::of_arrival(asked_at), began);
         loop {
             let asked = if let Some(flight) = flight.take()
                 && let Some(heard) = Box::pin(flight.land(&task, cancel)).await
@@ -188,12 +189,16 @@ impl Client {
             } else {
                 let incarnation =
                     if task.may_commit() { self.sender_of_changes()? } else { self.node.current() };
-                if let Task::Run(.., waited) | Task::Coordinate(_, waited) = &mut task {
-                    *waited = tries.spent(host.now());
-                }
+                let _waiting = match &task {
+                    _ if creates || task.begins().is_none() => None,
+                    Task::Coordinate(plan) => {
+                        incarnation.router.admit(plan.parts.iter().map(|it| &it.shard))?
+                    }
+                    _ => incarnation.router.admit([shard])?,
+                };
                 let (shard, creates) = match &task {
                     // The last attempt may have shown another of its shards to be the busiest.
-                    Task::Coordinate(plan, _) => {
+                    Task::Coordinate(plan) => {
                         let busiest = incarnation.coordinator.locking.busiest(plan);
                         (&busiest.shard, busiest.creates)
                     }
@@ -201,7 +206,7 @@ impl Client {
                 };
                 incarnation
                     .router
-                    .ask_owner(shard, task.clone(), creates, cancel)
+                    .ask_owner_by(tries.deadline, shard, task.clone(), creates, cancel)
                     .await
                     .map(|(_, reply)| reply)
             };
@@ -224,7 +229,7 @@ impl Client {
 
     pub async fn submit(&self, plan: &Arc<Plan>, cancel: &Cancel) -> Result<Reply, Refusal> {
         let Some(first) = plan.parts.first() else { return Ok(Reply::Results(Proven::silence())) };
-        self.ask_cancellably(first, Task::of(plan, Duration::ZERO), cancel).await
+        self.ask_cancellably(first, Task::of(plan), cancel).await
     }
 
     /// Runs a transaction to its end, after its earlier statements have taken `spent`.

@@ -18,6 +18,7 @@ use crate::{
     metrics::Kind,
     rpc::{
         call::Asked,
+        deadline::Deadline,
         message::{Reply, Request, Task},
         plan::{Plan, Results},
         refusal::{Cause, Refusal},
@@ -50,16 +51,16 @@ impl Flight {
         let part =
             if let [only] = &plan.parts[..] { only } else { incarnation.coordinator.locking.busiest(&plan) };
         let node = incarnation.router.route(&part.shard).usual(incarnation.me)?;
-        (!incarnation.router.is_suspect(node)).then_some(())?;
+        (!plan.parts.iter().any(|part| incarnation.router.is_troubled(&part.shard))).then_some(())?;
         let mut admitted = Ok(());
         if !incarnation.admission.is_open(host, Stage::Clients) {
-            admitted =
-                Box::pin(async { incarnation.admit(Stage::Clients, &Task::of(&plan, waited)).await }).await;
+            admitted = Box::pin(async { incarnation.admit(Stage::Clients, &Task::of(&plan)).await }).await;
             waited = host.now() - asked_at;
         }
         let asked = admitted.and_then(|()| {
-            let (shard, task) = (part.shard.clone(), Task::of(&plan, waited));
-            let request = Request::Owner { shard, task, creates: part.creates, resolve: false };
+            let (shard, task) = (part.shard.clone(), Task::of(&plan));
+            let patience = Deadline::of_arrival(asked_at).left(asked_at + waited);
+            let request = Request::Owner { shard, task, patience, creates: part.creates, resolve: false };
             incarnation
                 .peers
                 .launch(node, request, time.map(|it| it.saturating_sub(waited)))

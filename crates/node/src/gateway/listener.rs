@@ -9,7 +9,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use front::{Cancel, Heard, Interest, Listener};
@@ -26,12 +25,11 @@ use crate::{
         news::{Item, News, Poll, Sequel},
         refusal::Refusal,
     },
+    times::LONGEST_OUTAGE,
 };
 
 /// What the replies of all sources may hold together, beyond one notification each.
 const MOST_BYTES: usize = 32 << 10;
-/// A source that lives, and has not answered for so long, is given up. A dead one is replaced sooner.
-const PATIENCE: Duration = Duration::from_secs(30);
 
 const DIED: &str = "A node has failed, and its last commits may have notified.";
 const UNREACHABLE: &str = "A node cannot be reached.";
@@ -221,7 +219,8 @@ async fn ask(node: Arc<Incarnations>, source: IncarnationId, poll: Poll) -> Opti
         let response = peers.call_cancellably(source, request, Some(&Cancel::default())).await;
         if let Ok(Ok(Reply::News(news))) = response.map(|response| response.result) {
             return Some(news);
-        } else if !is_live(&node, source) || host.now() - *failing_since.get_or_insert(host.now()) > PATIENCE
+        } else if !is_live(&node, source)
+            || host.now() - *failing_since.get_or_insert(host.now()) > LONGEST_OUTAGE
         {
             return None;
         }

@@ -16,12 +16,8 @@ use host::{Host, Instant, TICK};
 use parking_lot::Mutex;
 use protocol::Roster;
 
-/// A node that finds many nodes dead this soon after joining is part of a mass restart.
-const JOINING: Duration = Duration::from_secs(3);
-/// Its takeovers are over long before this.
-const RESTARTING: Duration = Duration::from_secs(60);
-/// The queue of takeovers has gaps, which are shorter than this.
-const GAP: Duration = Duration::from_secs(3);
+use crate::times::{LONGEST_OUTAGE, SETTLES_IN};
+
 /// Nothing is held back until the mean wait passes this, and then for [`GAIN`] times the excess.
 const USUAL_WAIT: Duration = Duration::from_millis(150);
 const GAIN: u32 = 6;
@@ -91,14 +87,15 @@ impl Pacing {
     pub fn review(&self, roster: &Roster, bucket: &Bucket, now: Instant) {
         let (age, is_queueing, mut state) =
             (now - self.joined_at, bucket.are_takeovers_queueing(), self.state.lock());
-        state.is_mass_restart |= age < JOINING && roster.is_restarting();
+        state.is_mass_restart |= age < SETTLES_IN && roster.is_restarting();
         if state.is_mass_restart && is_queueing {
-            state.applies_until = now + GAP;
+            // The queue has gaps while nodes are joining.
+            state.applies_until = now + SETTLES_IN;
         }
     }
 
     pub fn may_apply(&self) -> bool {
-        self.host.now() - self.joined_at < RESTARTING && self.state.lock().is_mass_restart
+        self.host.now() - self.joined_at < 2 * LONGEST_OUTAGE && self.state.lock().is_mass_restart
     }
 
     /// Runs a transaction of the platform's. A refusal is never held back.

@@ -1,6 +1,6 @@
 //! Whether a request that was refused is sent again, and when.
 //!
-//! A request has one deadline, [`LOCK_PATIENCE`] from its arrival. Each cause of a refusal is worth some share of that,
+//! A request has one [`Deadline`]. Each cause of a refusal is worth some share of that,
 //! and after it the client hears 40001. A slow refusal fills the client's pool, so one that is sure to recur is worth none.
 
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use host::Instant;
 
 use crate::rpc::{
+    deadline::Deadline,
     message::{Footing, Task},
     place::LOCK_PATIENCE,
     refusal::{Cause, Refusal},
@@ -17,7 +18,7 @@ use crate::rpc::{
 const PAUSE_MILLIS: [u64; 2] = [2, 50];
 
 pub struct Tries {
-    arrived: Instant,
+    pub deadline: Deadline,
     /// When it was first sent.
     began: Instant,
     pause_millis: u64,
@@ -26,13 +27,8 @@ pub struct Tries {
 }
 
 impl Tries {
-    pub fn new(arrived: Instant, began: Instant) -> Self {
-        Self { arrived, began, pause_millis: 0, losses: 0, last_cause: None }
-    }
-
-    /// How much of its time is gone. The owner's queues count towards the same deadline.
-    pub fn spent(&self, now: Instant) -> Duration {
-        now - self.arrived
+    pub fn new(deadline: Deadline, began: Instant) -> Self {
+        Self { deadline, began, pause_millis: 0, losses: 0, last_cause: None }
     }
 
     /// `None` if the client should hear the refusal.
@@ -43,11 +39,11 @@ impl Tries {
             Refusal::Busier(..) => Cause::LockBusy,
             // A wait for a row may be of any length, and only the session's own limits end it.
             Refusal::Retry(Cause::QueueMoved, _) => {
-                *self = Self::new(now, now);
+                *self = Self::new(Deadline::of_arrival(now), now);
                 Cause::Moving
             }
             Refusal::Retry(cause, _)
-                if self.spent(now) < LOCK_PATIENCE && now - self.began < self.worth(cause, task) =>
+                if !self.deadline.has_passed(now) && now - self.began < self.worth(cause, task) =>
             {
                 cause
             }

@@ -9,12 +9,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use host::{Instant, TICK};
 
-/// The cluster is unsteady after so many hiccups, one after another, within so long. A single fault causes one or two.
+use super::link::longest_patience;
+use crate::times::LATELY;
+
+/// The cluster is unsteady after so many hiccups, one after another, within half of [`LATELY`]. A single fault causes one or two.
 const MANY: usize = 4;
-const WITHIN: Duration = Duration::from_secs(5);
-const UNSTEADY_FOR: Duration = Duration::from_secs(20);
-/// Soon after this, the judge replaces a silent node.
-const LONGEST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Hiccups {
@@ -29,18 +28,18 @@ impl Hiccups {
         if late_by < TICK || self.ended_at.back().is_some_and(|&last| now - last < late_by) {
             return false;
         }
-        self.ended_at.retain(|&at| now - at < WITHIN);
+        self.ended_at.retain(|&at| now - at < LATELY / 2);
         self.ended_at.push_back(now);
-        self.ended_at.len() >= MANY && self.unsteady_until - now < UNSTEADY_FOR / 2
+        self.ended_at.len() >= MANY && self.unsteady_until - now < LATELY
     }
 
     pub fn hear(&mut self, now: Instant) {
-        self.unsteady_until = now + UNSTEADY_FOR;
+        self.unsteady_until = now + 2 * LATELY;
     }
 
     /// The silence that a healthy node may keep.
     pub fn longest(&self, now: Instant) -> Duration {
-        if now < self.unsteady_until { LONGEST } else { Duration::ZERO }
+        if now < self.unsteady_until { longest_patience() } else { Duration::ZERO }
     }
 }
 
@@ -59,6 +58,6 @@ mod tests {
         );
         hiccups.hear(at(2030));
         assert!(!hiccups.note(at(2040), 2 * TICK), "everyone knows");
-        assert_eq!([2200, 2240].map(|it| hiccups.longest(at(it))), [LONGEST, Duration::ZERO]);
+        assert_eq!([2200, 2240].map(|it| hiccups.longest(at(it))), [longest_patience(), Duration::ZERO]);
     }
 }

@@ -33,6 +33,10 @@ pub const HANG_UP_AFTER: Duration = Duration::from_millis(2500);
 /// A peer counts as silent after this many times our patience with it, and always by the time that we hang up.
 pub const SILENT_AFTER_PATIENCES: f64 = 2.5;
 
+pub fn longest_patience() -> Duration {
+    HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES)
+}
+
 /// For [`Ping::IfLongQuiet`].
 const LONG_QUIET: usize = 6;
 
@@ -456,7 +460,7 @@ impl Link {
         let Some(pinged_at) = state.pinged_at.take() else { return Duration::ZERO };
         let earlier = mem::replace(&mut state.round_trip, now - pinged_at);
         let patience = (state.round_trip.min(earlier) * 2).max(state.patience * 3 / 4);
-        state.patience = patience.clamp(LEAST_PATIENCE, HANG_UP_AFTER.div_f64(SILENT_AFTER_PATIENCES));
+        state.patience = patience.clamp(LEAST_PATIENCE, longest_patience());
         (state.awaited_since, state.load) = (None, load);
         // A peer that cannot dial us cannot use our shards, so this link is no better than one that is too slow.
         if !reaches_us {

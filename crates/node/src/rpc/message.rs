@@ -72,11 +72,9 @@ pub enum Footing {
 /// Something for a shard's owner to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Task {
-    /// With the time that earlier tries have taken.
-    Run(Arc<Part>, Goal, Duration),
+    Run(Arc<Part>, Goal),
     /// Given to the owner of the busiest shard, which then holds its lock for no round trip.
-    /// With the time that earlier tries have taken.
-    Coordinate(Arc<Plan>, Duration),
+    Coordinate(Arc<Plan>),
     /// Run the part with no lock, and keep the result for the `Lock` that follows.
     Rehearse(Bid),
     /// Run the part under the shard's lock, and keep that until the prepare.
@@ -145,10 +143,10 @@ pub enum Task {
 
 impl Task {
     /// For a plan that has parts.
-    pub fn of(plan: &Arc<Plan>, waited: Duration) -> Self {
+    pub fn of(plan: &Arc<Plan>) -> Self {
         match &plan.parts[..] {
-            [only] if plan.goal != Goal::Pin => Self::Run(only.clone(), plan.goal, waited),
-            _ => Self::Coordinate(plan.clone(), waited),
+            [only] if plan.goal != Goal::Pin => Self::Run(only.clone(), plan.goal),
+            _ => Self::Coordinate(plan.clone()),
         }
     }
 
@@ -157,25 +155,24 @@ impl Task {
     pub fn begins(&self) -> Option<&Terms> {
         match self {
             Self::Run(part, ..) if part.course.stops_writers => None,
-            Self::Coordinate(plan, _) if plan.parts.iter().any(|part| part.course.stops_writers) => None,
+            Self::Coordinate(plan) if plan.parts.iter().any(|part| part.course.stops_writers) => None,
             Self::Run(part, ..)
             | Self::ReadPast(part, _)
             | Self::Copy(part)
             | Self::BackUp { part, .. }
             | Self::Step { part, footing: Footing::Tip, .. } => Some(&part.terms),
-            Self::Coordinate(plan, _) => Some(&plan.parts.first()?.terms),
+            Self::Coordinate(plan) => Some(&plan.parts.first()?.terms),
             _ => None,
         }
     }
 
     /// What its deadline leaves for its shard to be opened. A lock must not wait for that, and a plan opens all its shards together.
-    pub fn patience_for_opening(&self) -> Option<Duration> {
+    pub fn patience_for_opening(&self, left: Duration) -> Option<Duration> {
         match self {
             Self::Lock(bid, place) if !(bid.wait.is_first() && place.leads) => None,
             Self::Coordinate(..) => None,
-            Self::Lock(bid, _) | Self::Rehearse(bid) => Some(bid.wait.patience.min(LOCK_PATIENCE)),
-            Self::Run(.., waited) => Some(LOCK_PATIENCE.saturating_sub(*waited)),
-            _ => Some(LOCK_PATIENCE),
+            Self::Lock(bid, _) | Self::Rehearse(bid) => Some(bid.wait.patience.min(left)),
+            _ => Some(left),
         }
     }
 
@@ -189,7 +186,7 @@ impl Task {
             Self::Changes(_) => true,
             Self::Window(..) => true,
             Self::Run(part, ..) => !part.may_write(),
-            Self::Coordinate(plan, _) => {
+            Self::Coordinate(plan) => {
                 plan.goal == Goal::Pin || !plan.parts.iter().any(|part| part.may_write())
             }
             Self::Open | Self::OpenToDrop | Self::Frontier | Self::Pin { .. } | Self::Snapshot { .. } => true,
@@ -205,10 +202,10 @@ impl Task {
     /// Whether losing its reply leaves the outcome unknown.
     pub fn may_commit(&self) -> bool {
         match self {
-            Self::Run(part, Goal::Commit, _) => part.may_write(),
+            Self::Run(part, Goal::Commit) => part.may_write(),
             Self::Run(part, ..) => part.sets_sequence(),
             Self::Reserve(_, shortage) => shortage.sets(),
-            Self::Coordinate(plan, _) => plan.may_commit(),
+            Self::Coordinate(plan) => plan.may_commit(),
             Self::Copy(_) => true,
             Self::Changes(_) => false,
             Self::Step { .. } | Self::Window(..) | Self::Repin { .. } => false,
@@ -231,6 +228,8 @@ pub enum Request {
     Owner {
         shard: ShardId,
         task: Task,
+        /// What its [deadline](super::deadline) leaves.
+        patience: Duration,
         creates: bool,
         resolve: bool,
     },
@@ -287,6 +286,11 @@ pub enum Request {
 }
 
 impl Request {
+    /// A task that has yet to wait for anything, and creates no shard.
+    pub fn for_owner(shard: &ShardId, task: Task, resolve: bool) -> Self {
+        Self::Owner { shard: shard.clone(), task, patience: LOCK_PATIENCE, creates: false, resolve }
+    }
+
     /// Whether it is a whole transaction on one shard.
     pub fn is_for_lane(&self) -> bool {
         matches!(self, Self::Owner { task: Task::Run(..), .. })
@@ -302,7 +306,7 @@ impl Request {
             Task::Step { part, .. } | Task::Reserve(part, _) | Task::ReadPast(part, _) => Some(part.tenant()),
             Task::Copy(part) | Task::Lend(part) | Task::Repin { part, .. } => Some(part.tenant()),
             Task::Window(part, _) => Some(part.tenant()),
-            Task::Coordinate(plan, _) => plan.parts.first().map(|part| part.tenant()),
+            Task::Coordinate(plan) => plan.parts.first().map(|part| part.tenant()),
             Task::Describe { terms, .. } => Some(terms.tenant_or(&shard.0)),
             _ => None,
         }
@@ -341,6 +345,8 @@ pub enum Notice {
     StandBy(ShardId, Box<pages::Head>),
     /// Nodes keep falling silent and coming back.
     Unsteady,
+    /// Its sequencer has just begun it.
+    Opened(Term),
 }
 
 /// Whether a shard holds a database. If two of these are equal, it did not change between them.

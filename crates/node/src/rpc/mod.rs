@@ -8,6 +8,7 @@ pub mod changes;
 pub mod channel;
 pub mod claims;
 pub mod crowd;
+pub mod deadline;
 mod hiccups;
 pub mod incoming;
 pub mod large;

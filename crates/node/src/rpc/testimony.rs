@@ -26,6 +26,8 @@ pub enum Symptom {
     SlowRequests,
     /// Its timers keep firing late, as under a processor quota.
     Limping,
+    /// It limps so badly that none of them is on time.
+    Starved,
     /// It limps though it gets the processors, so its own work is the cause. Any successor would have the same.
     Swamped,
 }

@@ -6,7 +6,7 @@ use std::{mem, sync::Arc, time::Duration};
 use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, TICK};
-use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement};
+use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, VOTE_TIME};
 use tokio::sync::oneshot;
 
 use super::{
@@ -27,14 +27,11 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shared::Context,
+    times::LONGEST_OUTAGE,
 };
 
-/// A shard that takes longer than this to settle, and than a few log writes, has been held up by some fault.
-const SETTLES_WITHIN: Duration = Duration::from_millis(300);
 /// This long after a fault, those whom it stalled have had their answers.
 pub const STALLS_LAST: Duration = Duration::from_millis(1200);
-/// How long a shard that is fleeing waits for its last entries to be stored.
-const SLOWEST_LOG: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
@@ -131,10 +128,8 @@ impl Handovers {
         self.shards.release(group, &shards).await;
 
         // What they owe, such as an expiry or a purge, is done only while they are open.
-        let open = |shard: &Arc<Shard>| {
-            let (shard, task) = (shard.id.clone(), Task::Exists);
-            self.peers.call(to, Request::Owner { shard, task, creates: false, resolve: true })
-        };
+        let open =
+            |shard: &Arc<Shard>| self.peers.call(to, Request::for_owner(&shard.id, Task::Exists, true));
         let (bucket, filer) = (self.bucket.clone(), self.shards.groups.filer.clone());
         join_all(shards.iter().map(open)).await;
         self.host.duty(async move {
@@ -184,12 +179,12 @@ impl Handovers {
         let ticket = shard.state.lock().history.tip().read(&self.log);
         let began = self.host.now();
         if reason == Reason::SlowLog {
-            let settlement = self.host.timeout(SLOWEST_LOG, ticket.wait()).await;
+            let settlement = self.host.timeout(2 * LONGEST_OUTAGE, ticket.wait()).await;
             settlement.filter(|&it| it == Settlement::Settled).ok_or(Cause::BucketSlow)?;
         } else {
             self.prover.settle(ticket, false).await?;
             // Its clients have waited for the fault, and must not wait for the move straight after.
-            let is_late = self.host.now() - began > SETTLES_WITHIN.max(4 * self.bucket.round_trip());
+            let is_late = self.host.now() - began > (VOTE_TIME / 2).max(4 * self.bucket.round_trip());
             if is_late && !mem::replace(&mut shard.state.lock().was_put_off, true) {
                 return Err(Cause::Moving.into());
             }

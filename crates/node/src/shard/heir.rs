@@ -79,9 +79,20 @@ impl Heir {
         self.router.set_suspects(nodes);
     }
 
-    /// A client has been refused one of a suspect's shards.
+    /// Whether the logs of those who have gone since the `former` roster are recovered, and our share of their shards is
+    /// nearly open. Every node is an heir, so ours stands for the others'.
+    pub fn has_caught_up(&self, former: &Roster) -> bool {
+        former.live.keys().all(|&it| !self.members.has_departed(it) || self.recovery.logs.has_recovered(it))
+            && self.shards.count_opening() <= SHARDS_AT_ONCE
+    }
+
+    /// A client has been refused a shard of a suspect, or of a node that has just failed.
     pub fn expect(self: &Arc<Self>, owner: IncarnationId, shard: ShardId) {
-        if let Some(estate) = self.estate_of(owner).filter(|it| it.wanted.lock().insert(shard.clone())) {
+        if self.members.has_departed(owner) {
+            let this = self.clone();
+            self.host.duty(async move { this.open(&shard).await });
+        } else if let Some(estate) = self.estate_of(owner).filter(|it| it.wanted.lock().insert(shard.clone()))
+        {
             self.host.duty(self.clone().inherit(estate, shard));
         }
     }
@@ -133,10 +144,16 @@ impl Heir {
 
     async fn inherit(self: Arc<Self>, estate: Arc<Estate>, shard: ShardId) {
         self.until_verdict(&estate, Box::pin(self.read_ahead(&estate, &shard))).await;
-        if *estate.is_given_up.wait().await && self.shards.expect_route(shard.group(), false).is_ok() {
-            let _ = self.shards.await_open(&shard, false).await;
+        if *estate.is_given_up.wait().await {
+            self.open(&shard).await;
         }
         self.shards.head_starts.lock().remove(&shard);
+    }
+
+    async fn open(&self, shard: &ShardId) {
+        if self.shards.expect_route(shard.group(), false).is_ok() {
+            let _ = self.shards.await_open(shard, false).await;
+        }
     }
 
     async fn read_ahead(&self, estate: &Estate, shard: &ShardId) -> Option<()> {

@@ -3,10 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use bucket::{Bucket, Class, envelope::Corrupt};
-use futures::{
-    FutureExt,
-    future::{Either, select},
-};
+use futures::future::{Either, select};
 use host::{Host, Map};
 use pages::{Archive, Image};
 use parking_lot::{Mutex, RwLock};
@@ -30,7 +27,6 @@ use crate::{
     cluster::{recovery::Recovery, routes::Router},
     health::Health,
     rpc::{
-        crowd::Crowd,
         place::LOCK_PATIENCE,
         refusal::{Cause, Need, Refusal, unreadable},
     },
@@ -74,7 +70,6 @@ pub struct Shards {
     bequests: Arc<Bequests>,
     slots: RwLock<Map<ShardId, Slot>>,
     opened: Notify,
-    pub crowd: Crowd,
     /// Our [heir](super::heir) adds and removes these.
     pub head_starts: Mutex<Map<ShardId, HeadStart<(Archive, Image)>>>,
 }
@@ -103,7 +98,6 @@ impl Shards {
             bequests: bequests.clone(),
             slots: RwLock::default(),
             opened: Notify::new(),
-            crowd: Crowd::new(cx.host.now()),
             head_starts: Mutex::default(),
         })
     }
@@ -192,12 +186,11 @@ impl Shards {
         }
         self.expect_route(id.group(), resolve)?;
         let patience = patience.ok_or(Need::OpenShard)?;
-        let opening = Box::pin(self.host.timeout(patience, self.await_open(id, creates)));
-        match self.crowd.join(self.host.now(), || self.shared.front.sessions()) {
-            // The takeover begins all the same.
-            None if !creates => opening.now_or_never().flatten().ok_or(Cause::Silent)?,
-            _waiting => opening.await.ok_or(Cause::Moving)?,
-        }
+        Box::pin(self.host.timeout(patience, self.await_open(id, creates))).await.ok_or(Cause::Moving)?
+    }
+
+    pub fn count_opening(&self) -> usize {
+        self.slots.read().values().filter(|slot| matches!(slot, Slot::Opening(_))).count()
     }
 
     pub(super) async fn await_open(

@@ -27,18 +27,13 @@ use crate::{
     health::Health,
     rpc::{message::Request, peers::Peers},
     shared::Context,
+    times::{LATELY, LONGEST_OUTAGE, SETTLES_IN},
 };
 
-/// Groups stay put until the cluster has been the same for this long.
-const CALM: Duration = Duration::from_secs(3);
 /// Counted in shards. Each move pauses a group for a quarter of a second.
 const MOVES_PER_ROUND: usize = 32;
-/// A group unused for this long is not worth a handover. Whoever next needs it claims it.
-const IDLE: Duration = Duration::from_secs(10);
 /// A node must have been strained for this many seconds in a row.
 const STRAINED_FOR: u32 = 3;
-/// A group is not moved for load so soon after it arrived.
-const RESIDENCE: Duration = Duration::from_secs(30);
 /// A node that is leaving begins no handover after this. The quietest shards are left to be claimed.
 const LEAVE_WITHIN: Duration = Duration::from_secs(20);
 /// A node that is leaving begins with this many shards at once, and makes more while they are this prompt.
@@ -132,7 +127,7 @@ impl Placement {
             if strained_for > 0 {
                 self.peers.ask_for_loads();
             }
-            if now - roster.changed_at < CALM || self.health.check().is_err() {
+            if now - roster.changed_at < SETTLES_IN || self.health.check().is_err() {
                 continue;
             }
 
@@ -214,7 +209,8 @@ impl Placement {
             let has_locks = shard.row_locks.get().is_some_and(|locks| locks.has_others_than(None));
             let is_long = self.threads.has_work_of(&shard.id.0);
             let traffic = &shard.state.lock().traffic;
-            if traffic.idle_for(now) < IDLE || has_locks {
+            // An idle group is not worth a handover. Whoever next needs it claims it.
+            if traffic.idle_for(now) < LATELY || has_locks {
                 let group = shard.group.clone();
                 let active =
                     active.entry(group.id).or_insert(Active { group, work: Work::default(), shards: 0 });
@@ -260,7 +256,7 @@ impl Placement {
         let others = roster.live.keys().filter(|&&node| has_room(node));
         let others = others.map(|&node| (f32::from(self.peers.last_load(node).strain) / 100.0, node));
         let may_move = |Active { group, .. }: &&Active| {
-            self.host.now() - group.arrived_at > RESIDENCE
+            self.host.now() - group.arrived_at > LONGEST_OUTAGE
                 || is_swamped && group.lease.arrival != Arrival::ForLoad
         };
         let groups = active.iter().filter(may_move).map(|it| (capacity.strain(it.work), it));

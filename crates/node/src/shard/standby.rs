@@ -14,12 +14,10 @@ use super::{open::Shards, state::Shard, storage::Snapshotted};
 use crate::{
     rpc::{message::Notice, peers::Peers},
     shared::{Context, Shared},
+    times::LONGEST_OUTAGE,
 };
 
 const TELL_EVERY: Duration = Duration::from_secs(2);
-const FORGET_AFTER: Duration = TELL_EVERY.saturating_mul(15);
-/// A takeover needs the link for itself.
-const AFTER_ARRIVAL: Duration = FORGET_AFTER;
 /// A smaller shard, of 64 MiB, is fetched in a few seconds.
 const FEWEST_PAGES: u32 = 16 << 10;
 /// Transactions a second. Following a quieter shard's snapshots would take more requests than its misses would.
@@ -63,12 +61,12 @@ impl Standbys {
             self.shards.all().iter().for_each(|shard| _ = self.tell_of(shard, now));
             self.followed
                 .lock()
-                .retain(|_, it| it.try_lock().map_or(true, |it| now - it.heard_at < FORGET_AFTER));
+                .retain(|_, it| it.try_lock().map_or(true, |it| now - it.heard_at < LONGEST_OUTAGE));
         }
     }
 
     fn tell_of(&self, shard: &Shard, now: Instant) -> Option<()> {
-        (now - shard.group.arrived_at > AFTER_ARRIVAL).then_some(())?;
+        (now - shard.group.arrived_at > LONGEST_OUTAGE).then_some(())?;
         let state = shard.state.lock();
         (state.history.tip_state().page_count() >= FEWEST_PAGES && state.traffic.rate(now) >= LEAST_RATE)
             .then_some(())?;

@@ -14,7 +14,7 @@ use front::Cancel;
 use futures::{FutureExt, future::try_join_all};
 use host::{Host, Instant, Map};
 use parking_lot::Mutex;
-use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, Term, TxnId};
+use protocol::{Clock, Decisions, IncarnationId, Outcome, Stored, Term, TxnId, VOTE_TIME};
 
 use super::{
     locking::{Locked, Locking, Locks, Progress, must_finish},
@@ -22,24 +22,23 @@ use super::{
     waves::Waves,
 };
 use crate::{
-    cluster::{court::LATELY, routes::Router},
+    cluster::routes::Router,
     health::Health,
     proof::Proof,
     rpc::{
+        deadline::Deadline,
         message::{Notice, Reply, Request, Vote},
         peers::Peers,
-        place::LOCK_PATIENCE,
         plan::{Goal, Plan, Results},
         refusal::{Cause, Refusal},
     },
     shared::{Context, Shared},
+    times::LATELY,
 };
 
 /// A gateway tries again only in a transaction's first second. One that has waited its turn or done slow work would be
 /// refused very late, for trouble that is not its fault, so we run it again ourselves.
 const RERUNS: usize = 3;
-/// Three quarters of the shortest deadline. Ours may be longer, but any participant lets a transaction expire by its own.
-const SLOW_VOTE: Duration = Duration::from_millis(450);
 
 /// The undecided transaction that a prepare depends on, and where that prepare is stored.
 type Voted = (Option<TxnId>, (IncarnationId, Stored));
@@ -86,21 +85,20 @@ impl Coordinator {
     pub async fn coordinate(
         self: &Arc<Self>,
         plan: &Plan,
-        waited: Duration,
+        deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<Reply, Refusal> {
         if !plan.is_sound() {
             return Err(Refusal::unexpected(Reply::Done));
         }
         let (mut progress, mut reruns) = (Progress::before_any_attempt(plan), 0..RERUNS);
-        let began = Instant(self.host.now().0.saturating_sub(waited));
         loop {
             // Finding a sequencer can take a while, so it too happens before the locks.
             let locked = async {
                 self.health
                     .unless_canceled(cancel, async { Ok(self.sequencing.await_term().await?) })
                     .await?;
-                self.locking.lock_all(plan, &mut progress, began, cancel).await
+                self.locking.lock_all(plan, &mut progress, deadline, cancel).await
             };
             let (decided, had_locks) = match locked.await {
                 Ok(locks) => (self.decide(plan, locks).await, true),
@@ -113,7 +111,7 @@ impl Coordinator {
             let pause = match cause {
                 Cause::Rewound => Duration::ZERO,
                 // While a refusal can still be prompt, it is better than another try.
-                _ if self.host.now() - began <= LOCK_PATIENCE => return decided,
+                _ if !deadline.has_passed(self.host.now()) => return decided,
                 Cause::BucketSlow => self.decisions.vote_deadline(),
                 // A node that is short of processors is often silent for a moment.
                 _ if was_silence => {
@@ -206,7 +204,8 @@ impl Coordinator {
             let request =
                 Request::Prepare { hold, txn, stamp, goal, reached, has_slow_voter, voters: voters.clone() };
             let mut call = pin!(self.peers.call(node, request));
-            let response = match self.host.timeout(SLOW_VOTE, &mut call).await {
+            // Our deadline may be longer, but any participant lets a transaction expire by its own.
+            let response = match self.host.timeout(VOTE_TIME * 3 / 4, &mut call).await {
                 Some(response) => response,
                 None => {
                     self.slow_at.lock().insert(node, self.host.now());

@@ -33,6 +33,7 @@ use crate::{
     proof::Proven,
     rpc::{
         claims::Claims,
+        deadline::Deadline,
         message::{Footing, Notice, Reply, Request, Reveal, Task},
         peers::Peers,
         plan::{Anchor, Claim, Goal, Part, Plan, Results, Token},
@@ -207,7 +208,9 @@ impl JointSnapshots {
             Arc::new(Part { creates, terms, claim, ..Part::new(part.shard.clone()) })
         };
         let empty = Plan { parts: plan.parts.iter().map(bare).collect(), order: Vec::new(), goal: Goal::Pin };
-        match Box::pin(self.coordinator.coordinate(&empty, Duration::ZERO, cancel)).await? {
+        match Box::pin(self.coordinator.coordinate(&empty, Deadline::of_arrival(self.host.now()), cancel))
+            .await?
+        {
             Reply::Pinned(_, pins) => Ok(pins),
             reply => Err(Refusal::unexpected(reply)),
         }

@@ -6,7 +6,7 @@
 
 mod building;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc};
 
 use front::{Cancel, Reads};
 use host::Host;
@@ -19,6 +19,7 @@ use crate::{
     health::Health,
     proof::Prover,
     rpc::{
+        deadline::Deadline,
         message::{Existence, Reply},
         place::{Wait, Waiter},
         plan::{Goal, Part, Results},
@@ -80,13 +81,13 @@ impl LocalTransactions {
         shard: &Arc<Shard>,
         part: Arc<Part>,
         goal: Goal,
-        waited: Duration,
+        deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<(Results, Awaited), Refusal> {
         let may_write = part.may_write();
         let (ticket, appended_bytes, results) = if may_write {
             // Passed by value, this future would be stored twice in ours, which is copied for every transaction.
-            self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, waited))).await?
+            self.health.unless_canceled(cancel, pin!(self.write(shard, &part, goal, deadline))).await?
         } else {
             let mut tip = match part.terms.reads {
                 // Asking the sequencer would save it little, since it has to wait for its confirmation anyway.
@@ -124,8 +125,10 @@ impl LocalTransactions {
         shard: &Arc<Shard>,
         part: &Arc<Part>,
         goal: Goal,
-        waited: Duration,
+        deadline: Deadline,
     ) -> Result<(Ticket, Option<usize>, Results), Refusal> {
+        // Its own work does not count, and nor does a wait for room in the log, which only a load has.
+        let waited = deadline.spent(self.host.now());
         // The size of the statements is our first guess at how much they will write.
         let (mut expected_bytes, mut way) = (part.size_in_bytes(), Way::InMemory);
         loop {

@@ -22,9 +22,10 @@ use super::sequencing::Sequencing;
 use crate::{
     cluster::routes::Router,
     rpc::{
+        deadline::Deadline,
         message::{Bid, Notice, Reply, Task},
         peers::Peers,
-        place::{GRACE, LOCK_PATIENCE, Place, Rank, Wait, Waiter},
+        place::{GRACE, Place, Rank, Wait, Waiter},
         plan::{Heat, Part, Plan, Results, Token},
         refusal::{Cause, Need, Refusal},
     },
@@ -157,7 +158,7 @@ impl Locking {
         &self,
         plan: &Plan,
         progress: &mut [Progress],
-        began: Instant,
+        deadline: Deadline,
         cancel: &Cancel,
     ) -> Result<Locks<'_>, Refusal> {
         let mut has_rehearsed = false;
@@ -170,12 +171,12 @@ impl Locking {
             let (held, rehearsed) = (Vec::with_capacity(plan.parts.len()), Vec::new());
             let mut locks = Locks { locking: self, held, rehearsed, used: false, first_token, renewed_at };
             if progress.iter().any(|part| part.must_rehearse) {
-                let wait = self.wait(Waiter::First, began, progress);
+                let wait = self.wait(Waiter::First, deadline, progress);
                 Box::pin(self.rehearse(plan, progress, wait, &mut locks, cancel)).await?;
                 // We may have stood in for an owner that is back. From here, its whole backlog would hold a busy
                 // lock for a round trip each.
                 if self.router.heat(&self.busiest(plan).shard) > Heat(0)
-                    && !self.is_out_of_time(began, progress)
+                    && !self.is_out_of_time(deadline, progress)
                 {
                     self.hand_on_to_busiest(plan, progress)?;
                 }
@@ -184,7 +185,7 @@ impl Locking {
             }
             has_rehearsed |= !locks.rehearsed.is_empty();
 
-            match self.lock_in_order(plan, progress, began, &mut locks, cancel).await {
+            match self.lock_in_order(plan, progress, deadline, &mut locks, cancel).await {
                 Ok(()) => return Ok(locks),
                 Err((loser, Refusal::Unready(_))) if has_rehearsed => {
                     note_loser(plan, loser, attempt, progress)?
@@ -193,7 +194,7 @@ impl Locking {
                     progress.iter_mut().for_each(|part| part.must_rehearse = true)
                 }
                 // Each reply has told us its shard's heat, so the next order is a better one.
-                Err((_, Refusal::Retry(Cause::LockBusy, _))) if !self.is_out_of_time(began, progress) => {
+                Err((_, Refusal::Retry(Cause::LockBusy, _))) if !self.is_out_of_time(deadline, progress) => {
                     self.hand_on_to_busiest(plan, progress)?;
                     progress.iter_mut().for_each(|part| part.must_rehearse = has_rehearsed && !part.leads);
                 }
@@ -201,7 +202,7 @@ impl Locking {
             }
             if cancel.initialized() {
                 return Err(Refusal::Canceled);
-            } else if attempt > ORDERLY_ATTEMPTS && self.is_out_of_time(began, progress) {
+            } else if attempt > ORDERLY_ATTEMPTS && self.is_out_of_time(deadline, progress) {
                 break;
             }
         }
@@ -255,7 +256,7 @@ impl Locking {
         &self,
         plan: &Plan,
         progress: &[Progress],
-        began: Instant,
+        deadline: Deadline,
         locks: &mut Locks<'_>,
         cancel: &Cancel,
     ) -> Result<(), (usize, Refusal)> {
@@ -283,7 +284,7 @@ impl Locking {
             // A lock may be kept waiting for about as long as its own part took.
             let shortest =
                 locks.held.iter().map(|locked| progress[locked.part].took).min().unwrap_or_default();
-            let wait = Wait { grace: GRACE.max(shortest), ..self.wait(waiter, began, progress) };
+            let wait = Wait { grace: GRACE.max(shortest), ..self.wait(waiter, deadline, progress) };
             let task = Task::Lock(self.bid(plan, index, locks, wait), Place { rank, leads });
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
             let asked = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await;
@@ -322,13 +323,13 @@ impl Locking {
         Ok(())
     }
 
-    fn wait(&self, waiter: Waiter, began: Instant, progress: &[Progress]) -> Wait {
+    fn wait(&self, waiter: Waiter, deadline: Deadline, progress: &[Progress]) -> Wait {
         let wait = Wait::new(waiter);
-        if must_finish(progress) { wait.to_finish() } else { wait.after(self.host.now() - began) }
+        if must_finish(progress) { wait.to_finish() } else { wait.after(deadline.spent(self.host.now())) }
     }
 
-    fn is_out_of_time(&self, began: Instant, progress: &[Progress]) -> bool {
-        self.host.now() - began >= LOCK_PATIENCE && !must_finish(progress)
+    fn is_out_of_time(&self, deadline: Deadline, progress: &[Progress]) -> bool {
+        deadline.has_passed(self.host.now()) && !must_finish(progress)
     }
 
     fn bid(&self, plan: &Plan, index: usize, locks: &Locks, wait: Wait) -> Bid {

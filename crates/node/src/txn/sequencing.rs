@@ -27,12 +27,11 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shared::Context,
+    times::LATELY,
 };
 
 /// How many nodes we ask to be sequencer before we give up. The last of them is ourselves.
 const CANDIDATES: usize = 4;
-/// How long we pass over a sequencer whose term was sealed, so that two slow nodes do not take turns.
-const PASSED_OVER_FOR: Duration = Duration::from_secs(20);
 
 /// Our choice of sequencer, and our own sequencer for whoever chooses us.
 pub struct Sequencing {
@@ -51,6 +50,8 @@ pub struct Sequencing {
     renewing: Arc<tokio::sync::Mutex<()>>,
     /// When we were last asked for a term.
     offered_at: Mutex<Option<Instant>>,
+    /// The last of our terms that we have told everyone of.
+    announced: Mutex<Option<Term>>,
 }
 
 impl Sequencing {
@@ -74,6 +75,7 @@ impl Sequencing {
             sealed: Mutex::default(),
             renewing: Arc::default(),
             offered_at: Mutex::default(),
+            announced: Mutex::default(),
         })
     }
 
@@ -90,6 +92,16 @@ impl Sequencing {
         }
     }
 
+    /// Nodes look for a new sequencer at different moments, between which the first in line may change. Two would
+    /// then each begin a term, and payments would alternate between those.
+    pub fn hear_of_successor(&self, term: Term) {
+        if self.term().is_some_and(|ours| self.is_sealed(ours) || self.is_avoided(ours.sequencer))
+            && !self.is_avoided(term.sequencer)
+        {
+            self.hear_of(term, self.host.now());
+        }
+    }
+
     /// Only those who seal a term, and a sequencer that goes on writing to it, find that out for themselves.
     pub fn hear_of_seal(&self, term: Term) {
         let now = self.host.now();
@@ -101,13 +113,14 @@ impl Sequencing {
         self.decisions.is_sealed(term) || self.sealed.lock().contains_key(&term)
     }
 
-    /// The sequencers whose terms have lately been sealed. If that leaves nobody, only the last of them.
+    /// The sequencers whose terms have lately been sealed, so that two slow nodes do not take turns.
+    /// If that leaves nobody, only the last of them.
     fn deposed(&self) -> Set<IncarnationId> {
         let (now, roster) = (self.host.now(), self.members.roster());
         let current = self.term().filter(|&term| self.is_sealed(term));
         current.inspect(|&term| self.hear_of_seal(term));
         let mut sealed = self.sealed.lock();
-        sealed.retain(|&term, at| Some(term) == current || now - *at < PASSED_OVER_FOR);
+        sealed.retain(|&term, at| Some(term) == current || now - *at < 2 * LATELY);
         let mut deposed = Set::from_iter(sealed.keys().map(|term| term.sequencer));
         if roster.live.keys().all(|&node| deposed.contains(&node) || roster.is_cordoned(node)) {
             deposed.retain(|&node| current.is_some_and(|term| term.sequencer == node));
@@ -205,7 +218,7 @@ impl Sequencing {
 
     /// Whether anyone has lately asked us for a term, so that our observers should watch us closely.
     pub fn is_sequencer(&self) -> bool {
-        self.offered_at.lock().is_some_and(|at| self.host.now() - at < PASSED_OVER_FOR)
+        self.offered_at.lock().is_some_and(|at| self.host.now() - at < 2 * LATELY)
     }
 
     /// Offers to be a peer's sequencer, if we reach the bucket. Only one who knows that our last term was sealed can
@@ -218,7 +231,13 @@ impl Sequencing {
         } else if let Some(term) = self.sequencer.sealed_term().filter(|term| term.number >= least) {
             return Ok(Reply::Sealed(term));
         }
-        Ok(Reply::Term(self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?))
+        let term = self.sequencer.open_term(least).ok_or(Cause::BucketSlow)?;
+        let succeeds_another = self.term().is_some_and(|last| last.sequencer != self.me);
+        if succeeds_another && self.announced.lock().replace(term) != Some(term) {
+            self.peers.tell_all(&Notice::Opened(term));
+            self.hear_of_successor(term);
+        }
+        Ok(Reply::Term(term))
     }
 
     fn is_avoided(&self, node: IncarnationId) -> bool {
@@ -300,7 +319,8 @@ impl Sequencers for PeerSequencers {
     }
 
     fn is_unresponsive(&self, node: IncarnationId) -> bool {
-        self.0.peers.is_past_waiting_for(node)
+        // We ping only those that we observe or call, and a coordinator that has our vote may be neither.
+        self.0.peers.is_past_waiting_for(node) || self.0.court.gives_up_on(node)
     }
 
     fn is_avoided(&self, node: IncarnationId) -> bool {

@@ -7,17 +7,11 @@
 //! wave cannot cross into it. That makes the payments of busy shards wait for one decision, so a coordinator asks for
 //! it only when aborts have kept coming. `models/waves.py` checks that it ends them.
 
-use std::time::Duration;
-
-use host::Instant;
-use protocol::Term;
+use host::{Instant, TICK};
+use protocol::{Term, VOTE_TIME};
 
 /// Most waves have ended by themselves before this many.
 const GENERATIONS: u64 = 3;
-/// Aborts that are further apart belong to different waves.
-const LULL: Duration = Duration::from_millis(300);
-/// A sequencer keeps only two terms open, so the one before must have had the time to finish.
-const YOUNGEST_TERM: Duration = Duration::from_millis(700);
 
 /// One coordinator's view.
 #[derive(Default)]
@@ -44,13 +38,14 @@ impl Waves {
 
     /// If not, the sequencer may be stuck, and a second term of its own would only put off its replacement.
     pub fn are_others_committing(&self, now: Instant) -> bool {
-        now - self.committed_at < LULL
+        now - self.committed_at < VOTE_TIME / 2
     }
 
     /// A transaction that `began` to prepare in `term` has followed another's abort. Returns whether to ask for a new term.
     pub fn note_abort(&mut self, term: Term, began: Instant, now: Instant) -> bool {
         let Some((_, used_since)) = self.term.filter(|&(highest, _)| highest == term) else { return false };
-        if began - self.aborted_at > LULL {
+        // Aborts that are further apart belong to different waves.
+        if began - self.aborted_at > VOTE_TIME / 2 {
             self.generations = 0;
         }
         self.aborted_at = now;
@@ -58,12 +53,15 @@ impl Waves {
             return false;
         }
         (self.generations, self.generation_began) = (self.generations + 1, now);
-        self.generations >= GENERATIONS && now - used_since > YOUNGEST_TERM
+        // A sequencer keeps only two terms open, so the one before must have had the time to finish.
+        self.generations >= GENERATIONS && now - used_since > VOTE_TIME + TICK
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use protocol::IncarnationId;
 
     use super::*;

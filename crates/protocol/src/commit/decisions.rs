@@ -21,6 +21,8 @@ use crate::{
     stored::Stored,
 };
 
+/// The shortest deadline for a vote. Other times in the life of a payment are shares or multiples of it.
+pub const VOTE_TIME: Duration = Duration::from_millis(600);
 /// A node gives its votes up at two thirds of the deadline, so this lets a log that takes 4 s still pay.
 pub(super) const LONGEST_VOTE_DEADLINE: Duration = Duration::from_secs(6);
 
@@ -40,8 +42,7 @@ pub(super) fn present_round_trip(bucket: &Bucket) -> Duration {
 }
 
 fn usual_deadline(bucket: &Bucket) -> Duration {
-    (present_round_trip(bucket) * 6 + bucket.fair_gap() * 3)
-        .clamp(Duration::from_millis(600), LONGEST_VOTE_DEADLINE)
+    (present_round_trip(bucket) * 6 + bucket.fair_gap() * 3).clamp(VOTE_TIME, LONGEST_VOTE_DEADLINE)
 }
 
 /// A handle on a transaction's decision, which may not be known yet.

@@ -40,7 +40,7 @@ mod sequencer;
 pub(crate) mod set;
 mod vote;
 
-pub use decisions::{Ballot, Decisions, Outcome};
+pub use decisions::{Ballot, Decisions, Outcome, VOTE_TIME};
 pub use log::Sealed;
 pub use message::{DecisionQuery, DecisionReport, Proposal};
 pub use resolver::{Resolver, Sequencers};

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// A node is declared gone when its heartbeat has not changed for this long.
-const LEASE_TERM: Duration = Duration::from_secs(15);
+pub const LEASE_TERM: Duration = Duration::from_secs(15);
 /// With these two periods, an idle node makes about one request a second.
 const BEAT_EVERY: Duration = Duration::from_secs(4);
 const WATCH_EVERY: Duration = Duration::from_millis(1400);
@@ -39,9 +39,6 @@ const WATCH_EVERY: Duration = Duration::from_millis(1400);
 const OUTDATED_BY: Duration = Duration::from_secs(6);
 /// The bucket's clock may be wrong too, so after this long we do not ask it.
 const LONGEST_TERM: Duration = LEASE_TERM.saturating_mul(8);
-
-/// After this long without a listing, a heartbeat's counter may have come so far round that it seems to be behind.
-const FORGET_BEATS_AFTER: Duration = BEAT_EVERY.saturating_mul(30);
 
 /// So many of our heartbeats show whether our clock races. They span a second, the unit of S3's dates, at 16 times the speed.
 const PACES: usize = 4;
@@ -434,7 +431,8 @@ impl Members {
             (watched.member.node, watched.announced) = (id, marks.gone);
             watched.member.is_on_standby = marks.is_on_standby;
             have_beaten |= node == me && watched.stored.is_some_and(|last| beat.is_after(last));
-            if since_last > FORGET_BEATS_AFTER && node != me {
+            // By then its counter may have come so far round that it seems to be behind.
+            if since_last > LONGEST_TERM && node != me {
                 (watched.stored, watched.newest, watched.member.cordoned) = (None, beat, beat.cordoned);
             }
             watched.hear(beat);

@@ -24,5 +24,5 @@ mod time_marks;
 pub mod upgrade;
 
 pub use heartbeat::Beat;
-pub use members::Members;
+pub use members::{LEASE_TERM, Members};
 pub use roster::{Location, Member, Roster};

@@ -180,6 +180,7 @@ pub const STORIES: &[Story] = &stories![
     transfers::an_owner_leaves_amid_a_load_on_a_narrow_link in gray::with_room_for_megabytes,
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
     observers::an_owner_limps in gray::four,
+    observers::an_owner_hardly_runs in gray::four,
     observers::every_node_limps in gray::four,
     observers::one_database_swamps_its_owner in |setup| {
         gray::four(setup);

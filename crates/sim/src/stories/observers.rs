@@ -38,6 +38,15 @@ pub async fn an_owner_limps(cluster: &Cluster) -> Step {
     .map(drop)
 }
 
+/// Every payment on a busy database is built on one that waits for it, so it must not be given a slow node's time.
+pub async fn an_owner_hardly_runs(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let has_moved = async || cluster.serves((owner + 1) % 4, 0).await && cluster.owner(0) != Some(owner);
+    let fault = stutter(cluster, owner, [millis(180), millis(20)], secs(5));
+    join!(fault, expect_within(cluster, secs(4), "leaving a node that hardly runs", has_moved)).1
+}
+
 /// The host is short of processors, so no successor would do better.
 pub async fn every_node_limps(cluster: &Cluster) -> Step {
     cluster.warm_up().await;

@@ -19,14 +19,11 @@ use crate::{
         plan::Part,
         refusal::{Cause, Refusal},
     },
+    times::LONGEST_OUTAGE,
 };
 
 /// Nodes hold a backup's requests back under overload, and charge its memory, as they would one merchant's.
 const TENANT: &str = "pg_backup";
-/// An owner may have to be replaced, and its shard opened.
-const CALL_PATIENCE: Duration = Duration::from_secs(30);
-/// For one database, through any number of failures.
-const PATIENCE: Duration = Duration::from_secs(120);
 const LISTINGS_AT_ONCE: usize = 256;
 
 /// With the stamp of its last change by the backup's moment, if its group's owner could tell that at once.
@@ -84,8 +81,7 @@ impl Source {
     ) -> Result<Option<Forked>, BackupError> {
         let terms = Terms { tenant: Some(TENANT.into()), ..Terms::default() };
         let task = Task::BackUp { part: Arc::new(Part { terms, ..Part::new(shard.clone()) }), moment, known };
-        let request =
-            |resolve| Request::Owner { shard: shard.clone(), task: task.clone(), creates: false, resolve };
+        let request = |resolve| Request::for_owner(shard, task.clone(), resolve);
         match self.insist(request).await? {
             Reply::BackedUp(forked) => Ok(forked.into_inner().map(|forked| *forked)),
             Reply::Done => Ok(None),
@@ -106,7 +102,7 @@ impl Source {
                     return Err(BackupError::Expired(error.message));
                 }
                 Err(refusal @ (Refusal::Retry(..) | Refusal::Elsewhere(_)))
-                    if self.host.now() - began < PATIENCE =>
+                    if self.host.now() - began < 4 * LONGEST_OUTAGE =>
                 {
                     refusal
                 }
@@ -152,6 +148,6 @@ impl Source {
             self.idle.lock().entry(node.0).or_default().push(line);
             result
         };
-        self.host.timeout(CALL_PATIENCE, call).await.ok_or(Cause::Unreachable)?
+        self.host.timeout(LONGEST_OUTAGE, call).await.ok_or(Cause::Unreachable)?
     }
 }

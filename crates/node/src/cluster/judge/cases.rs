@@ -17,6 +17,7 @@ struct Scene {
     sees_heartbeats: bool,
     clock_races: bool,
     is_restarting: bool,
+    is_unsteady: bool,
     replaced: usize,
     deposed: usize,
     lagged: usize,
@@ -39,6 +40,7 @@ fn nodes(count: u64) -> Scene {
         sees_heartbeats: true,
         clock_races: false,
         is_restarting: false,
+        is_unsteady: false,
         replaced: 0,
         deposed: 0,
         lagged: 0,
@@ -108,6 +110,7 @@ impl Scene {
                 replaced,
                 deposed,
                 lagged: self.lagged,
+                is_unsteady: self.is_unsteady,
             },
         )
     }
@@ -116,7 +119,7 @@ impl Scene {
 fn check<const N: usize>(cases: [(&str, Scene, &[Action]); N]) {
     for (name, scene, expected) in cases {
         let mut verdict = scene.verdict();
-        verdict.retain(|action| !matches!(action, Suspect(_)));
+        verdict.retain(|action| !matches!(action, Suspect(_) | GiveUpOn(_)));
         assert_eq!(verdict, expected, "{name}");
     }
 }
@@ -140,6 +143,13 @@ fn a_node_is_suspected_only_if_it_is_about_to_be_replaced() {
     ] {
         assert_eq!(scene.verdict().contains(&Suspect(SUSPECT)), expected, "{name}");
     }
+}
+
+#[test]
+fn even_a_node_that_does_not_ping_a_silent_coordinator_gives_up_on_it() {
+    let silent = || nodes(9).see(1..=3, Silent, 0.2).with(|it| it.me = 7);
+    assert!(silent().verdict().contains(&GiveUpOn(SUSPECT)));
+    assert!(!silent().with(|it| it.is_unsteady = true).verdict().contains(&GiveUpOn(SUSPECT)));
 }
 
 const NOTHING: &[Action] = &[];
@@ -177,7 +187,9 @@ fn one_silent_node_is_replaced_quickly() {
     let cut = |count| nodes(count).see(0..=3, CutFromBucket, 1.5);
     check([
         ("one of three", silent(3), &[Avoid(SUSPECT), Replace(SUSPECT, Silent)]),
-        ("not yet", nodes(3).see(1..=2, Silent, 1.4), AVOID),
+        ("not yet", nodes(3).see(1..=2, Silent, 1.1), AVOID),
+        ("a moment later", nodes(3).see(1..=2, Silent, 1.2), &[Avoid(SUSPECT), Replace(SUSPECT, Silent)]),
+        ("not yet, where nodes keep stalling", nodes(3).see(1..=2, Silent, 1.4).with(|it| it.is_unsteady = true), AVOID),
         ("not by one who does not observe it", silent(9).with(|it| it.me = 7), AVOID),
         ("not the other of a pair", silent(2).standing(Alone), AVOID),
         ("not one that is starting", nodes(9).see(1..=5, Unreached, 5.0), AVOID),
@@ -210,6 +222,9 @@ fn a_slow_node_is_replaced_unless_many_are() {
         ("under its own work", swamped(Limping), &[Relieve(SUSPECT)]),
         ("which slows its requests too", swamped(SlowRequests), &[Relieve(SUSPECT)]),
         ("long after that", swamped(Limping).with(|it| it.reports[0].heard_at.0 -= SLOW_FOR / 2), &[Replace(SUSPECT, Limping)]),
+        ("hardly running", nodes(4).see(0..=2, Starved, 2.0), &[Avoid(SUSPECT), Replace(SUSPECT, Starved)]),
+        ("for a moment", nodes(4).see(0..=2, Starved, 1.9), AVOID),
+        ("beside one that limps", nodes(9).see(0..=3, Starved, 2.0).complain(8..=8, Limping, 0.1), NOTHING),
         ("all limp", nodes(4).see(0..=3, Limping, 8.0).complain(1..=3, Limping, 1.0), NOTHING),
         ("one machine's nodes of 200", nodes(200).see(0..=3, Limping, 8.0).complain(7..=9, Limping, 8.0), &[Replace(SUSPECT, Limping)]),
         ("a tenth of them", nodes(200).see(0..=3, Limping, 8.0).complain(7..=26, Limping, 8.0), NOTHING),
