@@ -51,4 +51,4 @@ These were found too late to try a fix. The first two tests replay one seed each
   those that had been slow only after 3 s. Their deadlines follow their own recent requests. From 10 s after the overload the longest wait was 1.6 s, and from 20 s after it 0.7, as with no overload.
   Test: `known_bug_a_stall_after_an_overload_is_longer_if_a_node_then_fails`.
 
-[The judge](one-judge.md) has since cured the first two, and shortened the third. [That is now cured](reading-while-judging.md#smaller-causes) for a silent node, but not for a sequencer that lags.
+[The judge](one-judge.md) has since cured the first two, and shortened the third. [That is now cured](over-in-three-seconds.md#the-stall-after-an-overload) for a silent node, but not for a sequencer that lags.

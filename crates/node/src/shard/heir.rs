@@ -1,6 +1,6 @@
 //! Getting ready to take over from a node while the judge is still waiting for it.
 //!
-//! From a third of that wait on, the node is a *suspect*. Requests for its shards are refused at once, and each tells the
+//! From half a second into that wait, the node is a *suspect*. Requests for its shards are refused at once, and each tells the
 //! node that would inherit the shard. That one reads the shard's snapshot and log, and opens it the moment that its owner
 //! is given up. Until then it only reads, so a suspect that recovers has cost some GETs.
 
