@@ -25,6 +25,8 @@ A kill needs no verdict, so its row shows the second by itself. Only the third a
 
 **The cost.** A starved node's own databases are now out for 3 s, where they were slow for 9. A lone pause of 1.2 to 1.5 s now moves a node's databases.
 
+**The quicker verdict hid a deliberate mistake,** `endless-trust`. It has a new story, `a_sequencer_stores_no_decision`, beside its old one.
+
 **Not built:** limiting the calls on any link whose pings are late. In a small cluster, or with one busy database, a healthy link carries most sessions, so a busy host would have caused refusals.
 
 ## The stall after an overload

@@ -85,6 +85,18 @@ pub async fn a_sequencer_loses_the_bucket_in_mid_payment(cluster: &Cluster) -> S
     lose_the_bucket(cluster, cluster.sequencer()?).await
 }
 
+/// Its other writes are prompt, so it is not about to be replaced.
+pub async fn a_sequencer_stores_no_decision(cluster: &Cluster) -> Step {
+    let payment = Payment::cast(cluster)?;
+    payment.send(cluster).await;
+    let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/").by(cluster.sequencer()?));
+    let write = async {
+        cluster.sleep(millis(150)).await;
+        time_to_serve(cluster, payment.participant, payment.far).await
+    };
+    within(secs(2), join!(payment.send(cluster), write).1)
+}
+
 async fn lose_the_bucket(cluster: &Cluster, loser: usize) -> Step {
     let Payment { near, far, coordinator, participant } = Payment::cast(cluster)?;
     let is_elsewhere = |&other: &u32| other != far && cluster.owner(other) != Some(coordinator);

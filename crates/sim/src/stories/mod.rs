@@ -291,6 +291,7 @@ pub const STORIES: &[Story] = &stories![
     chains::a_chain_outlasts_every_deadline in watched_trio,
     chains::a_coordinator_loses_the_bucket_in_mid_payment in watched_trio,
     chains::a_sequencer_loses_the_bucket_in_mid_payment in watched_trio,
+    chains::a_sequencer_stores_no_decision in watched_trio,
     chains::a_participant_cannot_read_a_term in trio_of_owners,
     chains::one_decision_hangs_for_ever in watched_trio,
     sequencers::the_sequencer_is_killed in crowds::prepare_nearby,
