@@ -59,17 +59,6 @@ impl Bench {
     /// `instructions` looks for this name.
     #[inline(never)]
     fn commit_batch(&self, images: &mut [Image], batch: &[(usize, Vec<Statement>)]) {
-        // A trial: all of a batch go to one database, in SQLite transactions of `RUN` each.
-        if let Some(run) = env::var("RUN").ok().and_then(|run| run.parse().ok()) {
-            for run in batch.chunks(run) {
-                let statements = Vec::from_iter(run.iter().flat_map(|(_, statements)| statements));
-                let after = self.engine.run(&images[0], &statements, &RunOptions::new("m"));
-                let after = after.unwrap().result.unwrap();
-                std::hint::black_box(after.delta_from(&images[0]));
-                images[0] = after;
-            }
-            return;
-        }
         batch.iter().for_each(|(at, statements)| self.commit(&mut images[*at], statements));
     }
 
