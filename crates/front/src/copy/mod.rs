@@ -3,7 +3,7 @@
 mod read;
 mod write;
 
-pub use read::{Batch, MAX_BYTES, Reader};
+pub use read::{BATCH_BYTES, Batch, MAX_BYTES, Reader};
 use sql::{
     Format,
     scan::{CopyFormat, CopyOptions},

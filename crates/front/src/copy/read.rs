@@ -12,7 +12,7 @@ use crate::wire::Fields;
 
 const END_MARKER: &[u8] = b"\\.";
 /// Rows are handed on in statements of about this size.
-const BATCH_BYTES: usize = 1 << 20;
+pub const BATCH_BYTES: usize = 1 << 20;
 /// A COPY is one transaction. Unless its rows can be staged, they are all held in memory until it commits.
 pub const MAX_BYTES: usize = 256 << 20;
 

@@ -26,7 +26,7 @@ const MAX_NULL_BYTES: usize = 1024;
 /// One message may hold seconds of work and become many times its size, so it is read a turn at a time.
 const PIECE_BYTES: usize = 64 << 10;
 
-pub struct CopyIn {
+pub struct CopyIn<Flight> {
     database: Arc<str>,
     /// As it was when the COPY began, which may be long before its rows are sent on.
     confined_to: Option<DatabaseId>,
@@ -40,12 +40,12 @@ pub struct CopyIn {
     deadline: Option<Instant>,
     /// How much it holds before it sets its rows aside. `None` if it cannot.
     stages_at: Option<usize>,
-    stage: Option<Stage>,
+    stage: Option<Stage<Flight>>,
 }
 
-impl CopyIn {
+impl<Flight> CopyIn<Flight> {
     pub fn size_in_bytes(&self) -> usize {
-        self.reader.size_in_bytes()
+        self.reader.size_in_bytes() + self.stage.as_ref().map_or(0, Stage::size_in_bytes)
     }
 }
 
@@ -166,14 +166,14 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    async fn read_rows(&mut self, copy: &mut CopyIn, piece: &[u8]) -> Result<()> {
+    async fn read_rows(&mut self, copy: &mut CopyIn<B::Flight>, piece: &[u8]) -> Result<()> {
         copy.reader.read(piece).map_err(|error| self.misfit(copy, error))?;
-        let (held, slice) = (copy.size_in_bytes(), self.slice_bytes());
+        let (held, window, slice) = (copy.size_in_bytes(), self.window_bytes(), self.slice_bytes());
         // Setting a slice aside takes room of its own, so it must begin before the tenant's share has run out.
         if copy.stage.is_none()
             && copy
                 .stages_at
-                .is_some_and(|bytes| held >= bytes || held > slice && !self.has_room(held + 2 * slice))
+                .is_some_and(|bytes| held >= bytes || held > window && !self.has_room(held + 2 * window))
         {
             copy.stage = Some(self.begin_stage(copy.confined_to).await?);
         }
@@ -182,7 +182,7 @@ impl<B: Backend> Session<'_, B> {
             if batches.is_empty() {
                 break;
             }
-            self.stage(stage, batches.into_iter().map(|(fields, _)| fields).collect()).await?;
+            self.stage(stage, batches).await?;
         }
         Ok(())
     }
@@ -192,7 +192,7 @@ impl<B: Backend> Session<'_, B> {
         fail!(PROTOCOL_VIOLATION, "unexpected message type 0x{:02X} during COPY from stdin", frame.tag)
     }
 
-    fn take_copy(&mut self) -> Box<CopyIn> {
+    fn take_copy(&mut self) -> Box<CopyIn<B::Flight>> {
         let copy = self.copying.take().expect("a COPY is in progress");
         self.position.origin = copy.origin;
         copy
@@ -201,7 +201,7 @@ impl<B: Backend> Session<'_, B> {
     /// To its client a COPY is one statement, so only its first piece adds to the time that the batch has.
     fn defer_rows(
         &mut self,
-        copy: &CopyIn,
+        copy: &CopyIn<B::Flight>,
         (fields, earlier_rows): Batch,
         piece: Piece,
         is_first: bool,
@@ -221,16 +221,17 @@ impl<B: Backend> Session<'_, B> {
 
     /// Rows that do not fit are the client's mistake only if our description of the table was up to date.
     /// A COPY of no rows finds that out, and its error comes first.
-    fn misfit(&mut self, copy: &CopyIn, error: SqlError) -> SqlError {
+    fn misfit(&mut self, copy: &CopyIn<B::Flight>, error: SqlError) -> SqlError {
         let error = copy.reader.blame(error);
         self.defer_rows(copy, Batch::default(), Piece::Last, true, Reply::Silent).err().unwrap_or(error)
     }
 
-    async fn finish_copy(&mut self, copy: &mut CopyIn) -> Result<()> {
+    async fn finish_copy(&mut self, copy: &mut CopyIn<B::Flight>) -> Result<()> {
         self.check_access(|access| access.check(&copy.database, &copy.query))?;
         let batches = copy.reader.finish().map_err(|error| self.misfit(copy, error))?;
         if let Some(stage) = &mut copy.stage {
-            self.stage(stage, batches.into_iter().map(|(fields, _)| fields).collect()).await?;
+            self.stage(stage, batches).await?;
+            self.finish_stage(stage).await?;
             let piece = Piece::Staged(stage.staging);
             self.defer_rows(
                 copy,

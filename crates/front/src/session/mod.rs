@@ -139,7 +139,7 @@ struct Session<'a, B: Backend> {
     drew: sql::CurrentValues,
     locks: advisory::Locks,
     block: Block<B::Transaction>,
-    copying: Option<Box<CopyIn>>,
+    copying: Option<Box<CopyIn<B::Flight>>>,
     outflow: Option<Box<Outflow>>,
     listening: Option<Box<Listening>>,
     replication: replication::Replication,

@@ -1,32 +1,51 @@
 //! Setting aside the rows of a large COPY, in transactions of their own. [`sql::Staging`] says why that is safe.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 
-use sql::{Arguments, DatabaseId, Staging, Statement, advisory::Hold};
+use sql::{DatabaseId, Staging, Statement, advisory::Hold};
 use values::{Result, SqlState};
 
 use super::{Origin, Session};
-use crate::{Backend, Cancel, Ending, Routed, copy};
+use crate::{
+    Backend, Cancel, Ending, Routed,
+    copy::{self, Batch},
+};
 
-/// Each slice waits for the bucket twice, so they are large.
-const SLICE_BYTES: usize = 32 << 20;
-/// A COPY holds three slices while it sets one aside, and a small node must have room for a few such.
-const SLICES_IN_POOL: usize = 12;
+/// Each slice waits for the bucket twice, so this much of them is on its way while the next is read.
+const WINDOW_BYTES: usize = 48 << 20;
+const SLICES_IN_WINDOW: usize = 6;
+/// The owner has copies of what is on its way, and a small node must have room for a few COPYs.
+const WINDOWS_IN_POOL: usize = 12;
 /// A load that writes each page once is no slower for being staged, and with scattered keys it is quicker.
-const ORDERLY_BYTES: usize = 2 * SLICE_BYTES;
+const ORDERLY_BYTES: usize = 64 << 20;
 /// With the pause between them, these outlast a takeover.
 const ATTEMPTS: u32 = 30;
 const PAUSE: Duration = Duration::from_secs(1);
 
-pub struct Stage {
+pub struct Stage<Flight> {
     pub staging: Staging,
     hold: Hold,
     confined_to: Option<DatabaseId>,
+    /// The slices that have not been seen to commit, each with its first try. The oldest is first.
+    under_way: VecDeque<(Vec<Routed>, Flight)>,
+    /// Those that could not be launched. They go together, since they are waited for.
+    held_back: Vec<Routed>,
+}
+
+impl<Flight> Stage<Flight> {
+    pub fn size_in_bytes(&self) -> usize {
+        let statements = self.under_way.iter().flat_map(|(slice, _)| slice).chain(&self.held_back);
+        statements.map(|routed| routed.statement.arguments.size_in_bytes()).sum()
+    }
 }
 
 impl<B: Backend> Session<'_, B> {
+    pub(super) fn window_bytes(&self) -> usize {
+        WINDOW_BYTES.min(self.front.transit.size_in_bytes() / WINDOWS_IN_POOL)
+    }
+
     pub(super) fn slice_bytes(&self) -> usize {
-        SLICE_BYTES.min(self.front.transit.size_in_bytes() / SLICES_IN_POOL)
+        (self.window_bytes() / SLICES_IN_WINDOW).max(copy::BATCH_BYTES)
     }
 
     /// Only a COPY that is a transaction by itself can be staged, since any other reads a version that lacks the
@@ -37,46 +56,82 @@ impl<B: Backend> Session<'_, B> {
         (is_alone && self.sees_schemas() && *database == *self.own).then_some(if loads_in_order {
             ORDERLY_BYTES
         } else {
-            copy::MAX_BYTES - SLICE_BYTES / 2
+            copy::MAX_BYTES - WINDOW_BYTES / 3
         })
     }
 
-    pub(super) async fn begin_stage(&mut self, confined_to: Option<DatabaseId>) -> Result<Stage> {
+    pub(super) async fn begin_stage(&mut self, confined_to: Option<DatabaseId>) -> Result<Stage<B::Flight>> {
         self.hold_temporary().await?;
         let hold = self.locks.temporary.expect("it has just been taken");
-        let stage = Stage { staging: Staging::new(self.front.host.random()), hold, confined_to };
-        self.commit_aside(&stage, vec![stage.staging.create(hold)], &self.cancel.clone()).await?;
+        let (staging, (under_way, held_back)) = (Staging::new(self.front.host.random()), Default::default());
+        let stage = Stage { staging, hold, confined_to, under_way, held_back };
+        self.commit_aside(vec![self.aside(&stage, staging.create(hold))], None, &self.cancel.clone()).await?;
         Ok(stage)
     }
 
-    pub(super) async fn stage(&mut self, stage: &mut Stage, batches: Vec<Arguments>) -> Result<()> {
-        self.block.sent_bytes += batches.iter().map(Arguments::size_in_bytes).sum::<usize>();
-        let statements =
-            batches.into_iter().map(|fields| stage.staging.append(stage.hold, &fields)).collect();
-        self.commit_aside(stage, statements, &self.cancel.clone()).await
+    /// Sends a slice on its way, and waits until there is room for the next.
+    pub(super) async fn stage(&mut self, stage: &mut Stage<B::Flight>, batches: Vec<Batch>) -> Result<()> {
+        let mut slice = Vec::new();
+        for (fields, _) in batches {
+            self.block.sent_bytes += fields.size_in_bytes();
+            let statement = stage.staging.append(stage.hold, &fields);
+            slice.push(self.aside(stage, statement));
+        }
+        self.check_may_stage().await?;
+        match self.backend.launch(slice.clone(), None).await {
+            Some(flight) => stage.under_way.push_back((slice, flight)),
+            None => stage.held_back.extend(slice),
+        }
+        while let bytes @ 1.. = stage.size_in_bytes()
+            && (bytes >= self.window_bytes() || !self.has_room(bytes + 2 * self.slice_bytes()))
+        {
+            self.land_oldest(stage).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn finish_stage(&mut self, stage: &mut Stage<B::Flight>) -> Result<()> {
+        while !stage.under_way.is_empty() || !stage.held_back.is_empty() {
+            self.land_oldest(stage).await?;
+        }
+        Ok(())
     }
 
     /// If this fails, the rows stay until the session ends.
-    pub(super) async fn discard_stage(&mut self, stage: Stage) {
-        self.commit_aside(&stage, vec![stage.staging.discard(stage.hold)], &Cancel::default()).await.ok();
+    pub(super) async fn discard_stage(&mut self, stage: Stage<B::Flight>) {
+        let discard = self.aside(&stage, stage.staging.discard(stage.hold));
+        drop(stage);
+        self.commit_aside(vec![discard], None, &Cancel::default()).await.ok();
+    }
+
+    async fn land_oldest(&mut self, stage: &mut Stage<B::Flight>) -> Result<()> {
+        let (slice, flight) = stage.under_way.pop_front().unzip();
+        let slice = slice.unwrap_or_else(|| std::mem::take(&mut stage.held_back));
+        self.commit_aside(slice, flight, &self.cancel.clone()).await
+    }
+
+    fn aside(&self, stage: &Stage<B::Flight>, mut statement: Statement) -> Routed {
+        statement.confined_to = stage.confined_to;
+        Routed { database: self.own.clone(), statement, terms: self.terms(&self.own) }
+    }
+
+    async fn check_may_stage(&mut self) -> Result<()> {
+        self.keep_rights_fresh().await;
+        self.check_access(|access| access.check_writing(&self.own))
     }
 
     async fn commit_aside(
         &mut self,
-        stage: &Stage,
-        statements: Vec<Statement>,
+        statements: Vec<Routed>,
+        mut first_try: Option<B::Flight>,
         cancel: &Cancel,
     ) -> Result<()> {
-        let route = |statement: Statement| {
-            let mut routed = Routed { database: self.own.clone(), statement, terms: self.terms(&self.own) };
-            routed.statement.confined_to = stage.confined_to;
-            routed
-        };
-        let statements = Vec::from_iter(statements.into_iter().map(route));
         for _ in 0..ATTEMPTS {
-            self.keep_rights_fresh().await;
-            self.check_access(|access| access.check_writing(&self.own))?;
-            let outcome = {
+            let outcome = if let Some(flight) = first_try.take() {
+                let resumed = pin!(self.backend.resume(flight, statements.clone(), cancel));
+                self.watch.limit(None, cancel, resumed).await
+            } else {
+                self.check_may_stage().await?;
                 let whole = pin!(self.backend.whole(statements.clone(), Ending::Commit, cancel));
                 self.watch.limit(None, cancel, whole).await
             };
