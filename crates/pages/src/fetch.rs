@@ -7,10 +7,14 @@
 use std::{
     collections::VecDeque,
     ops::Range,
-    sync::{atomic::Ordering::Relaxed, mpsc::RecvTimeoutError},
+    sync::{
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, RecvTimeoutError},
+    },
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
@@ -20,6 +24,7 @@ use crate::{
     page::{PAGE_SIZE, Page, PageNumber},
     snapshot::Snapshot,
     store::Urgency,
+    streak::Streak,
 };
 
 /// What a transaction may hold, unless its last fetch alone is more.
@@ -38,8 +43,9 @@ const SHORT_READ_PAGES: usize = 64;
 #[derive(Default)]
 pub struct Held {
     /// Each with its parts of the allowances for guesses and for lookups.
-    holds: VecDeque<(Hold, [Option<OwnedSemaphorePermit>; 2])>,
-    pages: usize,
+    pub(crate) holds: VecDeque<(Hold, [Option<OwnedSemaphorePermit>; 2])>,
+    pub(crate) pages: usize,
+    pub(crate) streak: Option<Box<Streak>>,
     misses: usize,
     overflowed: bool,
     /// Its part of what all transactions that are more than a few lookups may hold.
@@ -104,14 +110,23 @@ impl Image {
 
     /// Blocks this thread while the host fetches.
     pub(crate) fn fetch_blocking(&self, miss: Miss, held: &mut Held) -> Result<Page, ReadFailure> {
+        if held.streak.as_mut().is_some_and(|streak| streak.await_page(miss.page))
+            && let Ok(Some(page)) = self.0.at_hand(miss.page, &mut Default::default())
+        {
+            return Ok(page);
+        }
         // A run that waits never goes back, so it needs only its last few read-aheads.
         while held.holds.len() > 2 {
             held.pages -= held.holds.pop_front().expect("just counted").0.len();
         }
+        let (is_streak, streak) = (Streak::may_begin(self, &miss), held.streak.take());
+        let streak = streak.filter(|_| !is_streak);
         let (image, page, mut taken) = (self.clone(), miss.page, std::mem::take(held));
-        let (fetched, taken) =
-            self.block_on(page, async move { (image.fetch_page(miss, &mut taken).await, taken) })?;
-        *held = taken;
+        let fetch = self.begin(page, async move { (image.fetch_page(miss, &mut taken).await, taken) });
+        // Without its page, the run stops as if it had not been allowed to wait.
+        let (fetched, taken) = wait_for(&fetch).ok_or(ReadFailure::Miss(Miss::of(page)))?;
+        let brought = taken.holds.back().filter(|_| is_streak).map(|(hold, _)| hold.len() as u32);
+        *held = Held { streak: brought.map(|count| Streak::after(page..page + count)).or(streak), ..taken };
         fetched.map_err(ReadFailure::Failed)
     }
 
@@ -132,24 +147,32 @@ impl Image {
         numbers.truncate(store.read_ahead.available_permits() * 3 / 4);
         let permit = store.read_ahead.clone().try_acquire_many_owned(numbers.len() as u32).ok();
         let Some(&first) = numbers.first().filter(|_| permit.is_some()) else { return false };
-        let image = self.clone();
-        let load = async move {
-            let base = image.0.base();
-            let pages = base.load(&*base.root().await?, &numbers, Urgency::Scattered).await?;
-            Ok::<_, PageError>(
-                base.shelf.hold(pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect()),
-            )
+        let Some(Ok(hold)) = wait_for(&self.begin(first, self.hold(numbers, Urgency::Scattered))) else {
+            return false;
         };
-        let Ok(Ok(hold)) = self.block_on(first, load) else { return false };
         held.holds.push_back((hold, [permit, None]));
         true
     }
 
-    fn block_on<T: Send + 'static>(
+    /// Fetches pages of the snapshot, which are in order.
+    pub(crate) fn hold(
+        &self,
+        numbers: Vec<PageNumber>,
+        urgency: Urgency,
+    ) -> impl Future<Output = Result<Hold, PageError>> + Send + use<> {
+        let base = self.0.base().clone();
+        async move {
+            let pages = base.load(&*base.root().await?, &numbers, urgency).await?;
+            Ok(base.shelf.hold(pages.into_iter().map(|(key, page)| (key, Cached::Page(page))).collect()))
+        }
+    }
+
+    /// Has the host fetch, for a thread that will [wait for](wait_for) it.
+    pub(crate) fn begin<T: Send + 'static>(
         &self,
         page: PageNumber,
         fetch: impl Future<Output = T> + Send + 'static,
-    ) -> Result<T, ReadFailure> {
+    ) -> Fetch<T> {
         let ((done, outcome), host) =
             (std::sync::mpsc::sync_channel(1), self.0.base().shelf.store.host.clone());
         self.0.base().shelf.store.host.spawn(async move {
@@ -160,14 +183,7 @@ impl Image {
                 }
             }
         });
-        loop {
-            match outcome.recv_timeout(LOOK_FOR_A_STOP_EVERY) {
-                Ok(fetched) => return Ok(fetched),
-                Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
-                // Without its page, the run stops as if it had not been allowed to wait.
-                Err(_) => return Err(ReadFailure::Miss(Miss::of(page))),
-            }
-        }
+        Mutex::new(outcome)
     }
 
     async fn fetch_page(&self, mut miss: Miss, held: &mut Held) -> Result<Page, PageError> {
@@ -234,23 +250,26 @@ impl Image {
     /// What to fetch along with a transaction's `misses`th miss, likeliest first.
     fn guess(&self, Miss { page, mut ahead, .. }: Miss, misses: usize) -> (Vec<PageNumber>, Urgency) {
         let base = self.0.base();
-        let tuning = &base.shelf.store.tuning;
         if misses <= LOOKUP_MISSES && base.shelf.store.is_rationed() {
             (Vec::new(), Urgency::Demand)
         } else if ahead.is_empty() && misses > PATIENT_MISSES {
             let Range { start, end } = neighbourhood(base, page);
             ((page..end).chain(start..page).collect(), Urgency::Guess)
         } else {
-            // On a slow link, the longest would outlast a thread's patience.
-            let carried = base.shelf.store.bucket.piece_bytes() / PAGE_SIZE;
-            ahead.truncate(carried.clamp(tuning.read_ahead_pages / 4, tuning.read_ahead_pages));
+            ahead.truncate(self.longest_read_ahead());
             let urgency = if ahead.len() <= SHORT_READ_PAGES { Urgency::Demand } else { Urgency::Bulk };
             (ahead, urgency)
         }
     }
 
+    /// On a slow link, the longest would outlast a thread's patience.
+    pub(crate) fn longest_read_ahead(&self) -> usize {
+        let PageStore { bucket, tuning, .. } = &*self.0.base().shelf.store;
+        (bucket.piece_bytes() / PAGE_SIZE).clamp(tuning.read_ahead_pages / 4, tuning.read_ahead_pages)
+    }
+
     /// Whether reading this page takes the snapshot's.
-    fn is_stored(&self, number: PageNumber) -> bool {
+    pub(crate) fn is_stored(&self, number: PageNumber) -> bool {
         (1..=self.page_count()).contains(&number) && self.0.own(number).is_none()
     }
 
@@ -270,6 +289,19 @@ impl Image {
             self.0.on_top_of(number, page)
         };
         own.into_iter().map(|own| own.map_or_else(&mut next_stored, Ok)).collect()
+    }
+}
+
+/// Only one thread uses it, but what a run holds must be `Sync`.
+pub(crate) type Fetch<T> = Mutex<Receiver<T>>;
+
+/// `None` if the fetch is overdue, or the run has been stopped.
+pub(crate) fn wait_for<T>(fetch: &Fetch<T>) -> Option<T> {
+    loop {
+        match fetch.lock().recv_timeout(LOOK_FOR_A_STOP_EVERY) {
+            Err(RecvTimeoutError::Timeout) if account::review().is_ok() => {}
+            outcome => return outcome.ok(),
+        }
     }
 }
 

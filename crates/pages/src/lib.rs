@@ -53,6 +53,7 @@ mod spare;
 mod staging;
 mod standby;
 mod store;
+mod streak;
 mod trail;
 mod tuning;
 mod upload;
@@ -81,7 +82,9 @@ pub use standby::Standby;
 pub use store::{CacheConfig, CacheStats, PageStore};
 pub use trail::Miss;
 pub use tuning::Tuning;
-pub use vfs::{Connection, MAX_WRITTEN_BYTES, OnMiss, Prepared, ReadFailure, Spill, Text, heap};
+pub use vfs::{
+    Connection, MAX_WRITTEN_BYTES, OnMiss, Prepared, ReadFailure, Spill, Text, add_collation, heap,
+};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PageError {

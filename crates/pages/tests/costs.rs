@@ -297,6 +297,26 @@ async fn a_scan_larger_than_memory_waits_for_its_pages_and_does_not_flush_a_warm
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_scan_asks_for_its_pages_before_it_misses_them() {
+    let world = World::on(Host::real(), Duration::ZERO, Tuning { read_ahead_pages: 64, ..Tuning::default() });
+    let mut owner = world.open(&world.node(0), 1).await.unwrap();
+    let series = "WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 20000)";
+    owner.write(&format!("CREATE TABLE t (v); {series} INSERT INTO t SELECT zeroblob(900) FROM s")).await;
+    owner.publish().await;
+
+    let node = world.node(16 * MIB);
+    let image = world.open(&node, 2).await.unwrap().tip;
+    let scan = world.host.offload(move || {
+        let connection = Connection::open().unwrap();
+        connection.attach(&image, OnMiss::Wait);
+        let count = rows(connection.sqlite(), "SELECT count(v) FROM t").unwrap();
+        connection.detach().map(|_| count).unwrap()
+    });
+    assert_eq!(scan.await, "20000");
+    assert!(node.stats().misses < 15, "5,000 pages took {} misses", node.stats().misses);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_write_of_scattered_keys_fetches_their_leaves_together() {
     let world = World::on(Host::real(), Duration::ZERO, Tuning::default());
     let mut owner = world.open(&world.node(0), 1).await.unwrap();

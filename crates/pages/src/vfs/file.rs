@@ -435,7 +435,10 @@ impl Attachment {
                 exists.then(|| version.at_hand(number, &mut self.cursor).ok())??
             });
         }
-        Ok(page.inspect(|page| self.trail.pass(number, page)))
+        Ok(page.inspect(|page| {
+            self.trail.pass(number, page);
+            self.held.pass(&self.image, number);
+        }))
     }
 
     fn miss(&self, number: PageNumber) -> (Miss, Option<Page>) {

@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod ahead;
+mod collation;
 mod compare;
 mod file;
 mod glue;
@@ -16,6 +17,7 @@ mod scratch;
 mod spill;
 mod temporary;
 
+pub use collation::add_collation;
 pub use file::MAX_WRITTEN_BYTES;
 pub use prepared::{Prepared, Text};
 use rusqlite::OpenFlags;
