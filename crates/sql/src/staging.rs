@@ -101,6 +101,10 @@ impl Batches {
         SqlError::new(SqlState::RETRY, "the rows of this COPY were dropped before it ended")
     }
 
+    pub fn rewind(&mut self) {
+        (self.count, self.bytes) = (0, 0);
+    }
+
     /// Fails unless they are all there, and whole.
     pub fn next(&mut self, runner: Runner) -> Result<Option<Vec<u8>>> {
         let number = [Value::from(i64::from(self.count))];

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use values::{Result, SqlError, SqlState};
+use values::{Result, SqlError, SqlState, Value};
 
 use super::{Inputs, Row, Runner, ahead::Backlog, table::Changer};
 use crate::{
@@ -28,6 +28,7 @@ pub(super) struct CopiedRows<'a> {
     fields: Row,
     /// The number of the latest row.
     pub count: u64,
+    is_rereading: bool,
 }
 
 /// What an error says of the client's file.
@@ -50,6 +51,16 @@ impl File<'_> {
 }
 
 impl CopiedRows<'_> {
+    /// Staged rows come again, but with NULL for the columns that the file lacks, since a default may differ each time.
+    pub fn rewind(&mut self) {
+        self.staged.iter_mut().for_each(Batches::rewind);
+        (self.read, self.count, self.is_rereading) = (self.batch.len(), 0, true);
+    }
+
+    pub fn has_column(&self, position: usize) -> bool {
+        self.targets.contains(&position)
+    }
+
     pub fn next(&mut self) -> Result<Option<Row>> {
         while self.read == self.batch.len() {
             let Some(staged) = &mut self.staged else { return Ok(None) };
@@ -93,6 +104,7 @@ impl CopiedRows<'_> {
                 Scalar::Direct(Direct::Slot(Slot::Input(field, _))) => {
                     std::mem::take(&mut self.fields[*field])
                 }
+                _ if self.is_rereading && !targets.contains(&at) => Value::Null,
                 _ => runner.value(scalar, Inputs::of(&self.fields))?,
             });
         }
@@ -123,6 +135,7 @@ impl Changer<'_> {
             staged: staging.map(|staging| staging.batches(runner, catalog)).transpose()?,
             fields: Row::new(),
             count: 0,
+            is_rereading: false,
         };
         let insert = |changer: &mut Self, number, row| {
             insert(changer, row).map_err(|error| file.blame(error, number, None))

@@ -12,7 +12,7 @@ use values::{Result, SqlError, SqlState, Type, Value};
 
 use super::{Inputs, Row, copy::CopiedRows, table::Changer};
 use crate::{
-    bind::{Binder, STORED, finish},
+    bind::{Binder, Place, STORED, Typed, finish},
     catalog::{Index, Table},
     plan::{Plan, Write, Writer},
     schema::Schema,
@@ -96,38 +96,79 @@ impl Changer<'_> {
         }
 
         self.bare_insert = None;
-        definition.indexes.iter().try_for_each(|index| self.rebuild(table, definition, index))
+        definition.indexes.iter().try_for_each(|index| self.rebuild(table, definition, index, &mut rows))
     }
 
-    fn rebuild(&self, table: &Writer, definition: &Table, index: &Index) -> Result<()> {
+    fn rebuild(
+        &self,
+        table: &Writer,
+        definition: &Table,
+        index: &Index,
+        rows: &mut CopiedRows,
+    ) -> Result<()> {
         let (connection, name) = (self.runner.connection, layout::index(index.id));
         if !connection.has_object(&name)? {
             return Ok(());
         }
         match connection.execute_once(&format!("REINDEX {name}")) {
             Err(error) if error.state == SqlState::UNIQUE_VIOLATION => {
-                Err(self.repeated_key(table, definition, index)?.unwrap_or(error))
+                Err(self.repeated_key(table, definition, index, rows)?.unwrap_or(error))
             }
             built => built,
         }
     }
 
     /// The error for one of the keys that several rows have.
-    fn repeated_key(&self, table: &Writer, definition: &Table, index: &Index) -> Result<Option<SqlError>> {
+    fn repeated_key(
+        &self,
+        table: &Writer,
+        definition: &Table,
+        index: &Index,
+        rows: &mut CopiedRows,
+    ) -> Result<Option<SqlError>> {
         let mut binder = Binder::for_definition(&self.schema.catalog, true);
-        let keys =
-            Vec::from_iter(binder.index_keys(definition, index, STORED)?.iter().map(|key| key.collated()));
+        let mut spell = |place| {
+            let keys = binder.index_keys(definition, index, place)?;
+            Ok::<_, SqlError>((
+                Vec::from_iter(keys.iter().map(Typed::collated)),
+                binder.index_filter(definition, index, place)?,
+            ))
+        };
+        let (keys, filter) = spell(STORED)?;
         let query = format!(
-            "SELECT * FROM {} t NOT INDEXED{} GROUP BY ifnull({}, NULL) HAVING count(*) > 1 AND {} NOT NULL",
+            "SELECT count(*), * FROM {} t NOT INDEXED{filter} GROUP BY ifnull({}, NULL) HAVING count(*) > 1 AND {} NOT NULL",
             layout::BARE_TABLE,
-            binder.index_filter(definition, index, STORED)?,
             // SQLite would take a lone number for the position of a column.
             keys.join(", NULL), ifnull("),
             keys.join(" NOT NULL AND "),
         );
-        let row = self.runner.first(&finish(&query), Inputs::default(), &table.types[..table.width])?;
+        let types = [&[Type::Int8], &table.types[..table.width]].concat();
+        let found = self.runner.first(&finish(&query), Inputs::default(), &types)?;
         let unique = table.uniques.iter().find(|unique| unique.index == index.id);
-        row.zip(unique).map_or(Ok(None), |(row, unique)| self.clash(unique, &row))
+        let Some((mut pair, unique)) = found.zip(unique) else { return Ok(None) };
+        let holders = pair.remove(0).int();
+        let error = self.clash(unique, &pair)?;
+        if !(0..table.width).all(|at| rows.has_column(at) || !index.mentions(at)) {
+            return Ok(error);
+        }
+
+        // The line to blame is the second with that key, or the first if the table had it already.
+        let ((repeated, _), (own, filter)) = (spell(Place::Input(0))?, spell(Place::Input(table.width))?);
+        let has_key = finish(&format!("SELECT ({}) = ({}){filter}", own.join(", "), repeated.join(", ")));
+        let (mut numbers, mut count) = (Vec::new(), 0);
+        rows.rewind();
+        while let Some(row) = rows.next()? {
+            pair.splice(table.width.., row);
+            let answer = self.runner.first(&has_key, Inputs::of(&pair), &[Type::Bool])?;
+            if answer.is_some_and(|answer| answer == [Value::Bool(true)]) {
+                numbers.extend((count < 2).then_some(rows.count));
+                count += 1;
+            }
+        }
+        Ok(match numbers.get(usize::from(count == holders)) {
+            Some(&number) => error.map(|error| rows.file.blame(error, number, None)),
+            None => error,
+        })
     }
 }
 

@@ -69,6 +69,13 @@ fn a_session_that_has_lost_its_hold_sets_nothing_aside() {
 
 /// Copies these rows into `t`, with or without setting them aside.
 fn copy(database: &mut Database, columns: &str, rows: &[Vec<String>], is_staged: bool) -> String {
+    let copy = copying(database, columns, rows, is_staged);
+    let answer = run(database, copy);
+    run(database, Staging::new(6).discard(HOLD));
+    answer
+}
+
+fn copying(database: &mut Database, columns: &str, rows: &[Vec<String>], is_staged: bool) -> Statement {
     let batch = |rows: &[Vec<String>]| {
         let mut fields = Arguments::default();
         for field in rows.iter().flatten() {
@@ -87,9 +94,7 @@ fn copy(database: &mut Database, columns: &str, rows: &[Vec<String>], is_staged:
         (copy.settings, copy.naming) = (settings, naming);
         (copy.piece, copy.arguments) = (Piece::Staged(staging), Arguments::default());
     }
-    let answer = run(database, copy);
-    run(database, staging.discard(HOLD));
-    answer
+    copy
 }
 
 #[test]
@@ -137,5 +142,27 @@ fn a_load_that_builds_its_indexes_last_does_what_any_copy_does() {
             assert_eq!(usual, loaded, "{keys}: {last:?}");
             assert!(last != last_rows[0] || loaded.starts_with("COPY 500"), "{keys}: {loaded}");
         }
+    }
+}
+
+#[test]
+fn a_duplicate_that_is_found_last_names_its_line() {
+    for (index, code, line) in [
+        ("(code)", "C7", 300),
+        ("(code)", "C400", 400),
+        ("(code)", "old", 300),
+        ("(lower(code), (id / 1000))", "c7", 300),
+        ("(length(code)) WHERE id > 497", "new", 499),
+    ] {
+        let mut database = Database::new();
+        database.run(&format!(
+            "CREATE TABLE t (n serial, id int PRIMARY KEY, code varchar(9)); CREATE UNIQUE INDEX ON t {index};
+             INSERT INTO t (id, code) VALUES (0, 'old')"
+        ));
+        let row = |n| vec![format!("{n}"), if n == 300 { code.into() } else { format!("C{n}") }];
+        let copy = copying(&mut database, "id, code", &Vec::from_iter((1..500).map(row)), true);
+        let error = attempt(&database.engine, &database.image, &[copy], &options(true)).unwrap().result;
+        let context = error.unwrap_err().details.unwrap().context;
+        assert_eq!(context, Some(format!("COPY t, line {line}")), "{index} {code}");
     }
 }
