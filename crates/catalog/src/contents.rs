@@ -139,7 +139,7 @@ pub struct Index {
     pub parameters: Vec<String>,
     /// NULLS NOT DISTINCT.
     pub nulls_are_equal: bool,
-    /// Only a unique constraint can be deferrable.
+    /// Only a unique or exclusion constraint can be deferrable.
     pub deferral: Deferral,
     /// CLUSTER ON, which is only shown.
     pub is_clustered: bool,

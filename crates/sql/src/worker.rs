@@ -110,6 +110,7 @@ impl Worker {
         options: &RunOptions,
         work: impl FnOnce(&mut Transaction) -> Result<T>,
     ) -> Result<Result<(T, Image), SqlError>, Stop> {
+        let _keeping = options.budget.is_none().then(pages::heap::keep_blocks_meanwhile);
         let fingerprint = schema_fingerprint(image);
         let mut pooled = match account::unstoppable(|| self.connection_for(fingerprint)) {
             Ok(pooled) => pooled,

@@ -93,7 +93,11 @@ pub fn cast(from: Type, to: Type, typmod: Typmod, context: Coercion) -> Result<F
         strict: true,
         volatility: if is_stable(from, to) { Volatility::Stable } else { Volatility::Immutable },
         native: (same_cell && typmod == Typmod::NONE).then_some(Native::Identity),
-        body: if explicit { |call| run(call, true) } else { |call| run(call, false) },
+        body: match (typmod == Typmod::NONE && to.element().unwrap_or(to) != Bit, explicit) {
+            (true, _) => |call| convert(&call[0], call.types[0], call.result, call.env),
+            (_, true) => |call| run(call, true),
+            (_, false) => |call| run(call, false),
+        },
     })
 }
 
@@ -139,6 +143,9 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         (Int2 | Int4 | Int8, Numeric) => crate::Numeric::from(value.int()).into(),
         (Int2 | Int4 | Int8, Float4) => f64::from(value.int() as f32).into(),
         (Int2 | Int4 | Int8, Float8) => (value.int() as f64).into(),
+        (Numeric, Float8) if let Some(modest) = value.numeric().finite().filter(|it| it.size() < 100) => {
+            modest.to_f64().into()
+        }
         (Numeric, Int2 | Int4 | Int8) => integer::fit(to, value.numeric().to_i64()?)?,
         (Float4 | Float8, Int2 | Int4 | Int8) => integer::fit(to, value.float().round_ties_even().to_i64())?,
         (Float4 | Float8, Numeric) => crate::Numeric::from_float(value.float(), from)?.into(),

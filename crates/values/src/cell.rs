@@ -148,14 +148,25 @@ impl Collation {
     }
 
     /// Fails on a cell that holds no value of the type, since any place that it were given would be a guess.
-    pub fn compare(self, left: &str, right: &str) -> Result<Ordering> {
+    #[inline]
+    pub fn compare(self, left: impl AsRef<[u8]>, right: impl AsRef<[u8]>) -> Result<Ordering> {
+        fn unpadded(text: &[u8]) -> &[u8] {
+            &text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)]
+        }
+        let (left, right) = (left.as_ref(), right.as_ref());
         account::spend_on(left.len() + right.len())?;
-        let read = |text: &str| self.0.from_cell(Cell::Text(text.into()));
-        Ok(match self.0 {
-            _ if left == right && !self.0.holds_records() => Ordering::Equal,
-            Type::Numeric if let Some(order) = numeric::compare_spellings(left, right) => order,
-            Type::Bpchar => left.trim_end_matches(' ').cmp(right.trim_end_matches(' ')),
-            other => other.try_compare(&read(left)?, &read(right)?, true)?,
-        })
+        match self.0 {
+            Type::Numeric if let Some(order) = numeric::compare_spellings(left, right) => Ok(order),
+            Type::Bpchar => Ok(unpadded(left).cmp(unpadded(right))),
+            _ => self.compare_values(left, right),
+        }
+    }
+
+    fn compare_values(self, left: &[u8], right: &[u8]) -> Result<Ordering> {
+        if left == right && !self.0.holds_records() {
+            return Ok(Ordering::Equal);
+        }
+        let read = |text| self.0.from_cell(Cell::Text(String::from_utf8_lossy(text)));
+        self.0.try_compare(&read(left)?, &read(right)?, true)
     }
 }

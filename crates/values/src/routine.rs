@@ -142,17 +142,17 @@ pub fn decide(decisive: bool, truths: impl Iterator<Item = Result<Value>>) -> Re
 
 impl Function {
     /// `subject operator ANY (array)` if `true` is `decisive`, and else ALL.
-    pub fn quantify(&self, subject: Value, array: Value, decisive: bool, env: &Env) -> Result<Value> {
+    pub fn quantify(&self, subject: Value, array: &Value, decisive: bool, env: &Env) -> Result<Value> {
         let Value::Array(elements) = array else { return Ok(Value::Null) };
         let mut operands = [subject, Value::Null];
-        let test = |element| {
-            operands[1] = element;
+        let test = |element: &Value| {
+            operands[1] = element.copy()?;
             self.call(&operands, env)
         };
-        decide(decisive, elements.into_iter().map(test))
+        decide(decisive, elements.iter().map(test))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn call(&self, args: &[Value], env: &Env) -> Result<Value> {
         let Some(call) = self.bind(args, env)? else { return Ok(Value::Null) };
         let value = (self.body)(&call)?;

@@ -64,7 +64,7 @@ impl Value {
     pub fn size(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Null | Self::Bool(_) | Self::Int(_) => 0,
+                Self::Null | Self::Bool(_) | Self::Int(_) | Self::Float(_) => 0,
                 Self::Text(text) => text.len(),
                 other => other.size_of_parts(),
             }

@@ -216,3 +216,90 @@ SELECT width_bucket(total, 0, 1000, 20), count(*) FROM invoices GROUP BY 1
 SELECT id, number, total FROM invoices ORDER BY issued DESC LIMIT 50 OFFSET :rows / 2
 -- an export of a quarter
 SELECT i.*, c.name, c.country FROM invoices i JOIN customers c ON c.id = i.customer WHERE i.issued < '2026-04-01' ORDER BY i.id
+-- subtotals by ROLLUP
+SELECT currency, status, date_trunc('quarter', issued), count(*), sum(total) FROM invoices GROUP BY ROLLUP (currency, status, date_trunc('quarter', issued))
+-- a cube over a join
+SELECT c.country, i.currency, i.status, sum(i.total), max(i.total) FROM invoices i JOIN customers c ON c.id = i.customer GROUP BY CUBE (c.country, i.currency, i.status)
+-- the tree of customers
+WITH RECURSIVE tree AS (SELECT id, id AS root, 0 AS depth FROM customers WHERE parent IS NULL
+    UNION ALL SELECT c.id, t.root, t.depth + 1 FROM tree t JOIN customers c ON c.parent = t.id) SELECT root, count(*), max(depth) FROM tree GROUP BY root
+-- invoices above their customer's mean
+SELECT count(*) FROM invoices i WHERE status = 'open' AND total > (SELECT avg(total) FROM invoices WHERE customer = i.customer)
+-- several distinct counts
+SELECT meter, count(DISTINCT customer), count(DISTINCT used::date), sum(DISTINCT units) FROM usage GROUP BY meter
+-- a moving maximum
+SELECT sum(peak) FROM (SELECT max(total) OVER (ORDER BY id ROWS 500 PRECEDING) AS peak FROM invoices) moving
+-- a week's moving mean
+SELECT round(max(mean), 2) FROM (SELECT avg(total) OVER (ORDER BY issued RANGE interval '7 days' PRECEDING) AS mean FROM invoices) moving
+-- streaks of days in use
+SELECT max(days) FROM (SELECT count(*) AS days FROM (SELECT customer, day - row_number() OVER (PARTITION BY customer ORDER BY day)::int AS streak
+    FROM (SELECT DISTINCT customer, used::date AS day FROM usage) d) s GROUP BY customer, streak) streaks
+-- several windows
+SELECT sum(r), max(gap), sum(first) FROM (SELECT rank() OVER (PARTITION BY currency ORDER BY total DESC) AS r, issued - lag(issued) OVER own AS gap,
+    first_value(total) OVER own AS first FROM invoices WINDOW own AS (PARTITION BY customer ORDER BY issued)) ranked
+-- overlapping subscriptions
+SELECT count(*) FROM subscriptions a JOIN subscriptions b ON a.customer = b.customer AND a.id < b.id AND daterange(a.began, a.ended) && daterange(b.began, b.ended)
+-- invoices in bands
+SELECT low, count(*), sum(i.total) FROM generate_series(0, 900, 100) low JOIN invoices i ON i.total >= low AND i.total < low + 100 GROUP BY low
+-- subscribers on each day
+SELECT d::date, (SELECT count(*) FROM subscriptions s WHERE d::date BETWEEN s.began AND coalesce(s.ended, '2099-01-01'))
+    FROM generate_series(date '2026-03-01', date '2026-03-31', '1 day') d
+-- products bought together
+SELECT a.product, b.product, count(*) FROM lines a JOIN lines b ON b.invoice = a.invoice AND b.product > a.product GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 10
+-- payments matched by amount and day
+SELECT count(*) FROM payments p JOIN invoices i ON i.total = p.amount AND p.paid::date BETWEEN i.issued::date AND i.due
+-- an anti-join without an index
+SELECT count(*) FROM customers c LEFT JOIN usage u ON u.customer = c.id AND u.meter = 'm1' WHERE u.customer IS NULL
+-- EXISTS inside OR
+SELECT count(*) FROM customers c WHERE country = 'DE' OR EXISTS (SELECT FROM usage u WHERE u.customer = c.id AND u.units > 245)
+-- EXISTS as an output
+SELECT EXISTS (SELECT FROM usage u WHERE u.customer = c.id AND u.units > 245), count(*) FROM customers c GROUP BY 1
+-- a chain of common tables
+WITH billed AS (SELECT customer, sum(total) AS total FROM invoices GROUP BY 1), used AS (SELECT customer, sum(units) AS units FROM usage GROUP BY 1),
+    paid AS (SELECT i.customer, sum(p.amount) AS amount FROM payments p JOIN invoices i ON i.id = p.invoice GROUP BY 1)
+    SELECT c.country, sum(b.total - coalesce(p.amount, 0)), sum(u.units) FROM customers c LEFT JOIN billed b ON b.customer = c.id
+    LEFT JOIN paid p ON p.customer = c.id LEFT JOIN used u ON u.customer = c.id GROUP BY 1
+-- retention from month to month
+WITH active AS (SELECT DISTINCT customer, date_trunc('month', issued) AS month FROM invoices)
+    SELECT a.month, count(*), count(b.customer) FROM active a LEFT JOIN active b ON b.customer = a.customer AND b.month = a.month + interval '1 month' GROUP BY 1
+-- a ledger from a union
+SELECT customer, sum(amount) FROM (SELECT customer, total AS amount FROM invoices UNION ALL
+    SELECT i.customer, -p.amount FROM payments p JOIN invoices i ON i.id = p.invoice) moves GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
+-- IN a grouped subquery
+SELECT count(*), sum(total) FROM invoices WHERE customer IN (SELECT customer FROM usage GROUP BY 1 HAVING sum(units) > 2000)
+-- above ALL
+SELECT count(*) FROM invoices WHERE total > ALL (SELECT price * 8 FROM plans)
+-- revenue by domain
+SELECT split_part(c.email, '@', 2), sum(i.total) FROM customers c JOIN invoices i ON i.customer = c.id GROUP BY 1
+-- a search by a regular expression
+SELECT substring(note FROM '\d$'), count(*) FROM lines WHERE note ~ '^Item [1-3]\d+$' GROUP BY 1
+-- the keys of jsonb
+SELECT key, count(*) FROM payments, jsonb_each(details) GROUP BY key
+-- arrays of products
+SELECT count(*) FROM (SELECT array_agg(product) AS products FROM lines GROUP BY invoice) baskets WHERE products && ARRAY[1, 2, 3]
+-- statistics of amounts
+SELECT method, mode() WITHIN GROUP (ORDER BY amount), percentile_disc(0.9) WITHIN GROUP (ORDER BY amount), round(variance(amount), 2) FROM payments GROUP BY 1
+-- revenue spread over months
+SELECT date_trunc('month', i.issued) + n * interval '1 month', sum(round(i.total / 3, 2)) FROM invoices i, generate_series(0, 2) n GROUP BY 1
+-- each subscription's months
+SELECT m::date, sum(s.seats) FROM subscriptions s, generate_series(date_trunc('month', s.began), coalesce(s.ended, '2026-12-31'), '1 month') m GROUP BY 1
+-- a star of five tables
+SELECT p.name, c.country, sum(l.quantity) FROM plans p JOIN subscriptions s ON s.plan = p.id JOIN customers c ON c.id = s.customer
+    JOIN invoices i ON i.customer = c.id JOIN lines l ON l.invoice = i.id WHERE l.product = 7 GROUP BY 1, 2
+-- fees from a list
+SELECT p.method, sum(round(p.amount * f.share + f.fixed, 2)) FROM payments p JOIN (VALUES ('card', 0.029, 0.30), ('sepa', 0.008, 0), ('wire', 0, 8)) f (method, share, fixed) USING (method) GROUP BY 1
+-- a pivot by CASE
+SELECT extract(dow FROM issued), sum(CASE WHEN currency = 'EUR' THEN total ELSE 0 END), sum(CASE WHEN currency = 'USD' THEN total ELSE 0 END),
+    avg(CASE WHEN total > 500 THEN 1 ELSE 0 END), bool_or(tax > 199) FROM invoices GROUP BY 1
+-- counts by a small key
+SELECT quantity, count(*) FROM lines GROUP BY 1
+-- the last entry of each account
+SELECT count(*), sum(cents) FROM entries WHERE (account, booked) IN (SELECT account, max(booked) FROM entries GROUP BY 1)
+-- first invoices by NOT EXISTS
+SELECT date_trunc('month', issued), count(*) FROM invoices i WHERE NOT EXISTS (SELECT FROM invoices e WHERE e.customer = i.customer AND e.issued < i.issued) GROUP BY 1
+-- a filter on an amount
+SELECT count(*) FROM lines WHERE price * quantity > 400
+-- a whole table as JSON
+SELECT length(json_agg(i ORDER BY id)::text) FROM invoices i WHERE currency = 'USD'
+-- INTERSECT
+SELECT count(*) FROM (SELECT customer, issued::date FROM invoices INTERSECT SELECT customer, used::date FROM usage) busy

@@ -22,7 +22,7 @@ use mimalloc::MiMalloc;
 use rusqlite::ffi;
 
 use super::recent::{self, Class};
-pub use super::recent::{Keep, start_keeping_blocks, stop_keeping_blocks};
+pub use super::recent::{Keep, keep_blocks_meanwhile, start_keeping_blocks, stop_keeping_blocks};
 
 /// mimalloc cuts blocks of these sizes from pages of 4 MiB, and frees nothing of a page while one of its blocks is in use.
 /// Each thread has such a page for each of a dozen sizes. A larger block has a page to itself.

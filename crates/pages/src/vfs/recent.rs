@@ -127,6 +127,20 @@ pub fn start_keeping_blocks(keep: Keep) {
     }
 }
 
+/// Makes this thread keep a few blocks until the result is dropped, unless it keeps them anyway.
+pub fn keep_blocks_meanwhile() -> Option<impl Sized> {
+    struct Keeping;
+    impl Drop for Keeping {
+        fn drop(&mut self) {
+            stop_keeping_blocks();
+        }
+    }
+    STACKS.with(|stacks| stacks[0].capacity.get() == 0).then(|| {
+        start_keeping_blocks(Keep::Little);
+        Keeping
+    })
+}
+
 pub fn stop_keeping_blocks() {
     for class in classes() {
         STACKS.with(|stacks| stacks[class.index].capacity.set(0));

@@ -12,7 +12,9 @@ use super::{
     coerce::{call_arguments, types},
     constants::folded,
     expression::{boolean, connect, in_turn, negate},
-    join, string,
+    join,
+    scope::Clause,
+    string,
     volatile::{most_volatile, unrepeatable},
 };
 use crate::{
@@ -296,7 +298,7 @@ impl Binder<'_> {
         let (row, rows) = (collated_row(&operand), query.sql());
         let mut test = format!("({row} IN ({rows}))");
         // To tell false from NULL, SQLite compares a row that it has not found with all the others. Only those with a NULL matter.
-        if negated
+        if (negated || ![Clause::WHERE, Clause::JOIN].contains(&self.scope().clause))
             && operand.len() > 1
             && !runs_once
             && !query.volatility.max(most_volatile(&operand)).is_volatile()

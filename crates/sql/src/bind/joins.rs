@@ -317,6 +317,23 @@ impl Binder<'_> {
         !may_lead && !keys.iter().all(|(.., other)| joins.value_of(other).is_some())
     }
 
+    /// Whether a join may begin with few rows, which it finds without those of its other entries.
+    fn has_start(&self, joins: &Joins) -> bool {
+        joins.entries.iter().any(|entry| {
+            let is_other =
+                |name: &&str| joins.entries.iter().any(|it| it.sql != entry.sql && alias(&it.sql) == *name);
+            let own =
+                joins.filters_of(entry).filter(|sql| reads_a_row(sql) && !aliases(sql).iter().any(is_other));
+            let own = Vec::from_iter(own);
+            let is_limited = |key: &Typed| {
+                let mut limits = own.iter().filter(|sql| sql.contains(&key.sql));
+                limits.any(|sql| !is_of(sql, alias(&entry.sql)) || !self.is_category_of(entry, key))
+            };
+            entry.table.is_none()
+                || self.indexes_of(entry).iter().any(|(_, keys)| keys.iter().any(is_limited))
+        })
+    }
+
     /// The entry's rows that pass `filters`, with these values as further columns, which SQLite can index.
     fn with_keys<'t>(&self, entry: &Entry, keys: impl Iterator<Item = &'t Typed>, filters: &str) -> String {
         let mut columns = String::from("*");
@@ -366,6 +383,9 @@ impl Binder<'_> {
     pub(super) fn speed_up_joins(&mut self, mut texts: Vec<&mut String>) -> Result<()> {
         self.prune_partitions(&mut texts)?;
         self.narrow_barriers(&mut texts)?;
+        for list in self.second_lists() {
+            texts.iter_mut().for_each(|text| **text = replace_whole(text, &list, &format!("(+{list})")));
+        }
         let joins = std::mem::take(&mut self.joins);
         if !joins.conditions.iter().any(|condition| condition.sql.ends_with("*/")) {
             return Ok(());
@@ -375,7 +395,8 @@ impl Binder<'_> {
             |old: &str, new: &str| texts.iter_mut().for_each(|text| **text = replace_whole(text, old, new));
         let is_local = |name: &&str| joins.entries.iter().any(|entry| alias(&entry.sql) == *name);
         let is_inner = |entry: &Entry| joins.outermost.as_deref() != Some(alias(&entry.sql));
-        let mut keyed = Vec::new();
+        let is_outer = |value: &Typed| reads_a_row(&value.sql) && !aliases(&value.sql).iter().any(is_local);
+        let (mut keyed, mut has_start) = (Vec::new(), None);
         for entry in
             joins.entries.iter().rev().filter(|entry| entry.sql.starts_with(['"', '(']) && is_inner(entry))
         {
@@ -406,8 +427,17 @@ impl Binder<'_> {
                 };
                 self.is_indexed(entry, key) || (is_join && (is_column(key) || is_reversible()))
             };
-            let joining = Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
-            if joining.is_empty() || (keys.iter().any(is_served) && !self.is_rescanned(entry, &joins, &keyed))
+            let mut joining =
+                Vec::from_iter(keys.iter().filter(|(condition, ..)| condition.sql.ends_with("*/")));
+            // However well its tables join each other, a subquery must not scan the first of them for each outer row.
+            if joins.entries.len() > 1
+                && joining.iter().any(|(.., other)| is_outer(other))
+                && !*has_start.get_or_insert_with(|| self.has_start(&joins))
+            {
+                has_start = Some(true);
+                joining.retain(|(.., other)| is_outer(other) || !is_column(other));
+            } else if joining.is_empty()
+                || (keys.iter().any(is_served) && !self.is_rescanned(entry, &joins, &keyed))
             {
                 continue;
             }
@@ -425,7 +455,8 @@ impl Binder<'_> {
     }
 
     /// A FULL JOIN on equalities, as two left joins to the keys that either side has. A key with a NULL in it
-    /// matches nothing, so it is listed for its own side alone. `conditions` is where those of its ON begin.
+    /// matches nothing, so it is listed for its own side alone. If ON asks more of a pair, so is every key: the left's
+    /// give a left join, and the right's give the rows that this lacks. `conditions` is where those of its ON begin.
     pub(super) fn full_join(&mut self, left: &str, right: &str, conditions: usize) -> Option<String> {
         let entry = self.joins.entries.last().filter(|entry| entry.sql == right)?;
         let is_on_left = |sql: &str| {
@@ -448,9 +479,13 @@ impl Binder<'_> {
                 .position(|is_on| *is_on)
                 .map(|side| (side, it.sql.clone()))
         };
-        let limits =
-            conditions.iter().filter(|it| pair(it).is_none()).map(one_sided).collect::<Option<Vec<_>>>()?;
+        let others = || conditions.iter().filter(|it| pair(it).is_none());
+        let limits = Vec::from_iter(others().filter_map(one_sided));
+        let rest = join(others().filter(|it| one_sided(it).is_none()).map(|it| &it.sql), " AND ");
+        let lone_left =
+            self.joins.entries.iter().position(|it| it.sql == left && left.starts_with(['"', '(']));
         if pairs.is_empty()
+            || (!rest.is_empty() && lone_left.is_none())
             || self.volatility.is_volatile()
             || pairs.iter().any(|[_, key]| self.is_indexed(entry, key))
         {
@@ -487,20 +522,34 @@ impl Binder<'_> {
                 .merged_keys
                 .extend([")", ", NULL)"].map(|end| (format!("{either}{end}"), format!("{keys}.k{at}"))));
         }
-        let [(list_left, join_left), (list_right, join_right)] =
+        let [(list_left, join_left), (mut list_right, join_right)] =
             [(0, left), (1, right)].map(|(side, sql)| {
                 let columns = || pairs.iter().map(|pair| pair[side].collated()).enumerate();
                 let listed = join(columns().map(|(at, column)| format!("{column} AS k{at}")), ", ");
                 let has_null = join(columns().map(|(_, column)| format!("{column} IS NULL")), " OR ");
+                let is_alone = if rest.is_empty() { &has_null } else { "1" };
                 let matches =
                     join(columns().map(|(at, column)| format!("{column} IS +{keys}.k{at}")), " AND ");
                 (
-                    format!("SELECT {listed}, iif({has_null}, {side}, NULL) AS side FROM {sql}"),
-                    format!("LEFT JOIN {sql} ON {matches} AND {keys}.side IS NOT {}", 1 - side),
+                    format!("SELECT {listed}, iif({is_alone}, {side}, NULL) AS side FROM {sql}"),
+                    format!("LEFT JOIN {sql} ON {matches}"),
                 )
             });
+        let mut is_wanted = format!("{keys}.side IS NOT 0");
+        if let Some(at) = lone_left.filter(|_| !rest.is_empty()) {
+            let equal =
+                pairs.iter().map(|[left, right]| format!("{} = +{} AND ", left.collated(), right.collated()));
+            let (on, lefts) =
+                (join(equal, "") + &rest, self.with_keys(&self.joins.entries[at], [].iter(), "1"));
+            let is_unmatched = format!("NOT EXISTS (SELECT 1 FROM {lefts} WHERE {on})");
+            list_right += &format!(" WHERE {is_unmatched}");
+            is_wanted = format!("CASE WHEN {keys}.side = 1 THEN {is_unmatched} WHEN {on} THEN 1 ELSE 0 END");
+            self.copied_bytes += 3 * is_unmatched.len();
+        }
         self.copied_bytes += left.len() + right.len();
-        Some(format!("({list_left} UNION {list_right}) {keys} {join_left} {join_right}"))
+        Some(format!(
+            "({list_left} UNION {list_right}) {keys} {join_left} AND {keys}.side IS NOT 1 {join_right} AND {is_wanted}"
+        ))
     }
 }
 

@@ -33,6 +33,7 @@ mod order;
 mod partitions;
 mod pin;
 mod policies;
+mod postponed;
 mod query;
 mod reach;
 mod record;

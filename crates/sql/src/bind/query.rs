@@ -231,8 +231,14 @@ impl Binder<'_> {
         let offset = offset.or_else(|| query.volatility.is_volatile().then(|| "0".into()));
         query.at_most_one_row |= limit.as_deref() == Some("1");
         query.rest += &format!(" LIMIT {}", limit.as_deref().unwrap_or("-1"));
-        query.rest += &offset.map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
-        Ok(Query { closed: true, is_limited: true, ..query })
+        query.rest += &offset.as_ref().map(|offset| format!(" OFFSET {offset}")).unwrap_or_default();
+        let query = Query { closed: true, is_limited: true, ..query };
+        let is_statement =
+            matches!(written.body, SetExpr::Select(select) if std::ptr::eq(&**select, self.outermost));
+        Ok(match is_statement && !written.order.is_empty() && written.locks.is_empty() {
+            true => self.postpone_subqueries(query, offset.is_some()),
+            false => query,
+        })
     }
 
     /// `check` refuses a negative count, and turns NULL into what SQLite takes for none.

@@ -1,8 +1,11 @@
 //! Uses of an index that PostgreSQL finds, and SQLite does not unless they are spelt out. None changes an answer.
 
+use std::collections::BTreeSet;
+
 use super::{
-    Binder, Field,
-    joins::{Entry, Implied, alias, is_column, is_of, reads_a_row},
+    Binder, Field, SQL_BYTES_PER_STEP, Typed,
+    joins::{Entry, Implied, alias, is_column, is_of, reads_a_row, replace_whole},
+    volatile::FENCE,
 };
 use crate::{
     plan::{Direct, Slot},
@@ -65,21 +68,54 @@ impl Binder<'_> {
     }
 
     /// SQLite looks at the end of an index for one `min` or `max`, but scans for two. So each becomes a subquery.
-    /// Returns whether the `outputs` are all such, of the one table at hand.
+    /// Returns whether the `outputs` need no more than such of the one table at hand.
     pub(super) fn look_at_ends(&self, outputs: &mut [Field]) -> bool {
-        let ([entry], [_, _, ..]) = (&self.joins.entries[..], &*outputs) else { return false };
-        if !entry.sql.starts_with('"') || !outputs.iter().all(|it| it.value.sql.starts_with('m')) {
+        let [entry] = &self.joins.entries[..] else { return false };
+        let calls = |it: &Field| it.value.sql.matches("min(").count() + it.value.sql.matches("max(").count();
+        if !entry.sql.starts_with('"') || !(2..=MOST_CONDITIONS).contains(&outputs.iter().map(calls).sum()) {
             return false;
         }
-        let firsts = Vec::from_iter(self.indexes_of(entry).iter().map(|(_, keys)| keys[0].collated() + ")"));
-        let is_end = |output: &Field| {
-            let key = ["min(", "max("].iter().find_map(|call| output.value.sql.strip_prefix(call));
-            firsts.iter().any(|first| Some(&**first) == key)
+        let ends =
+            |(_, keys): (_, Vec<Typed>)| ["min", "max"].map(|end| format!("{end}({})", keys[0].collated()));
+        let ends = BTreeSet::from_iter(self.indexes_of(entry).into_iter().flat_map(ends));
+        let with_each_end = |output: &Field, new: &dyn Fn(&str) -> String| {
+            account::charge(ends.len() * output.value.sql.len() / SQL_BYTES_PER_STEP);
+            ends.iter().fold(output.value.sql.clone(), |sql, end| replace_whole(&sql, end, &new(end)))
         };
-        let are_ends = outputs.iter().all(is_end);
+        let are_ends = outputs.iter().map(|output| with_each_end(output, &|_| String::new())).all(|rest| {
+            let others = ["count(", "sum(", "min(", "max(", names::FOLD, " FILTER ", " OVER ", "SELECT "];
+            !reads_a_row(&rest) && !others.iter().any(|other| rest.contains(other))
+        });
         for output in outputs.iter_mut().filter(|_| are_ends) {
-            output.value.sql = format!("(SELECT {} FROM {})", output.value.sql, entry.sql);
+            output.value.sql = with_each_end(output, &|end| format!("(SELECT {end} FROM {})", entry.sql));
         }
         are_ends
+    }
+
+    /// Given a subquery's rows for each of two keys of an index, SQLite looks up every pair. These are the
+    /// conditions that it should only test.
+    pub(super) fn second_lists(&self) -> Vec<String> {
+        const IN: &str = " IN (SELECT ";
+        let lists = self.joins.conditions.iter().map(|it| &it.sql).filter(|sql| sql.contains(IN));
+        let lists = Vec::from_iter(
+            lists.filter(|sql| !sql.replace(FENCE, "").contains(" LIMIT ")).take(MOST_CONDITIONS),
+        );
+        let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
+        for entry in self.joins.entries.iter().filter(|_| lists.len() > 1) {
+            for (_, keys) in self.indexes_of(entry) {
+                let list_for = |key: &Typed| {
+                    let start = format!("(({}){IN}", key.collated());
+                    lists.iter().copied().find(|sql| sql.starts_with(&start) && !seconds.contains(*sql))
+                };
+                let used = keys.iter().filter(|key| !self.is_category_of(entry, key)).filter_map(list_for);
+                if let [first, ref others @ ..] = Vec::from_iter(used)[..]
+                    && !others.is_empty()
+                {
+                    firsts.push(first);
+                    seconds.extend(others.iter().filter(|it| !firsts.contains(it)).copied().cloned());
+                }
+            }
+        }
+        seconds
     }
 }

@@ -409,7 +409,7 @@ impl Definer<'_> {
                 layout::locator(table).into_iter().try_for_each(not_null)?;
                 return self.rebuild(id, &[]).map(|()| None);
             }
-            Rule::Key(_) | Rule::Exclusion(_) => {
+            Rule::Key(_) | Rule::Exclusion(..) => {
                 return self
                     .store_index(table, table.indexes.last().expect("it was just declared"))
                     .map(|()| None);

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     bind::{Place, is_one_family},
-    catalog::{Action, Check, Fill, ForeignKey, Id, Index, IndexKind, Key, Method, Table, Term},
+    catalog::{Action, Check, Deferral, Fill, ForeignKey, Id, Index, IndexKind, Key, Method, Table, Term},
     rights::{Allowed, Kind, Need},
     run::orphan,
     sqlite::layout,
@@ -73,7 +73,7 @@ impl Definer<'_> {
         match &written.rule {
             Rule::Check { condition, no_inherit } => self.declare_check(&declared, condition, *no_inherit),
             Rule::Key(key) => self.declare_key(&declared, key),
-            Rule::Exclusion(indexed) => self.declare_exclusion(&declared, indexed),
+            Rule::Exclusion(indexed, deferral) => self.declare_exclusion(&declared, indexed, *deferral),
             Rule::Foreign(key) => self.declare_foreign_key(&declared, key),
         }
     }
@@ -100,9 +100,15 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn declare_exclusion(&mut self, declared: &Declared, indexed: &Indexed) -> Result<()> {
+    fn declare_exclusion(
+        &mut self,
+        declared: &Declared,
+        indexed: &Indexed,
+        deferral: Deferral,
+    ) -> Result<()> {
         let table = self.catalog.table(declared.table);
-        let mut index = Index { id: declared.id, ..self.index_of(table, IndexKind::Exclusion, indexed)? };
+        let mut index =
+            Index { id: declared.id, deferral, ..self.index_of(table, IndexKind::Exclusion, indexed)? };
         let names = index_column_names(table, &index);
         index.name =
             self.constraint_name(declared, &Vec::from_iter(names.iter().map(String::as_str)), "excl")?;

@@ -112,7 +112,7 @@ impl Definer<'_> {
         let is_foreign = |constraint: &&Constraint| matches!(constraint.rule, Rule::Foreign(_));
         let keys = without_repeats(constraints)?;
         let exclusions =
-            constraints.iter().filter(|constraint| matches!(constraint.rule, Rule::Exclusion(_)));
+            constraints.iter().filter(|constraint| matches!(constraint.rule, Rule::Exclusion(..)));
         for constraint in constraints.iter().filter(is_check).chain(&keys).chain(exclusions) {
             self.declare_constraint(id, constraint, true)?;
         }

@@ -236,7 +236,7 @@ pub struct Constraint {
 pub enum Rule {
     Check { condition: Box<Expr>, no_inherit: bool },
     Key(UniqueKey),
-    Exclusion(Box<Indexed>),
+    Exclusion(Box<Indexed>, Deferral),
     Foreign(Reference),
 }
 

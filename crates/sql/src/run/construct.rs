@@ -56,7 +56,7 @@ impl<'a> Runner<'a> {
             }
             Construct::Quantified(ref operator, decisive) => {
                 let (subject, array) = (operand(0)?, operand(1)?);
-                operator.quantify(subject, array, decisive, &self.connection.context().env)?
+                operator.quantify(subject, &array, decisive, &self.connection.context().env)?
             }
         })
     }

@@ -349,10 +349,14 @@ impl<'a> Changer<'a> {
         Ok(())
     }
 
-    /// The error for a deferrable index, if several rows still have the key of this one.
+    /// The error for a deferrable index, if a row that would clash with this one still has a rival. This one may be gone.
     pub fn still_duplicate(&self, table: &Writer, unique: &Unique, row: &Row) -> Result<Option<SqlError>> {
-        let first = self.runner.first(&unique.probe, Inputs::of(row), &table.types)?;
-        first.map_or(Ok(None), |first| self.duplicate(table, unique, Some(&first), row))
+        let mut error = None;
+        self.runner.each(&unique.probe, Inputs::of(row), &table.types, |holder| {
+            error = self.duplicate(table, unique, Some(holder), holder)?;
+            Ok(if error.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        Ok(error)
     }
 
     /// The error for this index, if some row other than `old` has the key of `new`.

@@ -16,11 +16,14 @@ use rusqlite::{
     functions::{self, FunctionFlags, WindowAggregate},
     types::{Value as Held, ValueRef},
 };
-use values::{Accumulator, Aggregate, Function, Result, SetFunction, SqlError, SqlState, Type, Value};
+use values::{
+    Accumulator, Aggregate, Arithmetic, Function, Result, SetFunction, SqlError, SqlState, Type, Value,
+};
 
 use super::{
     Bound, Connection,
     context::{self, Context},
+    parsed::Parsed,
     read,
 };
 use crate::{
@@ -88,6 +91,7 @@ struct Shared(Arc<Mutex<Context>>);
 
 impl Shared {
     /// Runs `body` with the context, and leaves its error there.
+    #[inline(always)]
     fn with<T>(&self, body: impl FnOnce(&mut Context) -> Result<T>) -> rusqlite::Result<T> {
         let mut context = self.0.lock();
         heap::may_refuse(false, || body(&mut context)).map_err(|error| {
@@ -206,17 +210,20 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     scalar!(names::SPARE_PAGES, volatile, |_call, context| Ok(context.spare_pages));
     scalar!(names::SKIPS, volatile, |call, context| Ok(context.locks.skips(&row_lock(call)?)));
     for (name, flags) in [(names::CALL, steady), (names::CALL_VOLATILE, volatile)] {
-        let functions = Resolved::new(Function::from_symbol);
-        scalar!(name, flags, |call, context| {
-            let function = functions.get(call.get_raw(0))?;
-            let (argument, env) = (|at: usize| read(function.args[at], call.get_raw(at + 1)), &context.env);
-            let value = match function.args.len() {
-                1 => function.call(&[argument(0)?], env)?,
-                2 => function.call(&[argument(0)?, argument(1)?], env)?,
-                _ => function.call(&arguments(call, 1, &function.args)?, env)?,
-            };
-            Ok(Bound(function.result, value))
-        });
+        let functions = Resolved::new(Callee::from_symbol);
+        let shared = shared();
+        sqlite.create_scalar_function(name, -1, flags, move |call| {
+            let function = heap::may_refuse(false, || functions.get(call.get_raw(0)));
+            if let Ok(function) = &function
+                && let Some(operation) = function.arithmetic
+                && let (ValueRef::Integer(left), ValueRef::Integer(right)) =
+                    (call.get_raw(1), call.get_raw(2))
+                && let Some(result) = operation.apply(left, right)
+            {
+                return Ok(Bound(Type::Int8, Value::Int(result)));
+            }
+            shared.with(|context| function?.apply(call, context))
+        })?;
     }
     for (name, flags) in [(names::BUILTIN, steady), (names::BUILTIN_VOLATILE, volatile)] {
         scalar!(name, flags, |call, context| {
@@ -244,7 +251,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     })?;
     let operators = Resolved::new(Function::from_symbol);
     scalar!(names::QUANTIFY, steady, |call, context| quantify(
-        &operators.get(call.get_raw(0))?.clone(),
+        operators.get(call.get_raw(0))?.as_ref(),
         call,
         context
     ));
@@ -288,11 +295,50 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     sqlite.progress_handler(INSTRUCTIONS_BETWEEN_POLLS.into(), Some(poll))
 }
 
+/// A function, and the quickest way to call it.
+struct Callee {
+    function: Function,
+    arithmetic: Option<Arithmetic>,
+    keeps_parsed: bool,
+}
+
+impl Callee {
+    fn from_symbol(symbol: &str) -> Option<Self> {
+        let function = Function::from_symbol(symbol)?;
+        let keeps_parsed = function.args.len() == 2 && function.args.iter().copied().any(Parsed::is_for);
+        Some(Self { arithmetic: Arithmetic::of(&function), keeps_parsed, function })
+    }
+
+    #[inline(always)]
+    fn apply(&self, call: &Call, Context { env, shelf, .. }: &mut Context) -> Result<Bound<Value>> {
+        let function = &self.function;
+        let cell = |at: usize| (function.args[at], call.get_raw(at + 1));
+        if self.keeps_parsed {
+            let value = shelf.parsed.with_pair([cell(0), cell(1)], |both| function.call(both, env))?;
+            return Ok(Bound(function.result, value));
+        }
+        let (mut few, many);
+        let arguments = if function.args.len() <= 2 {
+            few = [const { Value::Null }; 2];
+            for (at, (value, &ty)) in few.iter_mut().zip(&function.args).enumerate() {
+                *value = read(ty, call.get_raw(at + 1))?;
+            }
+            &few[..function.args.len()]
+        } else {
+            many = arguments(call, 1, &function.args)?;
+            &many[..]
+        };
+        Ok(Bound(function.result, function.call(arguments, env)?))
+    }
+}
+
 fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Bound<Value>> {
     let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
-    let (subject, array) = (read(operator.args[0], call.get_raw(1))?, read(array_type, call.get_raw(3))?);
+    let cells = [(operator.args[0], call.get_raw(1)), (array_type, call.get_raw(3))];
     let decisive = call.get_raw(4) == ValueRef::Integer(1);
-    Ok(Bound(Type::Bool, operator.quantify(subject, array, decisive, &context.env)?))
+    context.shelf.parsed.with_pair(cells, |[subject, array]| {
+        Ok(Bound(Type::Bool, operator.quantify(subject.copy()?, array, decisive, &context.env)?))
+    })
 }
 
 fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Context) -> Result<String> {

@@ -285,6 +285,7 @@ pub struct Shelf {
     pub lock_calls: usize,
     /// For `pg_stat_progress_create_index`.
     pub builds: Vec<crate::define::online::Shown>,
+    pub(super) parsed: super::parsed::Parsed,
     /// Why a collation could not order two cells.
     pub disorder: Option<SqlError>,
 }

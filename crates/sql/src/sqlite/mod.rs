@@ -5,6 +5,7 @@ pub mod context;
 pub mod estimates;
 pub mod layout;
 pub mod moving;
+mod parsed;
 pub mod savepoint;
 
 use std::sync::Arc;
@@ -162,7 +163,7 @@ pub fn configure(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>
     for collation in Collation::all() {
         // A collation cannot tell SQLite to stop, so its error waits for the statement's end.
         let context = context.clone();
-        sqlite.create_collation(&*collation.name(), move |left, right| {
+        pages::add_collation(sqlite, &collation.name(), move |left, right| {
             collation.compare(left, right).unwrap_or_else(|cause| {
                 let error =
                     SqlError::new(SqlState::CORRUPT, "a value that was to be compared cannot be read");
@@ -220,6 +221,10 @@ impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
     fn to_sql(&self, target: Assign) -> rusqlite::Result<()> {
         let cell = match self.1.borrow() {
             Value::Int(number) => return target.assign_int(*number),
+            Value::Float(number) if !number.is_nan() => return target.assign_real(*number),
+            Value::Numeric(number) if let Some(text) = number.spell_short(&mut [0; _]) => {
+                return target.assign_transient_text(text);
+            }
             plain @ (Value::Null | Value::Bool(_) | Value::Text(_) | Value::Bytes(_)) => {
                 self.0.to_cell(plain)
             }
@@ -241,6 +246,7 @@ impl<V: std::borrow::Borrow<Value>> ToSql for Bound<V> {
 pub fn read(ty: Type, cell: ValueRef) -> Result<Value> {
     match cell {
         ValueRef::Integer(number) if ty != Type::Bool && ty.is_stored_as_integer() => Ok(Value::Int(number)),
+        ValueRef::Real(number) if matches!(ty, Type::Float8) => Ok(Value::Float(number)),
         _ => read_any(ty, cell),
     }
 }

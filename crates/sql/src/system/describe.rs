@@ -209,18 +209,18 @@ impl<'a> Describer<'a> {
     pub fn constraint(self, id: Id) -> Option<String> {
         self.context.catalog.tables.iter().find_map(|table| {
             if let Some(index) = table.indexes.iter().find(|index| index.id == id && index.is_constraint()) {
+                let Deferral { deferrable, deferred } = index.deferral;
+                let flags = flags(&[(deferrable, " DEFERRABLE"), (deferred, " INITIALLY DEFERRED")]);
                 let kind = match index.kind {
                     IndexKind::Exclusion => {
                         let condition = |predicate| format!(" WHERE ({})", self.condition(table, predicate));
                         let condition = index.predicate.as_ref().map_or(String::new(), condition);
-                        return Some(format!("EXCLUDE {}{condition}", self.indexed(table, index)));
+                        return Some(format!("EXCLUDE {}{condition}{flags}", self.indexed(table, index)));
                     }
                     IndexKind::PrimaryKey => "PRIMARY KEY",
                     _ if index.nulls_are_equal => "UNIQUE NULLS NOT DISTINCT",
                     _ => "UNIQUE",
                 };
-                let Deferral { deferrable, deferred } = index.deferral;
-                let flags = flags(&[(deferrable, " DEFERRABLE"), (deferred, " INITIALLY DEFERRED")]);
                 return Some(format!(
                     "{kind} ({}){}{flags}",
                     list(table, &index.columns()?),

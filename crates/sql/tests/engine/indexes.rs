@@ -196,6 +196,12 @@ fn reports_are_not_quadratic_and_a_column_of_one_value_is_found() {
         "SELECT count(*) FROM e a WHERE NOT EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.book = 1)",
         "SELECT count(*) FROM e WHERE (transfer, code) NOT IN (SELECT day, code FROM e)",
         "SELECT max(s) FROM (SELECT sum(amount) OVER (ORDER BY id ROWS 2500 PRECEDING) s FROM e) x",
+        "SELECT count(*) FROM e a FULL JOIN e b ON a.transfer = b.transfer AND a.amount < b.amount",
+        "SELECT count(*) FROM e a WHERE EXISTS (SELECT FROM e b JOIN e c ON c.id = b.day WHERE b.transfer = a.day)",
+        "SELECT id, (SELECT sum(amount) FROM e b WHERE b.transfer = a.day) FROM e a ORDER BY amount DESC LIMIT 3",
+        "SELECT (transfer, code) IN (SELECT day, code FROM e), count(*) FROM e GROUP BY 1",
+        "CREATE INDEX ON e (transfer, code);
+         SELECT count(*) FROM e WHERE transfer IN (SELECT day FROM e) AND code IN (SELECT code FROM e)",
     ] {
         let run = within(20_000_000, &database, &statements(text, 0).unwrap());
         assert!(run.is_ok_and(|run| run.result.is_ok()), "{text}");
@@ -208,6 +214,7 @@ fn reports_are_not_quadratic_and_a_column_of_one_value_is_found() {
             "SELECT * FROM e WHERE book = 1 ORDER BY day DESC LIMIT 3",
             "SELECT * FROM e WHERE book = 2",
             "SELECT min(day), max(day), max(id) FROM e",
+            "SELECT max(day) - min(day), coalesce(max(id), 0) + 1, 7 FROM e",
             "SELECT * FROM e a WHERE EXISTS (SELECT FROM e b WHERE b.transfer = a.day AND b.id = 7)",
         ],
     );

@@ -1,5 +1,7 @@
 //! Arrays as text: `{1,NULL,"a b"}`.
 
+use std::borrow::Cow;
+
 use account::Metered;
 
 use super::{is_space, replace_chars, trim};
@@ -33,7 +35,12 @@ pub fn parse(element: Type, text: &str, env: &Env) -> Result<Value> {
 }
 
 /// Takes one item, up to the next comma. The inner None is NULL.
-fn item(rest: &mut &str) -> Option<Option<String>> {
+fn item<'t>(rest: &mut &'t str) -> Option<Option<Cow<'t, str>>> {
+    let (word, after) = rest.split_at_checked(plain_length(rest))?;
+    if !word.is_empty() && (after.is_empty() || after.starts_with(',')) {
+        *rest = after;
+        return Some((!word.eq_ignore_ascii_case("null")).then_some(word.into()));
+    }
     let start = rest.trim_start_matches(is_space);
     let quoted = start.starts_with('"');
     let mut chars = start[usize::from(quoted)..].chars();
@@ -50,7 +57,7 @@ fn item(rest: &mut &str) -> Option<Option<String>> {
             }
             (Some('"'), true) => {
                 *rest = chars.as_str().trim_start_matches(is_space);
-                return Some(Some(item));
+                return Some(Some(item.into()));
             }
             (None, true) | (Some('"' | '{' | '}'), false) => return None,
             (None | Some(','), false) => break,
@@ -61,23 +68,28 @@ fn item(rest: &mut &str) -> Option<Option<String>> {
         }
     }
     item.truncate(kept);
-    (kept > 0).then(|| (escaped || !item.eq_ignore_ascii_case("null")).then_some(item))
+    (kept > 0).then(|| (escaped || !item.eq_ignore_ascii_case("null")).then_some(item.into()))
+}
+
+/// How many of its first bytes need no quotes.
+fn plain_length(text: &str) -> usize {
+    let is_special = |byte: u8| is_space(byte.into()) || matches!(byte, b'{' | b'}' | b',' | b'"' | b'\\');
+    text.bytes().metered().take_while(|&byte| !is_special(byte)).count()
 }
 
 pub fn spell(element: Type, items: &[Value], env: &Env) -> String {
-    let spell_item = |item: &Value| {
-        let text = element.to_text(item, env);
-        let special = |c| is_space(c) || "{},\"\\".contains(c);
-        match item {
-            Value::Null => "NULL".into(),
-            _ if text.is_empty()
-                || text.eq_ignore_ascii_case("null")
-                || text.chars().metered().any(special) =>
-            {
-                format!("\"{}\"", replace_chars(&text, &[('\\', "\\\\"), ('"', "\\\"")]))
-            }
-            _ => text,
+    let mut spelt = String::from('{');
+    for (at, item) in items.iter().metered().enumerate() {
+        let text =
+            if let Value::Text(text) = item { Cow::from(text) } else { element.to_text(item, env).into() };
+        spelt += if at > 0 { "," } else { "" };
+        if item.is_null() {
+            spelt += "NULL";
+        } else if text.is_empty() || text.eq_ignore_ascii_case("null") || plain_length(&text) < text.len() {
+            spelt.extend(["\"", &replace_chars(&text, &[('\\', "\\\\"), ('"', "\\\"")]), "\""]);
+        } else {
+            spelt += &text;
         }
-    };
-    format!("{{{}}}", items.iter().metered().map(spell_item).collect::<Vec<_>>().join(","))
+    }
+    spelt + "}"
 }

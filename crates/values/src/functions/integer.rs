@@ -3,11 +3,36 @@
 
 use super::Scalars;
 use crate::{
-    Result, Type, Value,
+    Function, Result, Type, Value,
     error::division_by_zero,
     fail,
     routine::{Call, Scalar},
 };
+
+/// An operator on two integers, for a caller to whom making a [`Call`] would cost many times the work.
+#[derive(Clone, Copy)]
+pub struct Arithmetic(fn(i64, i64) -> Option<i64>, Type);
+
+impl Arithmetic {
+    pub fn of(function: &Function) -> Option<Self> {
+        let operation = match (function.name, function.args.len()) {
+            ("+", 2) => i64::checked_add,
+            ("-", 2) => i64::checked_sub,
+            ("*", 2) => i64::checked_mul,
+            ("/", 2) => i64::checked_div,
+            ("%", 2) => i64::checked_rem,
+            _ => return None,
+        };
+        let mut types = function.args.iter().chain([&function.result]);
+        types.all(|ty| ty.is_integer()).then_some(Self(operation, function.result))
+    }
+
+    /// With `None`, the function itself has the answer or the error.
+    #[inline]
+    pub fn apply(self, left: i64, right: i64) -> Option<i64> {
+        self.0(left, right).filter(|&result| holds(self.1, result))
+    }
+}
 
 pub fn add(table: &mut Scalars) {
     let arithmetic: [(&str, Scalar); 4] = [
@@ -50,12 +75,20 @@ pub fn add(table: &mut Scalars) {
 /// The value, if there is one and the integer type holds it.
 #[inline]
 pub fn fit(ty: Type, value: Option<i64>) -> Result<Value> {
-    match (ty, value) {
-        (Type::Int8 | Type::Money, Some(value)) => Ok(Value::Int(value)),
-        (Type::Int4, Some(value)) if i32::try_from(value).is_ok() => Ok(Value::Int(value)),
-        (Type::Int2, Some(value)) if i16::try_from(value).is_ok() => Ok(Value::Int(value)),
-        (Type::Oid, Some(value)) if u32::try_from(value).is_ok() => Ok(Value::Int(value)),
+    match value {
+        Some(value) if holds(ty, value) => Ok(Value::Int(value)),
         _ => fail!(OUT_OF_RANGE, "{ty} out of range"),
+    }
+}
+
+#[inline]
+fn holds(ty: Type, value: i64) -> bool {
+    match ty {
+        Type::Int8 | Type::Money => true,
+        Type::Int4 => i32::try_from(value).is_ok(),
+        Type::Int2 => i16::try_from(value).is_ok(),
+        Type::Oid => u32::try_from(value).is_ok(),
+        _ => false,
     }
 }
 

@@ -1,5 +1,7 @@
 //! The functions and operators that take a `jsonpath`.
 
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+
 use super::{Generators, Scalars, rows};
 use crate::{
     Result, SqlError, SqlState, Value,
@@ -46,6 +48,29 @@ fn as_operator(call: &Call, function: Scalar) -> Result<Value> {
     function(&Call { args: &[call[0].clone(), call[1].clone(), Value::Null, true.into()], ..*call })
 }
 
+/// A statement follows the same few paths in every row.
+fn parsed(text: &str) -> Result<Rc<Path>> {
+    const MOST_PATHS: usize = 8;
+    const MOST_BYTES: usize = 256;
+    thread_local!(static RECENT: RefCell<VecDeque<(String, Rc<Path>)>> = const { RefCell::new(VecDeque::new()) });
+    if text.len() > MOST_BYTES {
+        return Path::parse(text).map(Rc::new);
+    }
+    RECENT.with_borrow_mut(|recent| {
+        if let Some((_, path)) = recent.iter().find(|(own, _)| own == text) {
+            return Ok(path.clone());
+        }
+        let (path, bytes) = account::measure(|| Path::parse(text).map(Rc::new));
+        // What was made after a refusal may be incomplete, and a short number may have many digits.
+        account::spend(0)?;
+        if let (Ok(path), ..=0xffff) = (&path, bytes) {
+            recent.truncate(MOST_PATHS - 1);
+            recent.push_front((text.into(), path.clone()));
+        }
+        path
+    })
+}
+
 /// `None` if the document did not fit, and the caller asked for silence.
 fn follow<T>(call: &Call, work: impl FnOnce(Run, &Path) -> Result<T, Stop>) -> Result<Option<T>> {
     let variables = match call.get(2) {
@@ -55,7 +80,7 @@ fn follow<T>(call: &Call, work: impl FnOnce(Run, &Path) -> Result<T, Stop>) -> R
     if !matches!(variables, None | Some(Json::Object(_))) {
         fail!(INVALID_PARAMETER, "\"vars\" argument is not an object");
     }
-    let (document, path) = (Json::parse(call[0].text())?, Path::parse(call[1].text())?);
+    let (document, path) = (Json::parse(call[0].text())?, parsed(call[1].text())?);
     match work(Run::new(&path, &document, variables.as_ref()), &path) {
         Ok(result) => Ok(Some(result)),
         Err(Stop::Misfit(_)) if is_silent(call) => Ok(None),

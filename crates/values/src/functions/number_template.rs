@@ -48,7 +48,10 @@ impl Template {
     fn parse(mut rest: &str) -> Option<Self> {
         let mut template = Self::default();
         while let Some(letter) = rest.chars().next() {
-            let is_next = |name: &&str| rest.starts_with(*name) || rest.starts_with(&name.to_lowercase());
+            let is_next = |name: &&str| {
+                name.as_bytes()[0].eq_ignore_ascii_case(&rest.as_bytes()[0])
+                    && (rest.starts_with(*name) || rest.starts_with(&name.to_lowercase()))
+            };
             if let Some(name) = PATTERNS.into_iter().find(is_next) {
                 rest = &rest[name.len()..];
                 template.add(name)?;

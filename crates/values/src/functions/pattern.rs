@@ -168,7 +168,7 @@ fn captured(text: &str, groups: &Groups) -> Result<Vec<Value>> {
 }
 
 /// Goes back only to the latest `%`, so the time is at most the product of the lengths.
-fn like(text: &str, pattern: &str, fold: fn(char) -> char) -> Result<bool> {
+fn like(text: &str, pattern: &str, fold: impl Fn(char) -> char + Copy) -> Result<bool> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
     let mut latest = None;
     loop {

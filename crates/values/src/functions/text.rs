@@ -17,6 +17,10 @@ pub fn add(table: &mut Scalars) {
     for operands in ["text, text", "text, anynonarray", "anynonarray, text"] {
         table
             .add(&format!("||({operands}) -> text"), |call| {
+                if let [Type::Text, Type::Text] = call.types {
+                    make_room(call[0].text().len() + call[1].text().len())?;
+                    return Ok([call[0].text(), call[1].text()].concat().into());
+                }
                 let [left, right] = [0, 1].map(|at| convert(&call[at], call.types[at], Type::Text, call.env));
                 join([left?.text(), right?.text()], "")
             })

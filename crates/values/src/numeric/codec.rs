@@ -4,6 +4,7 @@ use std::{cmp::Ordering, fmt, num::IntErrorKind};
 
 use bytes::BufMut;
 use num_bigint::BigInt;
+use num_traits::{Signed, ToPrimitive};
 
 use super::{Decimal, MAX_SCALE, MAX_WHOLE_DIGITS, Numeric, decimal::may_work_on, overflow};
 use crate::{
@@ -24,17 +25,26 @@ fn parse_digits(digits: &str) -> BigInt {
     if may_work_on(bits, bits) { digits.parse().unwrap_or_default() } else { BigInt::ZERO }
 }
 
-/// Nearly every amount is a few digits and perhaps a point, and is read again for each use.
+/// Nearly every amount is a few digits and perhaps a point, and is read again for each use. A quotient has twice as many.
 #[inline]
 fn parse_short(text: &[u8]) -> Option<Decimal> {
+    match text.len() {
+        ..=18 => parse_into::<i64>(text),
+        19..=38 => parse_into::<i128>(text),
+        _ => None,
+    }
+}
+
+#[inline]
+fn parse_into<Word: Signed + From<u8> + Into<BigInt>>(text: &[u8]) -> Option<Decimal> {
     let digits = text.strip_prefix(b"-").unwrap_or(text);
-    if digits.len() > 18 || !digits.first()?.is_ascii_digit() {
+    if !digits.first()?.is_ascii_digit() {
         return None;
     }
-    let (mut unscaled, mut scale) = (0, None);
+    let (mut unscaled, mut scale) = (Word::zero(), None);
     for (at, &byte) in digits.iter().enumerate() {
         match byte {
-            b'0'..=b'9' => unscaled = unscaled * 10 + i64::from(byte - b'0'),
+            b'0'..=b'9' => unscaled = unscaled * Word::from(10) + Word::from(byte - b'0'),
             b'.' if scale.is_none() => scale = Some(digits.len() - at - 1),
             _ => return None,
         }
@@ -53,6 +63,30 @@ impl Numeric {
     #[inline]
     pub fn parse_short(text: &[u8]) -> Option<Self> {
         parse_short(text).map(Self::Finite)
+    }
+
+    /// The same as [`spell`](Self::spell) without allocating, unless it has many digits.
+    #[inline]
+    pub fn spell_short<'b>(&self, buffer: &'b mut [u8; 24]) -> Option<&'b str> {
+        let Decimal { unscaled, scale } = self.finite().filter(|decimal| decimal.scale <= 20)?;
+        let (mut rest, mut start) = (unscaled.magnitude().to_u64()?, buffer.len());
+        let mut prepend = |byte| {
+            start -= 1;
+            buffer[start] = byte;
+        };
+        for place in 1.. {
+            prepend(b'0' + (rest % 10) as u8);
+            rest /= 10;
+            if place == *scale {
+                prepend(b'.');
+            } else if place > *scale && rest == 0 {
+                break;
+            }
+        }
+        if unscaled.is_negative() {
+            prepend(b'-');
+        }
+        str::from_utf8(&buffer[start..]).ok()
     }
 
     pub fn spell(&self) -> String {
@@ -149,10 +183,10 @@ impl fmt::Display for Numeric {
 }
 
 /// Orders two finite numerics by what `Display` wrote, without parsing them: an index calls this at every step.
-pub fn compare_spellings(left: &str, right: &str) -> Option<Ordering> {
+pub fn compare_spellings(left: &[u8], right: &[u8]) -> Option<Ordering> {
     /// Its sign, the rest, and how many digits come before the point.
-    fn parts(text: &str) -> Option<(bool, &[u8], usize)> {
-        let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    fn parts(text: &[u8]) -> Option<(bool, &[u8], usize)> {
+        let digits = text.strip_prefix(b"-").unwrap_or(text);
         let whole = digits.iter().take_while(|digit| digit.is_ascii_digit()).count();
         let is_number = match &digits[whole..] {
             [b'.', fraction @ ..] => fraction.iter().all(u8::is_ascii_digit),

@@ -35,12 +35,12 @@ pub(super) fn power(base: &BigInt, exponent: u32) -> BigInt {
 
 fn power_of_ten(exponent: i32) -> BigInt {
     let exponent = exponent.unsigned_abs();
-    10u64.checked_pow(exponent).map_or_else(|| power(&10.into(), exponent), BigInt::from)
+    10u128.checked_pow(exponent).map_or_else(|| power(&10.into(), exponent), BigInt::from)
 }
 
 fn multiply(left: &BigInt, right: &BigInt) -> BigInt {
-    if let Some(product) = left.to_i64().and_then(|left| left.checked_mul(right.to_i64()?)) {
-        return product.into();
+    if let (Some(left), Some(right)) = (left.to_i64(), right.to_i64()) {
+        return (i128::from(left) * i128::from(right)).into();
     }
     if may_work_on(left.bits(), right.bits()) { left * right } else { BigInt::ZERO }
 }
@@ -51,7 +51,7 @@ fn divide_truncating(dividend: &BigInt, divisor: &BigInt) -> BigInt {
 }
 
 fn divide_rounding(dividend: &BigInt, divisor: &BigInt) -> BigInt {
-    if let (Some(dividend), Some(divisor @ 1..)) = (dividend.to_i64(), divisor.to_i64())
+    if let (Some(dividend), Some(divisor @ 1..)) = (dividend.to_i128(), divisor.to_i128())
         && let Some(dividend) = dividend.checked_add(divisor / 2 * dividend.signum())
     {
         return (dividend / divisor).into();
@@ -187,7 +187,7 @@ impl Decimal {
 
     pub(super) fn spell(&self) -> String {
         let (mut short, long);
-        let digits = match self.unscaled.magnitude().to_u64() {
+        let digits = match self.unscaled.magnitude().to_u128() {
             Some(small) => {
                 short = itoa::Buffer::new();
                 short.format(small)
@@ -219,7 +219,7 @@ impl Decimal {
 
     /// The power of ten of the first digit. It means nothing for zero.
     pub fn exponent(&self) -> i32 {
-        let short = self.unscaled.magnitude().to_u64().and_then(u64::checked_ilog10);
+        let short = self.unscaled.magnitude().to_u128().and_then(u128::checked_ilog10);
         short.map_or_else(|| self.digits().len() as i32 - 1, |exponent| exponent as i32) - self.scale
     }
 

@@ -90,7 +90,7 @@ fn cells_keep_values_and_sort_as_they_do() {
                 (Cell::Real(left), Cell::Real(right)) => left.partial_cmp(&right).unwrap(),
                 (Cell::Blob(left), Cell::Blob(right)) => left.cmp(right),
                 (Cell::Text(left), Cell::Text(right)) => {
-                    ty.collation().map_or(left.cmp(&right), |by| by.compare(&left, &right).unwrap())
+                    ty.collation().map_or(left.cmp(&right), |by| by.compare(&*left, &*right).unwrap())
                 }
                 (Cell::Real(_), Cell::Text(_)) => Ordering::Less,
                 (Cell::Text(_), Cell::Real(_)) => Ordering::Greater,

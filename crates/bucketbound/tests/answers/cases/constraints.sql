@@ -187,3 +187,27 @@ INSERT INTO p VALUES ('a')
 UPDATE p SET k = 'long'
 UPDATE p SET k = 'b'
 ALTER TABLE p ALTER n SET DEFAULT true, ALTER n SET DEFAULT 1
+
+## deferrable exclusion constraints
+CREATE TABLE terms (id int, during int4range, is_live bool, CONSTRAINT apart EXCLUDE USING gist (during WITH &&) WHERE (is_live) DEFERRABLE INITIALLY DEFERRED)
+SELECT pg_get_constraintdef(oid), condeferrable, condeferred FROM pg_constraint WHERE conrelid = 'terms'::regclass
+INSERT INTO terms VALUES (1, '[1,3)', true), (2, '[3,5)', true), (3, '[1,9)', false)
+INSERT INTO terms VALUES (4, '[2,4)', true)
+BEGIN; INSERT INTO terms VALUES (4, '[2,4)', true); DELETE FROM terms WHERE id = 4; COMMIT
+BEGIN; INSERT INTO terms VALUES (4, '[2,4)', true); DELETE FROM terms WHERE id = 1; COMMIT
+BEGIN
+UPDATE terms SET during = '[1,4)' WHERE id = 1
+UPDATE terms SET during = '[4,5)' WHERE id = 2
+COMMIT
+BEGIN
+UPDATE terms SET is_live = true
+SET CONSTRAINTS apart IMMEDIATE
+ROLLBACK
+INSERT INTO terms VALUES (5, '[1,2)', true) ON CONFLICT DO NOTHING
+ALTER TABLE terms DROP CONSTRAINT apart
+ALTER TABLE terms ADD EXCLUDE USING gist (during WITH &&) DEFERRABLE
+DELETE FROM terms WHERE id = 3
+ALTER TABLE terms ADD EXCLUDE USING gist (during WITH &&) DEFERRABLE
+UPDATE terms SET during = int4range(lower(during) + 2, upper(during) + 2)
+UPDATE terms SET during = int4range(lower(during), upper(during) + 2)
+SELECT * FROM terms

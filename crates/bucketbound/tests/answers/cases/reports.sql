@@ -90,3 +90,59 @@ SELECT '0000-01-01'::date
 SELECT '2027-01-31 01:02:03+16'::timestamptz
 SELECT n + n, n - -n, n * n, round(n, 1), n / 3, n::float8 FROM unnest('{9223372036854775807,-922337203685477580.8,-0.05,92233720368547758.07,9007199254740993.0,0.00000000000000000001}'::numeric[]) n
 SELECT n FROM unnest('{10,9.999,-10.01,-10.001,0.00,NaN,-Infinity,10.000001,-9,Infinity}'::numeric[]) n ORDER BY n
+
+## full joins that ask more of a pair, joins inside subqueries, and several lists
+CREATE TABLE a (id int PRIMARY KEY, k int, n numeric, t text)
+CREATE TABLE b (k int, n numeric, t text)
+INSERT INTO a VALUES (1, 1, 1.0, '1'), (2, 1, 2, 'x'), (3, NULL, NULL, NULL), (4, 4, 4.50, '4'), (5, NULL, 5, 'X'), (6, 7, NULL, '7')
+INSERT INTO b VALUES (1, 1.00, '1'), (1, 3, '2'), (1, 3, '2'), (1, 0, 'x'), (1, 0, 'x'), (NULL, NULL, NULL), (NULL, 5.0, 'x'), (7, 4.5, '7')
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND a.n < b.n
+SELECT * FROM b FULL JOIN a ON a.n = b.n AND a.t <> b.t
+SELECT * FROM b x FULL JOIN b ON x.k = b.k AND x.t = b.t AND x.n + b.n > 1
+SELECT * FROM a FULL JOIN b ON lower(a.t) = b.t AND abs(a.n - b.n) < 3 AND b.k = 1 AND a.id > 1
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND false
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND 1 = 1
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND (a.t = b.t OR a.n > b.n) WHERE a.id IS NULL OR b.k IS NULL
+SELECT * FROM a FULL JOIN b ON a.k = b.k AND a.n < b.n FULL JOIN b c ON c.k = coalesce(a.k, b.k)
+SELECT * FROM (SELECT k, sum(n) n FROM a GROUP BY k) x FULL JOIN (SELECT k, sum(n) n FROM b GROUP BY k) y ON x.k = y.k AND x.n <> y.n
+SELECT id, (SELECT count(*) FROM b x FULL JOIN b y ON x.k = y.k AND x.n < y.n + a.id) FROM a
+SELECT * FROM b x, a FULL JOIN b ON a.k = b.k AND a.n < b.n WHERE x.k = 7
+SELECT id FROM a WHERE NOT EXISTS (SELECT FROM b JOIN a c ON c.id = b.k WHERE b.n = a.n)
+SELECT id, (SELECT count(c.id) FROM b LEFT JOIN a c ON c.id = b.k AND c.t = a.t WHERE b.k = a.k) FROM a
+SELECT id, x.* FROM a, LATERAL (SELECT b.t, c.n FROM b, b c WHERE c.k = b.k AND c.t = a.t AND b.n > a.n) x
+CREATE INDEX ON a (k, n)
+SELECT id FROM a WHERE k IN (SELECT k FROM b) AND n IN (SELECT n FROM b)
+SELECT b.k, id FROM b LEFT JOIN a ON a.k IN (SELECT k FROM b) AND a.n IN (SELECT n FROM b)
+SELECT id, (k, n) IN (SELECT k, n FROM b), (k, n) IN (SELECT k, n FROM b WHERE n > 0), (k, t) IN (SELECT k, t FROM b WHERE false) FROM a
+SELECT k, (k, count(*)) IN (SELECT k, n - 1 FROM b WHERE k > 0), (k, rank() OVER (ORDER BY k)) IN (SELECT k, n FROM b) FROM a GROUP BY k
+SELECT (k, n) IN (SELECT k, n FROM b WHERE k > 0), count(*) FROM a GROUP BY 1
+SELECT max(k) - min(k), coalesce(max(id), 0) + 1, 'min(' FROM a
+SELECT max(k) - min(k), coalesce(max(id), 0) + 1, 7 FROM a
+SELECT max(k) - min(k), count(*), sum(2), max(3), avg(1) FROM a
+SELECT max(k) FILTER (WHERE false), min(k) FROM a
+SELECT max(k) OVER (), min(k) OVER () FROM a
+SELECT max(k), min(k), row_number() OVER () FROM a
+SELECT (SELECT max(k) + min(id) + b.k FROM a) FROM b
+SELECT n, n * 1, -n, n / 7 / 3, n * n * 1.5, (n / 7)::float8 FROM unnest('{0,0.00,-0.001,18446744073709551615,-18446744073709551616,-0.18446744073709551615,99999999999999999999999999999999999999,-9999999999999999999.99999999999999999}'::numeric[]) n
+SELECT n % -1, n / 1, n - 0 FROM unnest('{-9223372036854775808,7}'::int8[]) n
+SELECT n / -1 FROM unnest('{-2147483648}'::int4[]) n
+SELECT n + n FROM unnest('{16384}'::int2[]) n
+SELECT id, ARRAY[t, 'a b', 'null', ''] || ARRAY[t], ARRAY[k] && ARRAY[k], id * interval '1 day' + interval '1 day' FROM a
+
+## subqueries that wait for the limit
+CREATE TABLE a (id int PRIMARY KEY, k int, n numeric, t text, "s1" char(3))
+CREATE TABLE b (k int, n numeric, t text)
+INSERT INTO a VALUES (1, 1, 1.0, '1', '1'), (2, 1, 3, 'x', 'x'), (3, NULL, NULL, NULL, NULL), (4, 4, 4.50, 's1."k"', '7'), (5, 7, 5, '7', '2')
+INSERT INTO b VALUES (1, 1.00, '1'), (1, 3, '2'), (NULL, 5.0, 'x'), (7, 4.5, '7'), (4, 0, 's1."k"')
+SELECT (SELECT count(*) FROM b WHERE b.n = a.n OR b.t = 's1."k"'), id, 'x', 7 FROM a ORDER BY 2 DESC LIMIT 3
+SELECT t, coalesce((SELECT sum(b.n + a.n) FROM b WHERE b.k = a.k), n), (SELECT min(t) FROM b WHERE t = s1) FROM a ORDER BY n, id LIMIT 3 OFFSET 1
+SELECT id, (SELECT max(n) FROM b WHERE b.k = a.k) AS most, EXISTS (SELECT FROM b WHERE b.t = a.t), n IN (SELECT n FROM b) FROM a ORDER BY most, id LIMIT 4
+SELECT k, sum(n), (SELECT count(*) FROM b WHERE b.k = a.k), sum(n) + (SELECT count(*) FROM b WHERE b.k = a.k) FROM a GROUP BY k ORDER BY 2, 1 LIMIT 3
+SELECT (SELECT count(*) FROM b) FROM a ORDER BY count(*) LIMIT 3
+SELECT rank() OVER (ORDER BY k), (SELECT count(*) FROM b WHERE b.k = a.k) FROM a ORDER BY id DESC LIMIT 2
+SELECT DISTINCT k, (SELECT count(*) FROM b WHERE b.k = a.id) FROM a ORDER BY k DESC LIMIT 3
+SELECT id, (SELECT count(*) FROM b WHERE b.n < x.m) FROM a, LATERAL (SELECT max(n) m FROM b WHERE b.k = a.k) x ORDER BY id LIMIT 4
+WITH g AS (SELECT k, sum(n) s FROM b GROUP BY k) SELECT id, (SELECT count(*) FROM g h WHERE h.s < g.s) FROM a LEFT JOIN g USING (k) ORDER BY id LIMIT 5
+SELECT (SELECT count(*) FROM b WHERE b.n < g.s) FROM (SELECT k, sum(n) s FROM a GROUP BY k) g ORDER BY k LIMIT 3
+SELECT (SELECT to_jsonb(a) || jsonb_build_object('b', array_agg(b.n ORDER BY b.n)) FROM b WHERE b.k = a.k) FROM a ORDER BY id LIMIT 2
+SELECT generate_series(1, 2), (SELECT count(*) FROM b WHERE b.k = a.k) FROM a ORDER BY id, 1 LIMIT 3

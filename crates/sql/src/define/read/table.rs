@@ -120,7 +120,7 @@ impl Reader<'_, '_> {
     pub(super) fn table_constraint(&mut self) -> Result<Constraint> {
         let name = self.after("constraint", Self::name)?;
         let rule = match self.eat("exclude") {
-            true => Rule::Exclusion(self.exclusion()?.into()),
+            true => Rule::Exclusion(self.exclusion()?.into(), Deferral::default()),
             false => self.rule(None)?.ok_or_else(|| self.unexpected())?,
         };
         self.with_attributes(name, rule, false)
@@ -230,9 +230,8 @@ impl Reader<'_, '_> {
             (Rule::Key(key), true) if key.kind != IndexKind::PrimaryKey => {
                 key.deferral = Deferral { deferrable: true, deferred }
             }
-            (Rule::Key(_) | Rule::Exclusion(_), true) => {
-                return refuse("a deferrable primary key or exclusion constraint");
-            }
+            (Rule::Exclusion(_, deferral), true) => *deferral = Deferral { deferrable: true, deferred },
+            (Rule::Key(_), true) => return refuse("a deferrable primary key"),
             (Rule::Check { .. }, true) => return refuse("a deferrable check constraint"),
             (_, false) => {}
         }

@@ -1,4 +1,4 @@
-//! SQL/JSON paths. A `jsonpath` is held as PostgreSQL prints it, and is parsed again for each use.
+//! SQL/JSON paths. A `jsonpath` is held as PostgreSQL prints it.
 
 mod parse;
 mod run;
