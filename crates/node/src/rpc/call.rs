@@ -107,6 +107,8 @@ impl Caller {
 /// The caller's end. Dropping it cancels the call, so that a caller need only stop waiting.
 pub struct Asked {
     returned: oneshot::Receiver<Returned>,
+    /// For a call that goes in pieces.
+    sent: Option<oneshot::Receiver<()>>,
     /// `None` once there is nothing to cancel.
     callee: Option<Callee>,
 }
@@ -126,17 +128,25 @@ impl Asked {
         let ((respond, returned), cancel) = (oneshot::channel(), Cancel::default());
         cancel.allow(host, time_left);
         handler.serve(request, Caller { cancel: cancel.clone(), room: None, way: Way::Here(respond) });
-        Self { returned, callee: Some(Callee::Here(cancel)) }
+        Self { returned, sent: None, callee: Some(Callee::Here(cancel)) }
     }
 
     /// Without its connection and number, the call cannot be canceled.
-    pub fn of_peer(returned: oneshot::Receiver<Returned>, call: Option<(Arc<Outbox>, u64)>) -> Self {
-        Self { returned, callee: call.map(|(outbox, call)| Callee::Peer(outbox, call)) }
+    pub fn of_peer(
+        returned: oneshot::Receiver<Returned>,
+        sent: Option<oneshot::Receiver<()>>,
+        call: Option<(Arc<Outbox>, u64)>,
+    ) -> Self {
+        Self { returned, sent, callee: call.map(|(outbox, call)| Callee::Peer(outbox, call)) }
     }
 
     /// The callee is told to stop once `cancel` is set. It responds all the same, because only it knows whether
     /// a commit is already in flight.
     pub async fn response(mut self, host: &Host, cancel: Option<&Cancel>) -> Result<Response, CallError> {
+        if let Some(sent) = self.sent.take() {
+            // So that a cancellation cannot overtake it.
+            let _ = sent.await;
+        }
         let canceled = async { Some(cancel?.wait().await) };
         let returned = tokio::select! {
             biased;

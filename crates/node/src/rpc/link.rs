@@ -18,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::{
     call::{Asked, CallError, Returned},
-    channel::{Frame, Haste, Inbox, Outbox},
+    channel::{Frame, Inbox, Outbox},
     crowd,
     large::Assembly,
     message::{Load, Request, Response, Task},
@@ -235,8 +235,8 @@ impl Link {
     /// See [`Peers::launch`].
     pub fn launch(&self, peers: &Peers, request: Request, time_left: Option<Duration>) -> Option<Asked> {
         let (outbox, id, returned) = self.open_call(peers, &request).ok()?;
-        outbox.send_with(Haste::of_call(&request), &Frame::Call(id, request, time_left));
-        Some(Asked::of_peer(returned, Some((outbox, id))))
+        let sent = outbox.send_call(&peers.host, id, request, time_left);
+        Some(Asked::of_peer(returned, sent, Some((outbox, id))))
     }
 
     pub async fn call(
@@ -261,12 +261,7 @@ impl Link {
         }
         let time_left = cancel.and_then(|cancel| cancel.time_left(&peers.host));
         let sent = outbox.send_call(&peers.host, id, request, time_left);
-        let asked = Asked::of_peer(returned, cancel.map(|_| (outbox, id)));
-        if let Some(sent) = sent {
-            // So that a cancellation cannot overtake it.
-            let _ = sent.await;
-        }
-        asked.response(&peers.host, cancel).await
+        Asked::of_peer(returned, sent, cancel.map(|_| (outbox, id))).response(&peers.host, cancel).await
     }
 
     /// Pings the peer if we are waiting for it and it has gone quiet, and hangs up if it stays silent.
