@@ -94,8 +94,11 @@ impl Definer<'_> {
         }
         let old = STORED.value(table, position);
         using.into_iter().try_for_each(|using| refuse_subquery(using, "USING"))?;
+        let are_in_utc =
+            [old.ty, column.ty].iter().all(|ty| matches!(ty, Type::Timestamp | Type::Timestamptz))
+                && self.runner.connection.context().env.zone == values::Zone::UTC;
         // Frameworks spell out the cast that would be made anyway.
-        let is_wider = column.ty == old.ty && column.typmod.admits(old.typmod, old.ty);
+        let is_wider = (column.ty == old.ty || are_in_utc) && column.typmod.admits(old.typmod, old.ty);
         let using = using.filter(|using| !is_wider || !self.is_cast_of(using, column));
         let (mut value, constants) = binder.with_constants(|binder| match using {
             Some(using) => binder.over_row(&*self.qualified(using)?, table, STORED, "transform expressions"),
@@ -103,7 +106,7 @@ impl Definer<'_> {
         })?;
         self.runner.fold(&constants, true)?.map_or(Ok(()), Err)?;
         if is_wider && using.is_none() {
-            value.typmod = column.typmod;
+            (value.ty, value.typmod) = (column.ty, column.typmod);
         }
         let value = binder.assign(value, column).map_err(|error| match error.state {
             SqlState::DATATYPE_MISMATCH => SqlError::new(

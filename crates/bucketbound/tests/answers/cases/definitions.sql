@@ -129,3 +129,13 @@ CREATE TABLE t (a int)
 CREATE TEMP TABLE t (a int)
 COPY t FROM STDIN \data 1|2
 SELECT (SELECT count(*) FROM public.t), (SELECT count(*) FROM pg_temp.t)
+
+## timestamps gain and lose their zone
+CREATE TABLE t (a timestamp(3) PRIMARY KEY CHECK (a > '2000-01-01'), b timestamp DEFAULT '2027-01-01', c timestamp, d timestamptz)
+INSERT INTO t SELECT v, v, v, v FROM unnest('{2027-07-01 12:00:00.123456,infinity}'::timestamp[]) v
+SET TimeZone = 'UTC'
+ALTER TABLE t ALTER a TYPE timestamptz USING a::timestamptz, ALTER d TYPE timestamp
+ALTER TABLE t ALTER b TYPE timestamptz(1)
+SET TimeZone = 'Europe/Berlin'
+ALTER TABLE t ALTER c TYPE timestamptz
+SELECT * FROM t WHERE a >= '2027-07-01 14:00:00.123'
