@@ -89,7 +89,7 @@ pub async fn a_sequencer_loses_the_bucket_in_mid_payment(cluster: &Cluster) -> S
 pub async fn a_sequencer_stores_no_decision(cluster: &Cluster) -> Step {
     let payment = Payment::cast(cluster)?;
     payment.send(cluster).await;
-    let _decisions = cluster.traps.stall(Point::before(Verb::Create, "/decision/").by(cluster.sequencer()?));
+    let _decisions = cluster.hold_decisions()?;
     let write = async {
         cluster.sleep(millis(150)).await;
         time_to_serve(cluster, payment.participant, payment.far).await
