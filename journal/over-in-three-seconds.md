@@ -40,6 +40,9 @@ In `a_stall_after_an_overload_is_no_longer_than_any_other`, the bucket is slow f
 
 All 200 seeds are then under 0.85 s.
 
+**The second was wrong at first.** Observers find a node that is 410 ms away silent between its answers, so its payments kept expiring, and one waited 20 s in seeds 1240 and 1518 of `storm_of_lasting_faults`.
+Their word now counts only if our own link to it is as quick as most. The story is `a_distant_coordinator_is_waited_for`.
+
 ## One deadline
 
 A whole transaction had carried the time that it had waited, and three places added to it. Every other task got 4 s afresh at the owner, whatever it had spent in queues and retries.

@@ -320,7 +320,10 @@ impl Sequencers for PeerSequencers {
 
     fn is_unresponsive(&self, node: IncarnationId) -> bool {
         // We ping only those that we observe or call, and a coordinator that has our vote may be neither.
-        self.0.peers.is_past_waiting_for(node) || self.0.court.gives_up_on(node)
+        // But its observers find it silent between any two answers, if its links are slower than the rest.
+        let Sequencing { peers, court, .. } = &*self.0;
+        peers.is_past_waiting_for(node)
+            || court.gives_up_on(node) && peers.patience(node) <= peers.usual_patience()
     }
 
     fn is_avoided(&self, node: IncarnationId) -> bool {

@@ -181,6 +181,7 @@ pub const STORIES: &[Story] = &stories![
     transfers::two_snapshots_are_stuck in transfers::alone_with_eager_snapshots,
     observers::an_owner_limps in gray::four,
     observers::an_owner_hardly_runs in gray::four,
+    observers::a_distant_coordinator_is_waited_for in trio_of_owners,
     observers::every_node_limps in gray::four,
     observers::one_database_swamps_its_owner in |setup| {
         gray::four(setup);

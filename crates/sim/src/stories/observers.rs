@@ -6,7 +6,7 @@ use futures::{FutureExt, future::join_all, join, try_join};
 use lab::history::database_name;
 use protocol::ShardId;
 
-use super::{Step, gray::FAULT_LASTS};
+use super::{Step, gray::FAULT_LASTS, payments::Payment};
 use crate::{
     Cluster, Effect, Halt, Harm, Point, Requests, Verb, millis, run::RECOVERY_LIMIT, secs, sickness::stutter,
 };
@@ -94,6 +94,23 @@ pub async fn a_paused_owner_soon_has_its_databases_again(cluster: &Cluster) -> S
     cluster.wake(owner);
     let is_back = async || cluster.serves(other, 0).await && cluster.owner(0) == Some(owner);
     expect_within(cluster, secs(10), "going back", is_back).await
+}
+
+/// Its observers keep finding it silent for a moment, which must not make its payments expire.
+pub async fn a_distant_coordinator_is_waited_for(cluster: &Cluster) -> Step {
+    let payment = Payment::cast(cluster)?;
+    payment.send(cluster).await;
+    (cluster.sequencer()? != payment.coordinator).then_some(()).ok_or(Halt::Astray)?;
+    let _harm = cluster.harm(Harm::Links(payment.coordinator));
+    cluster.wires.set_lag(payment.coordinator, millis(220));
+    cluster.sleep(secs(3)).await;
+    let before = cluster.cascaded_aborts();
+    for _ in 0..3 {
+        payment.send(cluster).await;
+    }
+    let aborts = cluster.cascaded_aborts() - before;
+    cluster.wires.set_lag(payment.coordinator, Duration::ZERO);
+    (aborts == 0).then_some(()).ok_or(Halt::Wrong(format!("{aborts} of its payments expired")))
 }
 
 /// A bucket throttles by prefix. Logs, leases and links all work.
