@@ -72,6 +72,11 @@ impl Pacer {
         self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
     }
 
+    /// The same for a log that is running out of positions.
+    pub fn next_sparing_send(&self, bucket: &Bucket) -> Instant {
+        self.next_send(bucket).max(self.last.unwrap_or_default() + self.window().mul_f64(self.pace.widest))
+    }
+
     /// Returns whether that is news.
     pub fn hurry(&mut self) -> bool {
         !std::mem::replace(&mut self.is_hurried, true)

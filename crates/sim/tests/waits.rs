@@ -21,15 +21,14 @@ fn payments_are_prompt_on_a_bucket_like_s3() {
     forecast("--rate 5000 --seconds 5 --latency s3", 200, 230);
 }
 
-/// A PUT that takes over a second stops its log for a moment. In a shorter run, one of those alone decides the p99.
 #[test]
 fn and_on_one_with_a_long_tail_that_takes_one_write_a_second_to_a_key() {
     forecast("--rate 5000 --seconds 60 --latency long-tail --writes-per-key 1", 200, 230);
 }
 
+/// In a run this short, one stall would decide the p99.
 #[test]
-#[should_panic(expected = "in ms at p50")]
-fn known_bug_one_very_slow_put_stops_a_log() {
+fn one_very_slow_put_does_not_stop_a_log() {
     forecast("--rate 5000 --seconds 12 --latency long-tail --writes-per-key 1", 200, 230);
 }
 

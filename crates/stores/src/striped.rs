@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// One database can have more pages under a prefix than a small machine has disk, so those lie on several.
 const PAGES: &str = "pages/";
-const SERVERS_OF_PAGES: usize = 16;
+const SERVERS_OF_PAGES: usize = 48;
 
 pub struct Striped<S>(Vec<S>);
 

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
@@ -24,21 +25,28 @@ const ROWS_PER_TRANSACTION: i64 = 48_000;
 const PATIENCE: Duration = Duration::from_secs(600);
 const TRANSACTIONS_PER_CORE: usize = 2;
 /// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others,
-/// and have larger transactions.
-const LARGEST: usize = 16;
+/// and run one transaction while the last is being uploaded.
+const LARGEST: usize = 32;
+const LOADERS_OF_LARGEST: usize = 2;
 const SAY_EVERY: Duration = Duration::from_secs(30);
 
 const SCHEMA: &str = "
     SET LOCAL search_path = {db};
     CREATE EXTENSION IF NOT EXISTS pgcrypto;
-    CREATE TABLE old_invoices (
+    CREATE TABLE IF NOT EXISTS old_invoices (
         id BIGINT PRIMARY KEY,
         total BIGINT NOT NULL,
         document BYTEA NOT NULL,
         digest TEXT GENERATED ALWAYS AS (md5(document)) STORED)";
 
-/// Loads our share, as one of so many `generators`. The servers have so many `cores`.
-pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cores: usize) -> Result<()> {
+/// Loads what our share of the first `merchants` still lacks, as one of so many `generators`. The servers have so many `cores`.
+pub async fn load(
+    pool: &Arc<Pool>,
+    ledger: &Arc<Ledger>,
+    merchants: usize,
+    generators: usize,
+    cores: usize,
+) -> Result<()> {
     let turns = Arc::new(Semaphore::new(TRANSACTIONS_PER_CORE * cores.div_ceil(generators)));
     let task = |merchant: usize| {
         let (pool, ledger, turns) = (pool.clone(), ledger.clone(), turns.clone());
@@ -47,7 +55,8 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
             load_merchant(&pool, &ledger, merchant).await
         }
     };
-    pool.for_each("Loading old invoices", our_share(ledger, generators), task).await.map(drop)
+    let ours = our_share(ledger, generators).into_iter().filter(|&merchant| merchant < merchants);
+    pool.for_each("Loading old invoices", ours.collect(), task).await.map(drop)
 }
 
 fn our_share(ledger: &Ledger, generators: usize) -> Vec<usize> {
@@ -56,24 +65,33 @@ fn our_share(ledger: &Ledger, generators: usize) -> Vec<usize> {
 }
 
 async fn load_merchant(pool: &Arc<Pool>, ledger: &Ledger, merchant: usize) -> Result<()> {
+    pool.insist_for(PATIENCE, &SCHEMA.replace("{db}", &ledger.merchants[merchant].database)).await?;
+    let loaders = if merchant < LARGEST { LOADERS_OF_LARGEST } else { 1 };
+    try_join_all((0..loaders).map(|loader| fill(pool, ledger, merchant, loader == 0))).await.map(drop)
+}
+
+/// Each transaction goes on from the last row. So it may be repeated, and several may be sent at once.
+async fn fill(pool: &Arc<Pool>, ledger: &Ledger, merchant: usize, says_progress: bool) -> Result<()> {
     let (db, rows) = (&ledger.merchants[merchant].database, ledger.merchants[merchant].old_invoices);
-    pool.insist_for(PATIENCE, &SCHEMA.replace("{db}", db)).await?;
+    let (least, so_far) = (total(merchant, 0), "coalesce((SELECT max(id) FROM old_invoices) + 1, 0)");
+    let sql = format!(
+        "SET LOCAL search_path = {db}; SET LOCAL statement_timeout = 0;
+         INSERT INTO old_invoices (id, total, document) SELECT n, n + {least}, gen_random_bytes({DOCUMENT_BYTES}) \
+         FROM generate_series({so_far}, least({so_far} + {ROWS_PER_TRANSACTION}, {rows}) - 1) n;
+         SELECT {so_far}"
+    );
     let mut said_at = Instant::now();
-    let step = ROWS_PER_TRANSACTION * if merchant < LARGEST { 3 } else { 1 };
-    for first in (0..rows).step_by(step as usize) {
-        let (last, least) = (rows.min(first + step) - 1, total(merchant, 0));
-        let sql = format!(
-            "SET LOCAL search_path = {db}; SET LOCAL statement_timeout = 0;
-             INSERT INTO old_invoices (id, total, document) \
-             SELECT n, n + {least}, gen_random_bytes({DOCUMENT_BYTES}) FROM generate_series({first}, {last}) n"
-        );
-        pool.insist_for(PATIENCE, &sql).await?;
-        if said_at.elapsed() > SAY_EVERY {
+    loop {
+        let answers = pool.insist_for(PATIENCE, &sql).await?;
+        let loaded = integer(only_row(answers.last().context("no answer")?)?, 0)?;
+        if loaded >= rows {
+            return Ok(());
+        }
+        if says_progress && said_at.elapsed() > SAY_EVERY {
             said_at = Instant::now();
-            tracing::info!(db, loaded = last + 1, rows, "loading old invoices");
+            tracing::info!(db, loaded, rows, "loading old invoices");
         }
     }
-    Ok(())
 }
 
 /// Differs between merchants, so that a row of the wrong database shows.

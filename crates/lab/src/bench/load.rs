@@ -82,7 +82,7 @@ pub async fn load(pool: &Arc<Pool>, ledger: &Arc<Ledger>, generators: usize, cor
         };
         pool.for_each(label, shares, task).await?;
     }
-    archive::load(pool, ledger, generators, cores).await?;
+    archive::load(pool, ledger, ledger.merchants.len(), generators, cores).await?;
 
     if ledger.generator > 0 {
         return Ok(());

@@ -111,10 +111,17 @@ impl Bench {
         })
     }
 
-    /// Loads this generator's share of them, into merchants that were loaded without.
-    pub async fn load_old_invoices(&self) -> Result<()> {
+    /// Loads this generator's share of them, into the first `merchants`, which were loaded without.
+    pub async fn load_old_invoices(&self, merchants: u32) -> Result<()> {
         let pool = Pool::open(&self.target.servers, self.target.bulk_connections(&self.options)).await?;
-        archive::load(&pool, &self.ledger, self.ledger.generators as usize, self.target.cores()).await
+        archive::load(
+            &pool,
+            &self.ledger,
+            merchants as usize,
+            self.ledger.generators as usize,
+            self.target.cores(),
+        )
+        .await
     }
 
     /// Says what was loaded into what.

@@ -50,17 +50,25 @@ pub async fn run(fleet: &Fleet, index: usize) -> Result<()> {
         (options.data.load_only, options.data.old_invoices) = (true, 0);
         Bench::start(options)
     };
-    if args.run == 0 {
+    if !fleet.progress.has(Step::Created).await? {
         try_join_all((0..args.runs).map(load)).await?;
         // Or another generator's small statements would queue behind our large ones.
         meet(Step::Created).await?;
+        fleet.progress.set(Step::Created, &name).await?;
+    }
+    if !fleet.progress.has(Step::Loaded).await? {
         let mut options = options(0);
         options.data.generators = generators as u32;
-        Bench::start(options).await?.load_old_invoices().await?;
+        let merchants = args.head_start.unwrap_or(options.data.merchants);
+        Bench::start(options).await?.load_old_invoices(merchants).await?;
     }
     meet(Step::Loaded).await?;
     let load_seconds = began.elapsed().as_secs_f64();
     tracing::info!("{name}: loaded in {load_seconds:.0} s");
+    if args.head_start.is_some() {
+        return marks.set(Step::Audited, &name).await;
+    }
+    fleet.progress.set(Step::Loaded, &name).await?;
 
     let (bench, mut stages) = (Bench::start(options(args.run)).await?, Vec::new());
     let save = |report: Report, is_audited| {

@@ -45,7 +45,7 @@ pub struct Marks {
 }
 
 impl Marks {
-    pub fn new(server: &str, seed: u64, run: u32, generators: usize) -> Result<Self> {
+    pub fn new(server: &str, seed: u64, run: &str, generators: usize) -> Result<Self> {
         let store = S3Store::with_variables(
             &format!("s3://marks/{seed}-{run}"),
             bucket::variables(server, "observer"),
@@ -75,6 +75,10 @@ impl Marks {
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    pub async fn has(&self, step: Step) -> Result<bool> {
+        Ok(!self.list(step).await?.is_empty())
     }
 
     async fn list(&self, step: Step) -> Result<Vec<String>> {

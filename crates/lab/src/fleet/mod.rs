@@ -65,9 +65,13 @@ pub struct Args {
     /// Load customers for this many runs over the same --dir
     #[arg(long, env = "BUCKETBOUND_RUNS", default_value_t = 1)]
     runs: u32,
-    /// Which of those runs this is. Only run 0 loads
+    /// Which of those runs this is. It loads whatever is still missing
     #[arg(long, env = "BUCKETBOUND_RUN", default_value_t = 0)]
     run: u32,
+    /// Only create the merchants, and load so many of the largest. They take longest, and a few nodes are enough for them.
+    /// The run that follows needs the same servers of the bucket, and as many generators
+    #[arg(long, env = "BUCKETBOUND_HEAD_START", value_name = "MERCHANTS", conflicts_with = "stages")]
+    head_start: Option<u32>,
     /// Where this machine's logs, records and reports go
     #[arg(long, env = "BUCKETBOUND_RESULTS", value_name = "DIR")]
     results: PathBuf,
@@ -78,9 +82,12 @@ pub struct Args {
     bench: bench::Options,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(mut args: Args) -> Result<()> {
     if args.report {
         return report::print(&args.results);
+    }
+    if args.head_start.is_some() {
+        args.stages.clear();
     }
     let fleet = Fleet::new(args)?;
     let servers = try_join_all(fleet.ours(&fleet.args.bucket_hosts).map(|it| fleet.serve_bucket(it))).await?;
@@ -108,6 +115,8 @@ struct Fleet {
     binary: PathBuf,
     family: Arc<Family>,
     marks: Marks,
+    /// How far all runs have got with loading.
+    progress: Marks,
     recorder: Recorder,
 }
 
@@ -131,12 +140,15 @@ impl Fleet {
             std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         }
         let first_server = format!("http://{}:{}", args.bucket_hosts[0], args.first_port);
+        let marks = |name: &str| Marks::new(&first_server, seed, name, args.generator_hosts.len());
+        let head_start = args.head_start.map(|merchants| format!("-ahead-{merchants}")).unwrap_or_default();
         Ok(Self {
             nodes,
             dir,
             binary: target.binary.clone().map_or_else(std::env::current_exe, Ok)?,
             family: Family::new()?,
-            marks: Marks::new(&first_server, seed, args.run, args.generator_hosts.len())?,
+            marks: marks(&format!("{}{head_start}", args.run))?,
+            progress: marks("data")?,
             recorder: Recorder::new(&args.results),
             args,
         })

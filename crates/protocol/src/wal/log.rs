@@ -179,7 +179,11 @@ impl State {
         } else if self.open.bytes >= LARGE_BATCH || self.open.follows_at_once {
             return Some(Instant::default());
         }
-        let paced = self.pacer.next_send(bucket);
+        // Some bucket may take no second try at a slow PUT for a second. The positions that are left must outlast that.
+        let paced = match self.flights.len() as u64 >= MOST_FLIGHTS / 2 {
+            true => self.pacer.next_sparing_send(bucket),
+            false => self.pacer.next_send(bucket),
+        };
         if self.open.demand > 0 {
             return Some(paced);
         }
