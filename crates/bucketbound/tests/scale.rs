@@ -122,16 +122,21 @@ fn a_fleet_keeps_its_books_through_every_stage() {
     let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", network[1] | 128, network[0]));
     let ([a, b, c], dir) = (&hosts, dir.path().display());
     let fleet = format!(
-        "fleet --bucket-hosts {a},{b} --node-hosts {a},{b},{c} --generator-hosts {b},{c} --nodes 3 --seed 1 \
-         --latency 2-8ms --merchants 20 --customers 100 --old-invoices 4MB --rate 100 --connections 32 --warm-up 1s \
-         --node-flags=--threads=2 --stages pause:1s,loss:1s,restart:2s"
+        "fleet --bucket-hosts {a},{b} --node-hosts {a},{b},{c} --generator-hosts {b},{c} --seed 1 --latency 2-8ms \
+         --merchants 20 --customers 100 --old-invoices 4MB --rate 100 --connections 32 --warm-up 1s --node-flags=--threads=2"
     );
-    std::thread::scope(|scope| {
-        for host in &hosts {
-            let command = format!("{fleet} --host {host} --dir {dir}/{host} --results {dir}/all/{host}");
-            scope.spawn(move || common::bucketbound(&command));
-        }
-    });
+    for (results, flags) in
+        [("ahead", "--nodes 1 --head-start 3"), ("all", "--nodes 3 --stages pause:1s,loss:1s,restart:2s")]
+    {
+        std::thread::scope(|scope| {
+            for host in &hosts {
+                let command = format!(
+                    "{fleet} {flags} --host {host} --dir {dir}/{host} --results {dir}/{results}/{host}"
+                );
+                scope.spawn(move || common::bucketbound(&command));
+            }
+        });
+    }
     let report = common::bucketbound(&format!("fleet --report --results {dir}/all"));
     for expected in
         ["3 nodes, 2 servers of the bucket and 3 machines", "Stage 2, restart", "Every answer was right"]
