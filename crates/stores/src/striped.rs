@@ -27,7 +27,8 @@ impl<S> Striped<S> {
     /// and each server has a range of those. The first server has the few others.
     fn places(&self, prefix: &str) -> Range<usize> {
         let Some((hash, rest)) = prefix.split_once('/') else { return 0..self.0.len() };
-        let first = u8::from_str_radix(hash, 16).map_or(0, usize::from) * self.0.len() / 256;
+        let Ok(hash) = u8::from_str_radix(hash, 16) else { return 0..1 };
+        let first = usize::from(hash) * self.0.len() / 256;
         let has_pages = rest.starts_with(PAGES) || PAGES.starts_with(rest);
         first..first + if has_pages { SERVERS_OF_PAGES.min(self.0.len()) } else { 1 }
     }
@@ -85,5 +86,19 @@ impl<S: Store> Store for Striped<S> {
             found.truncate(limit.min(KEYS_PER_REQUEST));
             Ok(found)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every node lists the heartbeats all the time, and must not depend on the slowest of many servers for that.
+    #[test]
+    fn only_a_listing_that_may_have_pages_asks_several_servers() {
+        let striped = Striped::new(vec![(); 256]);
+        let asked =
+            ["nodes/", "07/log/", "07/", "07/pages/ab/", ""].map(|prefix| striped.places(prefix).len());
+        assert_eq!(asked, [1, 1, SERVERS_OF_PAGES, SERVERS_OF_PAGES, 256]);
     }
 }
