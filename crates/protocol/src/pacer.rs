@@ -4,6 +4,9 @@
 //! if it does not, so that the bill follows the load. Otherwise 200 lightly loaded nodes would pay for a PUT on every
 //! other transaction. On a bucket that answers faster than S3 does, the gap shrinks in proportion, so that it
 //! never becomes the larger part of a commit.
+//!
+//! A payment waits for the slower of two logs, and then for its decision. So a batch with a prepare may leave
+//! early, and the next gap is longer by as much.
 
 use std::time::Duration;
 
@@ -16,6 +19,8 @@ const ORDINARY_PUT: Duration = Duration::from_millis(25);
 /// A batch that a holder of row locks waits for is sent after this share of the usual gap, and at most so many windows.
 const HURRIED_SHARE: f64 = 0.35;
 const HURRIED: f64 = 0.6;
+/// The share of a gap for which a prepare may wait. With much less, gaps are borrowed faster than they are paid back.
+const PREPARE_WAITS: f64 = 0.7;
 
 /// `journal/paying-for-the-right-puts.md` has the settings that we tried.
 #[derive(Default)]
@@ -43,6 +48,10 @@ pub(crate) struct Pacer {
     /// company to wait for.
     is_lone: bool,
     is_hurried: bool,
+    /// When the next batch got its first prepare.
+    prepared_at: Option<Instant>,
+    /// How early the last batch left for a prepare's sake.
+    borrowed: Duration,
     /// A moving average of the items that arrive per window.
     load: f64,
     /// A moving average of the time that a PUT takes, as a share of [`ORDINARY_PUT`] and at most 1.
@@ -61,15 +70,36 @@ impl Pacer {
 
     /// The earliest time for the next batch. The gap widens further when the bucket is throttling us.
     pub fn next_send(&self, bucket: &Bucket) -> Instant {
+        let Some(last) = self.last else { return Instant::default() };
+        let mut wait = self.usual_wait();
+        if let Some(prepared_at) = self.prepared_at {
+            let for_prepare = (prepared_at - last) + self.gap().mul_f64(PREPARE_WAITS);
+            wait = wait.min(for_prepare.max(self.window().mul_f64(self.pace.narrowest)));
+        }
+        if self.is_hurried {
+            wait = self.gap().mul_f64(HURRIED_SHARE).min(self.window().mul_f64(HURRIED));
+        }
+        last + wait.max(bucket.batch_gap())
+    }
+
+    fn gap(&self) -> Duration {
         let Pace { worthwhile, narrowest, widest } = self.pace;
-        let windows =
-            if self.is_lone { narrowest } else { (worthwhile / self.load).clamp(narrowest, widest) };
-        let gap = self.window().mul_f64(if self.is_hurried {
-            HURRIED.min(windows * HURRIED_SHARE)
+        self.window().mul_f64(if self.is_lone {
+            narrowest
         } else {
-            windows
-        });
-        self.last.map_or(Instant::default(), |last| last + gap.max(bucket.batch_gap()))
+            (worthwhile / self.load).clamp(narrowest, widest)
+        })
+    }
+
+    fn usual_wait(&self) -> Duration {
+        self.gap() + self.borrowed.min(self.gap() / 2)
+    }
+
+    /// Returns whether it is the batch's first.
+    pub fn note_prepare(&mut self, now: impl FnOnce() -> Instant) -> bool {
+        let is_first = self.prepared_at.is_none();
+        self.prepared_at.get_or_insert_with(now);
+        is_first
     }
 
     /// The same for a log that is running out of positions.
@@ -88,6 +118,11 @@ impl Pacer {
     }
 
     pub fn sent(&mut self, now: Instant, items: usize) {
+        let due = self
+            .last
+            .filter(|_| self.prepared_at.is_some() && !self.is_hurried)
+            .map(|last| last + self.usual_wait());
+        (self.borrowed, self.prepared_at) = (due.map_or(Duration::ZERO, |due| due - now), None);
         (self.last_items, self.is_lone, self.is_hurried) = (items, false, false);
         if let Some(last) = self.last.replace(now) {
             let windows = (now - last).as_secs_f64() / self.window.as_secs_f64().max(1e-6);

@@ -306,7 +306,12 @@ impl Log {
         // The compactor relies on this outcome to leave an aborted prepare out of its segment.
         assert_eq!(entry.prepare, prepare.as_ref().map(Outcome::txn), "a prepare needs its own outcome");
         self.demand(|state| {
-            entry.prepare.inspect(|txn| state.prepare_in(txn.term));
+            if let Some(txn) = entry.prepare {
+                state.prepare_in(txn.term);
+                if state.pacer.note_prepare(|| self.host.now()) {
+                    self.work.notify_one();
+                }
+            }
             let open = &mut state.open;
             open.bytes += entry.delta.len();
             self.pending_bytes.fetch_add(entry.delta.len(), Relaxed);
