@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Allowance, Bookmark, Class, Counts, Created, Fault, KEYS_PER_REQUEST, Listed, Report, Store,
     ahead::Ahead,
+    blocks::Blocks,
     deletion::Owed,
     envelope,
     flow::{self, Request, Scheduler, Verb},
@@ -38,6 +39,7 @@ pub struct Bucket {
     pub(crate) sounding: Arc<tokio::sync::Mutex<()>>,
     pub(crate) owed: Arc<Mutex<Owed>>,
     pub(crate) ahead: Ahead,
+    pub(crate) blocks: Blocks,
     shared: Arc<Shared>,
     class: Class,
     rank: u64,
@@ -53,7 +55,7 @@ struct Shared {
 impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let scheduler = Scheduler::new(host.clone());
-        let (outstanding, sounding, owed, ahead, shared) = Default::default();
+        let (outstanding, sounding, owed, ahead, blocks, shared) = Default::default();
         Self {
             host,
             store,
@@ -62,6 +64,7 @@ impl Bucket {
             sounding,
             owed,
             ahead,
+            blocks,
             shared,
             class: Class::Read,
             rank: u64::MAX,
@@ -204,6 +207,11 @@ impl Bucket {
     /// A small request that takes longer than this has probably stood in a queue.
     pub fn queueing_after(&self) -> Duration {
         self.scheduler.state().timing.allowed_for(0)
+    }
+
+    /// Whether the bucket is holding us to a rate of requests, so that each should fetch more.
+    pub fn are_requests_scarce(&self) -> bool {
+        self.scheduler.state().are_requests_scarce(self.host.now())
     }
 
     /// Whether the bucket refuses a second write to a key while the first is overdue.

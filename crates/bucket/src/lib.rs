@@ -6,6 +6,7 @@
 //! carry. Nothing here knows what an object means.
 
 mod ahead;
+mod blocks;
 mod client;
 mod deletion;
 pub mod envelope;

@@ -37,6 +37,8 @@ const REMEMBERED_PARENTS: usize = 256;
 /// Unwanted frames that one GET reads through rather than become two, and the most that it reads.
 const MAX_GAP_FRAMES: u16 = 8;
 const MAX_READ_FRAMES: u16 = 128;
+/// While requests are scarce, a miss fetches this many frames, and the disk keeps them.
+const BLOCK_FRAMES: usize = 8;
 const LOOKUP_PAGES: usize = 16;
 /// A run that has read this many pages is a scan, and stops marking pages as used.
 const SCAN_PAGES: u32 = 1024;
@@ -413,11 +415,16 @@ impl Snapshot {
         let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let is_on_disk = self.shelf.store.retain_on_disk(&object, frames.start);
-        let stored = match is_narrow && !is_on_disk {
-            true => self.read_span(&object, first.range().start..last.range().end, urgency).await?,
-            false => self.shelf.read_frames(&object, frames, urgency).await?,
+        let is_miss = !is_on_disk && matches!(urgency, Urgency::Demand | Urgency::Again);
+        let block = if is_miss { self.read_block(&object, &frames, urgency).await } else { None };
+        let stored = match block {
+            Some(block) => block,
+            None if is_narrow && !is_on_disk => {
+                self.read_span(&object, first.range().start..last.range().end, urgency).await?
+            }
+            None => self.shelf.read_frames(&object, frames, urgency).await?,
         };
-        if !is_on_disk && matches!(urgency, Urgency::Demand | Urgency::Again) {
+        if is_miss {
             self.shelf.store.prefetcher.note_miss(&self.shelf, &object);
         }
         let shelf = self.shelf.clone();
@@ -431,6 +438,19 @@ impl Snapshot {
             Ok((Key(object.number, number), page))
         };
         self.shelf.store.compute(size, move || pages.into_iter().map(inflate).collect()).await
+    }
+
+    /// The frames around these too, if that is worthwhile. Damage to those is none of our business.
+    async fn read_block(
+        &self,
+        object: &Object,
+        frames: &Range<usize>,
+        urgency: Urgency,
+    ) -> Option<Arc<Vec<Packed>>> {
+        let store = &self.shelf.store;
+        store.disk_capacity().filter(|_| store.bucket.are_requests_scarce())?;
+        let block = frames.start - frames.start % BLOCK_FRAMES..frames.end.next_multiple_of(BLOCK_FRAMES);
+        self.shelf.read_frames(object, block, urgency).await.ok()
     }
 
     /// Caches those of an object's `stored` pages that still have their place in it.

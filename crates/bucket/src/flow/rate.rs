@@ -66,6 +66,10 @@ impl Rate {
         (-(now - self.counted_at).div_duration_f64(SLOWEST)).exp()
     }
 
+    pub fn is_full(&self, now: Instant) -> bool {
+        now < self.full_until
+    }
+
     /// Requests a second, if there is a limit.
     pub fn limit(&self, now: Instant) -> Option<f64> {
         let kept = if self.refused > 1.0 && now < self.full_until { self.kept(now) } else { return None };

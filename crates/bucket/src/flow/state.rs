@@ -185,6 +185,10 @@ impl State {
         is_busy
     }
 
+    pub fn are_requests_scarce(&self, now: Instant) -> bool {
+        self.rate.is_full(now)
+    }
+
     pub fn refuses_hedges(&self) -> bool {
         self.refused_hedges.0 >= REFUSED_HEDGES
     }

@@ -23,7 +23,8 @@ const DOCUMENT_BYTES: usize = 960;
 const ROWS_PER_TRANSACTION: i64 = 48_000;
 /// A slow node can have a long queue of those.
 const PATIENCE: Duration = Duration::from_secs(600);
-const TRANSACTIONS_PER_CORE: usize = 2;
+/// At once, in the whole cluster. All of them may come to wait for the slowest server of the bucket.
+const MOST_TRANSACTIONS: usize = 200;
 /// A database takes one transaction at a time. So the largest, which decide how long the load takes, wait for no others,
 /// and run one transaction while the last is being uploaded.
 const LARGEST: usize = 32;
@@ -47,7 +48,7 @@ pub async fn load(
     generators: usize,
     cores: usize,
 ) -> Result<()> {
-    let turns = Arc::new(Semaphore::new(TRANSACTIONS_PER_CORE * cores.div_ceil(generators)));
+    let turns = Arc::new(Semaphore::new((2 * cores).min(MOST_TRANSACTIONS).div_ceil(generators)));
     let task = |merchant: usize| {
         let (pool, ledger, turns) = (pool.clone(), ledger.clone(), turns.clone());
         async move {

@@ -129,7 +129,7 @@ pub(crate) async fn read_chunk(
 ) -> Result<Option<Vec<Entry>>, Corrupt> {
     let key = keys::segment(writer, chunk.segment);
     let (Range { start, end }, step) = (chunk.range(), PIECE_BYTES.max(chunk.length / MOST_PIECES));
-    let piece = |first: u64| bucket.get_range(&key, first..end.min(first.saturating_add(step)));
+    let piece = |first: u64| bucket.get_part(&key, first..end.min(first.saturating_add(step)));
     let pieces = join_all((start..end).step_by(step as usize).map(piece)).await;
     let found: Option<Vec<_>> = pieces.into_iter().collect();
     found.map(|pieces| decode_chunk(&key, chunk, pieces.concat().into())).transpose()
