@@ -47,10 +47,10 @@ At 40 MB/s a row of 250 bytes has 6.2 µs. A load has three stages that cannot o
 | Inserting | 2.5 | Hardly |
 | Sorting and writing the index; dropping the staged rows | 1.9 | For a third of the time, and then for most of it, to fetch pages that had left memory |
 
-So even with no waits that machine and build reach about 40 MB/s at best. With compressing, hashing and the local bucket it is some 11 µs in all, which two free cores could just carry. We took out the waits:
+So even with no waits that machine and build reach about 40 MB/s at best. With compressing, hashing and the local bucket it is some 14 µs in all, which takes more than two cores. We took out the waits:
 
 1. **Slices of 8 MB, with six on their way** while the next is read. They are launched as plain requests are. Those had always been small, and went to a peer in one uncounted frame, so a large one now goes in pieces.
-2. **A long scan asks for its next pages** once it has read a quarter of the last: `pages/src/streak.rs`. Its thread was then running or ready to run for about 95% of the index's time, and 65% before.
+2. **A long scan asks for its next pages** once it has read a quarter of the last: `pages/src/streak.rs`. Its thread was then running or ready to run for about 90% of the index's time, and 65% before.
 
 | `scale keys`, `quick` builds, everything on two shared cores | MB/s |
 |---|---|
