@@ -35,15 +35,20 @@ pub type Set<K> = rustc_hash::FxHashSet<K>;
 /// What a task does. Those of one kind run the same code, so it pays to run them one after another.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Work {
-    /// Links, logs, payments and all else that others may be waiting for.
+    /// Links, logs and all else that others may be waiting for.
     Node,
     Sessions,
     Reads,
     Writes,
+    /// Coordinating transactions across shards, and running their parts.
+    Payments,
+    /// Statements of interactive transactions.
+    Steps,
 }
 
 impl Work {
-    const ALL: [Self; 4] = [Self::Node, Self::Sessions, Self::Reads, Self::Writes];
+    const ALL: [Self; 6] =
+        [Self::Node, Self::Sessions, Self::Reads, Self::Writes, Self::Payments, Self::Steps];
 }
 
 /// What a real or simulated machine provides.

@@ -3,7 +3,12 @@
 //! A transaction's code and data are far larger than a core's cache, so much of its time is spent waiting for memory. A
 //! general scheduler makes that worse. It wakes another thread whenever two tasks are ready, so all of them keep falling
 //! asleep and waking up cold, and it mixes all kinds of work on each. Here tasks queue by [kind](Work), and a thread takes
-//! many of one kind in a row. Only as many threads *run* as the recent load needs, and the last to sleep is the first to wake.
+//! many of one kind in a row. Others leave that kind to it for as long as it keeps up, or each would have to load the same code.
+//! Only as many threads *run* as the recent load needs, and the last to sleep is the first to wake.
+//!
+//! A busy node also works in *rounds*: it looks at its sockets only once in each, so that more of each kind has gathered, and no
+//! sender has to wake it. That delays each message, so rounds grow with the load, and a node with time to spare has none.
+//! An interactive transaction would meet such delays dozens of times, with rows locked. So a node that runs many [hurries](State::hurries).
 //!
 //! No task belongs to a thread, so one that sleeps or is held up strands nothing. Sockets, timers and the S3 client's
 //! connections are tokio's. It has no threads: ours take turns to *drive* it, and the last one awake waits there.
@@ -12,6 +17,7 @@ use std::{
     cell::Cell,
     collections::VecDeque,
     future::poll_fn,
+    ops::Range,
     sync::Arc,
     task::{Poll, Waker},
     thread,
@@ -40,6 +46,14 @@ const LATE: Duration = Duration::from_millis(2);
 const PERIOD: Duration = Duration::from_millis(30);
 /// There may be enough threads running that each is idle for the rest of the time.
 const BUSY_SHARE: f64 = 0.8;
+/// A second thread takes up a kind of clients' work only once that is so far behind.
+const SHARE_AFTER: Duration = Duration::from_millis(3);
+/// It adds about fifteen times as much to a payment. journal/one-thread-for-each-kind-of-work.md has the gains.
+const LONGEST_ROUND: Duration = Duration::from_micros(1500);
+/// Rounds grow from nothing to that, as the threads' busy share goes through this range.
+const ROUNDS_GROW: Range<f64> = 0.5..0.7;
+/// Interactive traffic alone has several times this share of steps among its tasks.
+const MANY_STEPS: f64 = 0.03;
 const LOOK_OUT_EVERY: Duration = Duration::from_millis(10);
 
 thread_local! {
@@ -57,7 +71,10 @@ pub struct Scheduler {
 struct State {
     /// For each kind, its tasks that are ready, and since when.
     queues: [VecDeque<(Instant, Runnable)>; Work::ALL.len()],
+    threads: usize,
     running: usize,
+    /// How many of those are at each kind of work.
+    serving: [usize; Work::ALL.len()],
     /// How many threads the last period's load calls for.
     needed: usize,
     is_driven: bool,
@@ -71,13 +88,20 @@ struct State {
     period: (Duration, Instant),
     /// When a thread last came for a task.
     served_at: Instant,
+    /// Among the last few thousand tasks.
+    share_of_steps: f64,
+    round: Duration,
+    /// When a thread last looked at the sockets.
+    looked_at: Instant,
 }
 
 impl State {
-    fn new(running: usize, now: Instant) -> Self {
+    fn new(threads: usize, now: Instant) -> Self {
         Self {
             queues: Default::default(),
-            running,
+            threads,
+            running: threads,
+            serving: Default::default(),
             needed: 1,
             is_driven: false,
             driver: None,
@@ -86,6 +110,9 @@ impl State {
             counted_at: now,
             period: (Duration::ZERO, now),
             served_at: now,
+            share_of_steps: 0.0,
+            round: Duration::ZERO,
+            looked_at: now,
         }
     }
 
@@ -95,17 +122,35 @@ impl State {
         self.counted_at = self.counted_at.max(now);
         if now - self.period.1 > PERIOD {
             let load = (self.busy - self.period.0).div_duration_f64(now - self.period.1);
+            let growth =
+                (load / self.threads as f64 - ROUNDS_GROW.start) / (ROUNDS_GROW.end - ROUNDS_GROW.start);
+            let growth = if self.hurries() { 0.0 } else { growth.clamp(0.0, 1.0) };
+            self.round = (self.round * 7 + LONGEST_ROUND.mul_f64(growth)) / 8;
             (self.needed, self.period) = (1 + (load / BUSY_SHARE) as usize, (self.busy, now));
         }
     }
 
+    /// It then has no rounds, leaves no kind of work to one thread, and puts payments first.
+    fn hurries(&self) -> bool {
+        self.share_of_steps > MANY_STEPS
+    }
+
+    fn note_task(&mut self, work: Work) {
+        // With nothing added, it would sink among the subnormal numbers, which are slow.
+        let weight = if work == Work::Steps { 1.0 } else { f64::EPSILON };
+        self.share_of_steps += (weight - self.share_of_steps) / 2048.0;
+    }
+
+    /// For how long this kind has been in want of one more thread.
     fn waited(&self, work: Work, now: Instant) -> Option<Duration> {
-        self.queues[work as usize].front().map(|(since, _)| now - *since)
+        let (since, _) = self.queues[work as usize].front()?;
+        let is_served = work != Work::Node && self.serving[work as usize] > 0 && !self.hurries();
+        (now - *since).checked_sub(SHARE_AFTER * u32::from(is_served))
     }
 
     /// The kind to turn to after the `last`. The node's own never has two turns in a row while older work waits.
     fn choose(&self, last: Option<Work>, warm_for: Work, now: Instant) -> Option<Work> {
-        if last != Some(Work::Node) && self.waited(Work::Node, now) > Some(URGENT_AFTER) {
+        if last != Some(Work::Node) && self.waited(Work::Node, now) > Some(URGENT_AFTER.max(self.round)) {
             return Some(Work::Node);
         }
         let claim = |work| Some((self.waited(work, now)? + LOYALTY * u32::from(work == warm_for), work));
@@ -130,6 +175,15 @@ fn wake_thread(mut state: MutexGuard<State>, now: Instant) {
         drop(state);
         sleeper.notify_one();
     }
+}
+
+/// Sleeps through the rest of the round, as the next to drive and the last to be woken. Returns whether it was left to.
+fn nap(state: &mut MutexGuard<State>, alarm: &Arc<Condvar>, rest: Duration) -> bool {
+    state.is_driven = true;
+    state.sleepers.insert(0, alarm.clone());
+    alarm.wait_for(state, rest);
+    state.is_driven = false;
+    state.sleepers.extract_if(.., |sleeper| Arc::ptr_eq(sleeper, alarm)).count() > 0
 }
 
 impl Scheduler {
@@ -169,6 +223,8 @@ impl Scheduler {
 
     fn push(&self, work: Work, runnable: Runnable) {
         let (now, mut state) = (Instant::now(), self.state.lock());
+        state.note_task(work);
+        let work = if work == Work::Payments && state.hurries() { Work::Node } else { work };
         state.queues[work as usize].push_back((now, runnable));
         // A thread that a socket has just woken may as well do the work.
         if !IS_RUNNING.get() && state.running < state.needed {
@@ -181,18 +237,24 @@ impl Scheduler {
         loop {
             IS_RUNNING.set(true);
             last = self.runtime.handle().block_on(async { self.take_turn(last) });
-            let mut state = self.state.lock();
-            let has_work = state.queues.iter().any(|queue| !queue.is_empty());
+            let (now, mut state) = (Instant::now(), self.state.lock());
+            last.inspect(|&work| state.serving[work as usize] -= 1);
+            let has_work = Work::ALL.into_iter().any(|work| state.waited(work, now).is_some());
             if !has_work {
-                state.count_time(Instant::now());
+                state.count_time(now);
                 state.running -= 1;
                 IS_RUNNING.set(false);
             }
-            if !state.is_driven && (has_work || state.running < state.needed) {
-                self.drive(state, has_work);
-            } else if !has_work {
+            let rest = state.looked_at + state.round - now;
+            if has_work {
+                if !state.is_driven && rest.is_zero() {
+                    self.drive(state, true);
+                }
+            } else if state.is_driven || state.running >= state.needed {
                 state.sleepers.push(alarm.clone());
                 alarm.wait(&mut state);
+            } else if rest.is_zero() || nap(&mut state, &alarm, rest) {
+                self.drive(state, false);
             }
         }
     }
@@ -210,10 +272,11 @@ impl Scheduler {
                 Poll::Pending
             }));
         }
-        self.state.lock().is_driven = false;
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        (state.is_driven, state.looked_at) = (false, now);
     }
 
-    /// Returns the kind that it ran last, or `None` if nothing was left.
+    /// Returns the kind that it ran last, and still counts as serving, or `None` if nothing was left for it.
     fn take_turn(&self, mut last: Option<Work>) -> Option<Work> {
         let began = Instant::now();
         let mut now = began;
@@ -221,9 +284,12 @@ impl Scheduler {
             let mut state = self.state.lock();
             state.count_time(now);
             state.served_at = now;
-            let same = last.filter(|&work| taken > 0 && !state.queues[work as usize].is_empty());
+            let turn = TURN.max(state.round);
+            let served = last.filter(|_| taken > 0).inspect(|&work| state.serving[work as usize] -= 1);
+            let same = served.filter(|&work| !state.queues[work as usize].is_empty());
             last = same.or_else(|| state.choose(last, WARM_FOR.get(), now));
             let work = last?;
+            state.serving[work as usize] += 1;
             let (_, runnable) = state.queues[work as usize].pop_front().expect("it has waited");
             if state.wants_help(now) {
                 wake_thread(state, now);
@@ -235,7 +301,7 @@ impl Scheduler {
             }
             runnable.run();
             now = Instant::now();
-            if now - began > TURN || !has_budget_remaining() {
+            if now - began > turn || !has_budget_remaining() {
                 break;
             }
         }
@@ -319,11 +385,40 @@ mod tests {
     #[test]
     fn the_threads_follow_the_load() {
         let mut now = Instant::now();
-        let mut state = State::new(0, now);
+        let mut state = State::new(8, now);
         for (running, needed) in [(1, 2), (2, 3), (8, 11), (0, 1)] {
             (state.running, now) = (running, now + 2 * PERIOD);
             state.count_time(now);
             assert_eq!(state.needed, needed);
+        }
+    }
+
+    #[test]
+    fn only_a_busy_node_with_few_interactive_transactions_works_in_rounds() {
+        let mut state = State::new(4, Instant::now());
+        let (whole, steps) = (Work::Writes, Work::Steps);
+        for (running, work, share) in
+            [(2, whole, 0.0), (4, whole, 1.0), (4, steps, 0.0), (3, whole, 1.0), (1, whole, 0.0)]
+        {
+            (0..10_000).for_each(|_| state.note_task(work));
+            state.running = running;
+            (0..60).for_each(|_| state.count_time(state.counted_at + 2 * PERIOD));
+            assert!((state.round.div_duration_f64(LONGEST_ROUND) - share).abs() < 0.01);
+        }
+    }
+
+    #[test]
+    fn a_task_that_blocks_its_thread_strands_no_other_of_its_kind() {
+        for work in Work::ALL {
+            let (scheduler, (ended, ends)) = (start(2), mpsc::channel());
+            let again = scheduler.clone();
+            let blocker = async move {
+                let (release, wait) = mpsc::channel();
+                again.spawn(work, Box::pin(async move { release.send(()).unwrap() }));
+                ended.send(wait.recv()).unwrap();
+            };
+            scheduler.spawn(work, Box::pin(blocker));
+            assert!(ends.recv_timeout(PATIENCE).is_ok());
         }
     }
 }

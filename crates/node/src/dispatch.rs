@@ -39,8 +39,13 @@ impl Handler for Incarnation {
                 });
             }
             _ => {
-                let is_step = matches!(request, Request::Owner { task: Task::Step { .. }, .. });
-                self.host.spawn_for(if is_step { Work::Reads } else { Work::Node }, async move {
+                let work = match request {
+                    Request::Owner { task: Task::Step { .. }, .. } => Work::Steps,
+                    Request::Owner { task: Task::Coordinate(..) | Task::Lock(..), .. }
+                    | Request::Prepare { .. } => Work::Payments,
+                    _ => Work::Node,
+                };
+                self.host.spawn_for(work, async move {
                     let response = this.handle(request, Some(caller.cancel.clone())).await;
                     caller.respond(response);
                 });

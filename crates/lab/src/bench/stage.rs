@@ -41,9 +41,9 @@ const RATE_PER_LANE: u32 = 12_500;
 /// Beyond this many lanes, each is given more to do instead, since the nodes then need every core that they can get.
 const MANY_LANES: u32 = 8;
 const MOST_PER_LANE: u32 = 20_000;
-/// A lane with more than its usual rate sleeps this long when it runs out of work, or the nodes would have to wake it
+/// A lane with over half of its usual rate sleeps this long when it runs out of work, or the nodes would have to wake it
 /// for almost every answer. The delay counts towards the latency that it reports.
-const NAP: Duration = Duration::from_micros(400);
+const NAP: Duration = Duration::from_millis(1);
 /// An interactive transaction takes a round trip and a timer for each of its statements.
 const INTERACTIVE_RATE_PER_LANE: u32 = 2_000;
 
@@ -82,6 +82,7 @@ struct Plan {
     rate: Option<u32>,
     connections: u32,
     lanes: u32,
+    naps: bool,
 }
 
 impl Plan {
@@ -95,7 +96,8 @@ impl Plan {
             None => expected.div_ceil(RATE_PER_LANE).min(MANY_LANES).max(expected.div_ceil(MOST_PER_LANE)),
         };
         let lanes = bench.options.clients.lanes.unwrap_or(needed.min(cores.div_ceil(2)));
-        Self { rate, connections, lanes: lanes.min(connections) }
+        let naps = bench.options.clients.think.is_none() && expected / lanes > RATE_PER_LANE / 2;
+        Self { rate, connections, lanes: lanes.min(connections), naps }
     }
 
     /// One lane's part of some things.
@@ -214,7 +216,7 @@ async fn start_lane(bench: &Bench, plan: Plan, index: u32) -> Result<ReadyLane> 
         Ok(())
     };
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    if plan.rate.is_some_and(|rate| rate / plan.lanes > RATE_PER_LANE) {
+    if plan.naps {
         builder.on_thread_park(|| std::thread::sleep(NAP));
     }
     let thread = tokio::task::spawn_blocking(move || builder.enable_all().build()?.block_on(life()));
