@@ -32,6 +32,9 @@ pub struct Function {
     pub modes: String,
     #[serde(deserialize_with = "since::<6, _, _>")]
     pub is_procedure: bool,
+    /// Its SET clauses, but for `search_path`.
+    #[serde(deserialize_with = "since::<7, _, _>")]
+    pub settings: Vec<(String, String)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -106,6 +109,7 @@ impl Function {
             outputs,
             modes,
             is_procedure,
+            settings: Vec::new(),
         }
     }
 

@@ -92,6 +92,7 @@ pub fn is_conflict(error: &SqlError) -> bool {
     // A drop is planned on whether the cluster has any roles yet.
     let has_roles_now = || error.message == sql::created_meanwhile(crate::roles::ROLES_DATABASE).message;
     error.state == SqlState::RETRY && (error.message.ends_with(CONFLICT) || has_roles_now())
+        || sql::asking::Question::in_error(error).is_some()
 }
 
 /// What the client may now be told.

@@ -101,7 +101,7 @@ const KNOWN: &[(&str, &str, Kind)] = &[
     ("role", "none", Kind::Special),
     ("row_security", "on", Kind::Special),
     ("search_path", "\"$user\", public", Kind::Special),
-    ("server_version_num", "150000", Kind::Fixed),
+    ("server_version_num", sql::SERVER_VERSION_NUMBER, Kind::Fixed),
     ("session_replication_role", "origin", Kind::Special),
     ("synchronize_seqscans", "on", Kind::Free),
     ("synchronous_commit", "on", Kind::Free),

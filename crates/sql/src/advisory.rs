@@ -4,6 +4,9 @@
 //! holder writes ends by checking that its rows are still there. So whatever happens to nodes and clocks, a session
 //! that has lost a lock commits nothing after the next holder has taken it. Whether a row's session still wants
 //! the lock is for the sessions to find out among themselves.
+//!
+//! A transaction's lock that is taken beside a table, or in stored code, is a [row lock](crate::locks) instead. It needs no
+//! record, since transactions are serializable without it. Neither kind can wait for the other, so we refuse where they meet.
 
 pub use catalog::temporary::{Hold, Key, Lock};
 use serde::{Deserialize, Serialize};
@@ -11,6 +14,7 @@ use values::{Result, SqlError, SqlState, Value, fail};
 
 use crate::{
     Answer, Arguments, Command, Effect, Format, Statement,
+    locks::{IfLocked, Mode, Target, Wanted},
     sqlite::{Connection, context::Context, failure, layout::LOCKS},
 };
 
@@ -86,9 +90,17 @@ pub(crate) fn change_in(statement: &Statement) -> Result<Change> {
 }
 
 pub(crate) fn all_holds(connection: &Connection) -> Result<Vec<Hold>> {
-    let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS}"))?;
-    let rows = query.query_map((), |row| row.get::<_, Vec<u8>>(0)).map_err(failure)?;
+    read_holds(connection, "", ())
+}
+
+fn read_holds(connection: &Connection, filter: &str, values: impl rusqlite::Params) -> Result<Vec<Hold>> {
+    let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS} {filter}"))?;
+    let rows = query.query_map(values, |row| row.get::<_, Vec<u8>>(0)).map_err(failure)?;
     rows.map(|bytes| decode(&bytes.map_err(failure)?)).collect()
+}
+
+fn holds_of(connection: &Connection, key: Key) -> Result<Vec<Hold>> {
+    read_holds(connection, "WHERE key = ?", [encode(&key)])
 }
 
 fn row(hold: &Hold) -> [Vec<u8>; 2] {
@@ -113,15 +125,15 @@ pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> 
     remove.iter().try_for_each(|hold| connection.execute(&delete, row(hold)))?;
     let mut conflicts = Vec::new();
     if let Some(new) = add {
-        let mut query = connection.prepare(&format!("SELECT hold FROM {LOCKS} WHERE key = ?"))?;
-        for bytes in query.query_map([encode(&new.lock.key)], |row| row.get(0)).map_err(failure)? {
-            let bytes: Vec<u8> = bytes.map_err(failure)?;
-            let other: Hold = decode(&bytes)?;
+        if connection.context().locks.is_taken(&as_row_lock(new.lock, true)) {
+            return Err(taken_in_both_ways());
+        }
+        for other in holds_of(connection, new.lock.key)? {
             if other != new
                 && Some(other) != beside
                 && (lists_sharers || !(other.lock.is_shared && new.lock.is_shared))
             {
-                conflicts.push(Some(bytes));
+                conflicts.push(Some(encode(&other)));
             }
         }
         if lists_sharers || conflicts.is_empty() {
@@ -215,8 +227,12 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
         {
             return Ok(if waits { "".into() } else { is_held.into() });
         }
+        (_, Call::Lock { lock, waits, for_transaction: true }) => {
+            return take_as_row_lock(context, lock, waits);
+        }
         _ => {
-            let hint = "Take or release the lock in a query that reads no table.";
+            let hint =
+                "Use pg_advisory_xact_lock, or take and release the lock in queries that read no table.";
             return Err(SqlError::unsupported(format_args!("{name} together with a table"), hint));
         }
     };
@@ -233,4 +249,53 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
             fail!(INTERNAL, "the session has yet to make this call")
         }
     }
+}
+
+fn as_row_lock(lock: Lock, waits: bool) -> Wanted {
+    const NO_TABLE: catalog::Id = 0;
+    Wanted {
+        table: NO_TABLE,
+        target: Target::row(NO_TABLE, [values::Cell::Blob(&encode(&lock.key))].into_iter()),
+        mode: if lock.is_shared { Mode::Share } else { Mode::Exclusive },
+        if_locked: if waits { IfLocked::Wait } else { IfLocked::Skip },
+    }
+}
+
+fn take_as_row_lock(context: &mut Context, lock: Lock, waits: bool) -> Result<Value> {
+    let held = context.running.as_ref().map_or(context.actor.privileges, |it| it.caller.privileges);
+    if held == crate::Privileges::SELECT {
+        return Err(crate::permit::only_reads());
+    }
+    let wanted = as_row_lock(lock, waits);
+    if !waits && context.locks.skips(&wanted) {
+        return Ok(false.into());
+    }
+    context.locks.want(wanted);
+    context.locks.advisory.push(lock);
+    Ok(if waits { "".into() } else { true.into() })
+}
+
+fn taken_in_both_ways() -> SqlError {
+    SqlError::unsupported(
+        "an advisory lock that one session takes by itself, and another beside a table or in a function,",
+        "Take that key in the same way everywhere.",
+    )
+}
+
+/// For the locks that the last statement took as row locks.
+pub(crate) fn check_no_session_holds(connection: &Connection) -> Result<()> {
+    let locks = std::mem::take(&mut connection.context().locks.advisory);
+    if locks.is_empty() || !has_table(connection)? {
+        return Ok(());
+    }
+    for lock in locks {
+        for hold in holds_of(connection, lock.key)? {
+            if !(hold.lock.is_shared && lock.is_shared)
+                && hold.process != connection.context().client()?.process
+            {
+                return Err(taken_in_both_ways());
+            }
+        }
+    }
+    Ok(())
 }

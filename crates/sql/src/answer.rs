@@ -298,6 +298,7 @@ impl Answer {
             drew,
             &self.notices,
             &self.window,
+            self.sequel.as_ref().map(|it| (&it.settings, &it.errands)),
         ));
         hasher.update(&head.expect("plain data serializes")).update(&self.rows);
         for cursor in self.sequel.iter().flat_map(|it| &it.cursors) {

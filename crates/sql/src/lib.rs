@@ -21,6 +21,7 @@
 
 pub mod advisory;
 mod answer;
+pub mod asking;
 mod bind;
 mod cache;
 mod database;
@@ -87,7 +88,7 @@ pub use statement::{
     Argument, Arguments, Effect, Flow, Format, Formats, IfWrites, Piece, Settings, Source, Statement,
 };
 pub use system::{
-    Activity, ListedLock, ListedRole, SessionState, Sessions, Signal,
+    Activity, ListedLock, ListedRole, SERVER_VERSION_NUMBER, SessionState, Sessions, Signal,
     totals::DatabaseTotals,
     usage::{Totals, Usage},
 };

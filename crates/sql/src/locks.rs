@@ -154,10 +154,12 @@ pub(crate) struct Notes {
     /// Whether it shows its client what it changes.
     pub returns_rows: bool,
     pub wanted: Vec<Wanted>,
+    /// The advisory locks among them.
+    pub advisory: Vec<crate::advisory::Lock>,
 }
 
 impl Notes {
-    fn is_taken(&self, wanted: &Wanted) -> bool {
+    pub fn is_taken(&self, wanted: &Wanted) -> bool {
         self.locking.is_taken.as_ref().is_some_and(|is_taken| is_taken(wanted))
     }
 

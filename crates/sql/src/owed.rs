@@ -7,7 +7,11 @@ use std::sync::Arc;
 
 use pages::Image;
 
-use crate::{Arguments, Notifications, Statement, feed::Captured};
+use crate::{
+    Arguments, Notifications, Statement,
+    asking::{Attention, Sender, Wants},
+    feed::Captured,
+};
 
 #[derive(Clone, Default)]
 pub struct Owed {
@@ -43,6 +47,11 @@ impl Owed {
             template: "SET CONSTRAINTS ALL IMMEDIATE".into(),
             arguments: Arguments::default(),
             seed: !deferring.seed,
+            sender: Sender {
+                attention: Attention::Ending,
+                may_be_asked: deferring.sender.may_be_asked & Wants::OF_STRANGERS,
+                client: deferring.sender.client.clone(),
+            },
             ..deferring.clone()
         })
     }

@@ -36,8 +36,10 @@ pub fn load(
     }
     let mut rights = last.as_ref().map(|(_, rights)| rights.clone());
     if let Some((rights, lenders)) = rights.as_mut().zip(settings.and_then(|it| it.lenders.as_ref())) {
-        for actor in rights.corrections(lenders) {
-            Arc::make_mut(rights).remember(&actor);
+        for actor in lenders.iter() {
+            if rights.is_wrong_about(actor) {
+                Arc::make_mut(rights).correct(actor);
+            }
         }
     }
     Ok(rights)
@@ -68,6 +70,7 @@ pub fn prepare(connection: &Connection) -> Result<()> {
 /// Does `work` as the owner of an object.
 pub fn as_owner<T>(connection: &Connection, object: Id, work: impl FnOnce() -> Result<T>) -> Result<T> {
     prepare(connection)?;
+    connection.context().check_lender(object)?;
     let owner = connection.context().authority().through(Some(object)).actor.clone();
     let caller = std::mem::replace(&mut connection.context().actor, owner);
     let done = work();
@@ -90,6 +93,7 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     prepare(connection)?;
     let context = connection.context();
     let authority = context.authority();
+    demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_lender(view))?;
     // A role that may only read takes no locks, so it may say FOR UPDATE.
     let reads_all = !writes && authority.actor.privileges == Privileges::SELECT;
     let is_met =
@@ -112,11 +116,14 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
 pub fn check_reader(plan: &Plan, held: Privileges) -> Result<()> {
     let locks = || plan.probes_locks || plan.table_locks.iter().any(|lock| lock.mode > Mode::RowExclusive);
     if held == Privileges::SELECT && (plan.writes || locks()) {
-        let message = "permission denied: this role may only read the database";
-        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-            .with_hint("It takes GRANT CONNECT ON DATABASE, or any other privilege besides SELECT."));
+        return Err(only_reads());
     }
     Ok(())
+}
+
+pub fn only_reads() -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied: this role may only read the database")
+        .with_hint("It takes GRANT CONNECT ON DATABASE, or any other privilege besides SELECT.")
 }
 
 /// Takes the values out of a constraint's error, unless the role may read all of the tables that they are from.
@@ -147,6 +154,19 @@ impl Context {
 
     pub fn authority(&self) -> Authority<'_> {
         Authority { actor: &self.actor, rights: self.rights() }
+    }
+
+    /// Comes before any use of the rights of an object's owner. Our note of that role may be out of date.
+    fn check_lender(&self, object: Id) -> Result<()> {
+        let owner = self.rights().owner(object);
+        let mut known = self.settings.iter().flat_map(|it| &it.lenders).flat_map(|all| all.iter());
+        match owner.role.is_none()
+            || owner.key() == self.actor.key()
+            || known.any(|it| it.key() == owner.key())
+        {
+            true => Ok(()),
+            false => self.ask(crate::asking::Wants::LENDERS),
+        }
     }
 
     /// So too for the cause that will take its place, if it was met in a call from SQLite.

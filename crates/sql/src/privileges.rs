@@ -26,6 +26,10 @@ impl Privileges {
     /// To use all that is granted inside the database. It is no part of ALL, which needs no such grants.
     pub const CONNECT: Self = Self(64);
 
+    pub(crate) fn open_every_schema(self) -> bool {
+        crate::rights::Kind::Schema.implied_by(self).contains(crate::rights::Allowed::USAGE)
+    }
+
     /// In lower case.
     pub fn names(self) -> impl Iterator<Item = (String, Self)> {
         self.iter_names().map(|(name, one)| (name.to_ascii_lowercase(), one))

@@ -55,6 +55,7 @@ pub struct Statement {
     /// The audit log has not heard that its stored code may define or truncate, so that fails as [`Statement::unaudited`].
     pub is_unaudited: bool,
     pub steering: Steering,
+    pub sender: crate::asking::Sender,
     /// `now()`, in microseconds since 1970.
     pub now: i64,
     /// Microseconds from then until this statement came.
@@ -163,7 +164,7 @@ pub struct Settings {
     pub user: String,
     /// What the session has found of each name that the statement may use for a role.
     pub named_roles: Vec<(String, Option<crate::Actor>)>,
-    /// The owners of its database's views and functions, as they stand now.
+    /// The owners of its database's views and functions as they stand now, and the dropped roles that it names, by their keys.
     pub lenders: Option<Arc<[crate::Actor]>>,
     /// `row_security` is off, so a statement fails if a policy would bind it.
     pub wants_every_row: bool,
@@ -281,6 +282,7 @@ impl Statement {
             if_writes: IfWrites::Refuse,
             is_unaudited: false,
             steering: Steering::None,
+            sender: Default::default(),
             now: 0,
             elapsed: 0,
             seed: 0,
@@ -310,11 +312,15 @@ impl Statement {
 
     /// Where its unqualified names are looked for.
     pub fn path(&self, catalog: &Catalog) -> Path {
+        self.path_of(self.settings.as_ref().and_then(|settings| settings.search_path.as_deref()), catalog)
+    }
+
+    /// The same, if this were its `search_path`.
+    pub(crate) fn path_of(&self, given: Option<&[String]>, catalog: &Catalog) -> Path {
         if !self.naming.leads.here() {
             return Path::default();
         }
         let settings = self.settings.as_deref();
-        let given = settings.and_then(|settings| settings.search_path.as_deref());
         if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &catalog.schemas[..])
             && name == PUBLIC
         {
@@ -379,6 +385,7 @@ impl Statement {
         };
         self.template.len()
             + self.arguments.size_in_bytes()
+            + self.sender.size_in_bytes()
             + size_of_strings(self.naming.schemas.iter())
             + self.settings.as_deref().map_or(0, Settings::size_in_bytes)
             + self.naming.session.as_deref().map_or(0, of_session)
@@ -444,6 +451,7 @@ impl Statement {
             follows_unchecked_write,
             settings,
             naming,
+            sender: self.sender.clone(),
             role: self.role.clone(),
             now: self.now,
             elapsed: self.elapsed,

@@ -1,4 +1,4 @@
-//! What stored code leaves to its session: ending a transaction, statements for other databases, and open cursors.
+//! What stored code leaves to its session: ending a transaction, statements for other databases or about roles, settings, and open cursors.
 
 use std::sync::Arc;
 
@@ -34,6 +34,16 @@ pub struct Sequel {
     /// If the code has not ended: what it waits for, and its frame.
     pub pause: Option<(Awaited, Bytes)>,
     pub cursors: Vec<LeftOpen>,
+    pub settings: Vec<Setting>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setting {
+    /// In lower case.
+    pub name: String,
+    /// `None` for RESET.
+    pub value: Option<String>,
+    pub is_local: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +72,7 @@ impl Sequel {
         errands
             .chain(self.pause.iter().map(|it| it.1.len()))
             .chain(self.cursors.iter().map(|it| it.rows.size_in_bytes()))
+            .chain(self.settings.iter().flat_map(|it| &it.value).map(String::len))
             .sum()
     }
 }

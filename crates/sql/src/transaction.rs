@@ -46,7 +46,8 @@ impl<'a> Transaction<'a> {
         crate::temporary::check_not_lost(self.connection, &self.schema.catalog, statement)?;
         statement.naming.check_schemas(&statement.template, &self.schema.catalog)?;
         let own = oids::with_own_types(statement, &self.connection.context().database, &self.schema.catalog)?;
-        let (actor, rights) = match self.schema.has_row_security {
+        let (actor, rights) = match self.schema.has_row_security || !statement.privileges.open_every_schema()
+        {
             true => (
                 statement.actor(),
                 permit::load(self.connection, &self.schema.catalog, statement.settings.as_deref())?,
@@ -61,10 +62,11 @@ impl<'a> Transaction<'a> {
 
     fn explain(&self, error: SqlError, statement: &Statement) -> SqlError {
         let (context, phase) = (&mut *self.connection.context(), error.phase());
+        let database = &context.database;
+        let signed = |error| crate::asking::sign(error, statement, database).in_phase(phase);
         context.error =
-            context.error.take().map(|cause| naming::explain_call(cause, &statement.naming).in_phase(phase));
-        naming::explain(self.schema.catalog.explain(error), statement, &context.database, context.is_missing)
-            .in_phase(phase)
+            context.error.take().map(|cause| signed(naming::explain_call(cause, &statement.naming)));
+        signed(naming::explain(self.schema.catalog.explain(error), statement, database, context.is_missing))
     }
 
     /// Says that the image is only a stand-in for a database that does not exist.
@@ -244,11 +246,13 @@ impl<'a> Transaction<'a> {
             self.work(runner, plan, statement)
         }
         .map_err(|error| self.connection.context().censor(error))?;
+        advisory::check_no_session_holds(self.connection)?;
         complete(&mut answer, plan, statement)?;
         answer.read = self.connection.context().counters.read.take();
         if plan.writes || (may_interpret && statement.may_write()) {
             Counters::store(self.connection)?;
-            answer.drew = self.connection.context().counters.drew.take();
+            answer.drew =
+                self.connection.context().counters.drew.take().filter(|_| statement.naming.sees_schemas);
             if !statement.read_only && !statement.sets_sequence() {
                 self.analyze_if_due(plan, statement.seed, answer.count)?;
             }
@@ -377,6 +381,7 @@ impl<'a> Transaction<'a> {
             statement.settings.as_ref().is_some_and(|settings| settings.iso_intervals);
         context.settings.clone_from(&statement.settings);
         context.naming.clone_from(&statement.naming);
+        context.sender.clone_from(&statement.sender);
         (context.actor, context.rights) = (statement.actor(), None);
         context.path.clone_from(path);
         context.databases.clone_from(&statement.databases);

@@ -122,7 +122,13 @@ impl Keyword {
             | b"col_description" | b"regtype" | b"to_regtype" => Self::OfDatabase,
             b"current_schema" | b"current_schemas" => Self::CurrentSchema,
             b"current_setting" => Self::CurrentSetting,
-            b"pg_backend_pid" | b"pg_current_xact_id" | b"pg_stat_statements_reset" => Self::BackendPid,
+            b"pg_backend_pid"
+            | b"pg_current_xact_id"
+            | b"txid_current"
+            | b"inet_client_addr"
+            | b"inet_client_port"
+            | b"current_query"
+            | b"pg_stat_statements_reset" => Self::BackendPid,
             b"pg_blocking_pids" | b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) != Self::None => Self::of_long(word),
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,

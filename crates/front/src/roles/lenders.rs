@@ -2,6 +2,10 @@
 //!
 //! A database has only a note of each owner's standing, and a REVOKE cannot visit every database. So after each change of
 //! the roles, a node asks a database who its *lenders* are and reads those roles. Statements carry the result in the notes' place.
+//! They carry the dropped roles too, so that no dump gives their grants to a namesake.
+//!
+//! Most databases have no lenders, and the platform uses thousands. So for the platform we ask only once a database has
+//! [said](sql::asking) that it needs them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +16,7 @@ use values::Result;
 use super::{Access, grant, store};
 use crate::{Backend, Cancel, Reads, Routed, Terms};
 
-/// A definition may commit after its role was demoted, and after we asked.
+/// A grant may commit after its role was dropped, and after we asked.
 const ASK_EVERY: Duration = Duration::from_secs(60);
 /// Beyond this a node forgets them all.
 const MOST_DATABASES: usize = 200_000;
@@ -22,8 +26,10 @@ pub(super) type Known = Map<Arc<str>, Lenders>;
 #[derive(Clone)]
 pub(super) struct Lenders {
     roles: Arc<[Actor]>,
-    /// That of the roles, before we asked.
-    generation: i64,
+    /// The database's answer.
+    digest: [u8; 16],
+    /// That of the roles, before we asked. `None` once we know that the database has changed.
+    generation: Option<i64>,
     asked: Instant,
 }
 
@@ -35,21 +41,41 @@ impl Lenders {
     }
 }
 
-/// An owner of the whole database can borrow nothing that it lacks. But what it refreshes, others read.
-fn may_borrow(database: &str, statement: &Statement) -> bool {
-    let refreshes = || statement.template.get(..7).is_some_and(|it| it.eq_ignore_ascii_case("refresh"));
-    (!statement.privileges.contains(Privileges::CREATE) || refreshes()) && !database.starts_with("pg_")
-}
-
 impl Access<'_> {
-    /// Tells a confined statement of its database's lenders. False if they must be looked up first.
-    pub fn supply_lenders(&self, database: &str, statement: &mut Statement) -> bool {
+    /// Tells a confined statement of its database's lenders. False if they must be looked up first. A statement that
+    /// `is_wary` could not be run again, or may show who has which rights.
+    pub fn supply_lenders(&self, database: &str, statement: &mut Statement, is_wary: bool) -> bool {
         let roles = self.hold.roles;
-        !may_borrow(database, statement)
-            || roles.lenders.read().get(database).is_some_and(|known| {
+        match roles.lenders.read().get(database) {
+            _ if statement.naming.manages_database || database.starts_with("pg_") => true,
+            Some(known) => {
                 known.go_with(statement);
-                known.generation == roles.generation() && roles.host.now() - known.asked < ASK_EVERY
-            })
+                known.generation == Some(roles.generation()) && roles.host.now() - known.asked < ASK_EVERY
+            }
+            None => statement.privileges.contains(Privileges::CREATE) && !(is_wary && roles.generation() > 0),
+        }
+    }
+
+    /// Has the next statement look them up.
+    pub fn doubt_lenders(&self, database: &str) {
+        let asked = self.hold.roles.host.now();
+        self.keep_lenders(
+            database.into(),
+            Lenders { roles: Arc::default(), digest: [0; 16], generation: None, asked },
+        );
+    }
+
+    /// After a definition, which may have made a new one.
+    pub fn forget_lenders(&self, database: &str) {
+        self.hold.roles.lenders.write().remove(database);
+    }
+
+    fn keep_lenders(&self, database: Arc<str>, lenders: Lenders) {
+        let mut known = self.hold.roles.lenders.write();
+        if known.len() == MOST_DATABASES {
+            known.clear();
+        }
+        known.insert(database, lenders);
     }
 
     pub async fn look_up_lenders(
@@ -59,41 +85,52 @@ impl Access<'_> {
         cancel: &Cancel,
     ) -> Result<()> {
         let cache = self.hold.roles;
-        let (generation, asked) = (cache.generation(), cache.host.now());
+        let (generation, asked) = (Some(cache.generation()), cache.host.now());
         let question = Routed {
             database: database.clone(),
             statement: Statement::new(
-                "SELECT pg_catalog.bucketbound_lenders()".into(),
+                "SELECT pg_catalog.bucketbound_roles()".into(),
                 Default::default(),
                 Effect::Read,
             ),
             terms: Terms { reads: Reads::Leased, ..terms.clone() },
         };
         let Some(answer) = grant::ask_first(backend, question, cancel).await? else { return Ok(()) };
-        let names = store::rows(&answer).flat_map(|[array]| store::names_in(&array));
-        let names = Vec::from_iter(names.map(Arc::<str>::from));
-        let unchanged = cache.lenders.read().get(database).cloned().filter(|old| {
-            old.generation == generation && old.roles.iter().map(Actor::name).eq(names.iter().map(|it| &**it))
-        });
-        let roles = match unchanged {
-            Some(old) => old.roles,
-            None if names.is_empty() => Arc::default(),
-            None => {
-                let (_, read) = store::read(backend, i64::MAX, &names).await?;
-                let standing = |name: &Arc<str>| {
-                    let role =
-                        read.get(name).cloned().unwrap_or_else(|| super::Role::unknown(name.clone()).into());
-                    Actor { role: role.as_principal(), privileges: role.privileges(database) }
-                };
-                names.iter().map(standing).collect()
-            }
+        let digest = answer.digest();
+        let old = cache.lenders.read().get(database).cloned();
+        let roles = match old.filter(|old| (old.generation, old.digest) == (generation, digest)) {
+            Some(unchanged) => unchanged.roles,
+            None => standings(backend, database, &answer).await?,
         };
-        let (found, mut known) = (Lenders { roles, generation, asked }, cache.lenders.write());
+        let found = Lenders { roles, digest, generation, asked };
         found.go_with(statement);
-        if known.len() == MOST_DATABASES {
-            known.clear();
-        }
-        known.insert(database.clone(), found);
+        self.keep_lenders(database.clone(), found);
         Ok(())
     }
+}
+
+/// Of the roles that a database has listed, the lenders and the dropped ones.
+async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Answer) -> Result<Arc<[Actor]>> {
+    let read_note = |note: String| {
+        let mut parts = note.splitn(3, ' ');
+        Some((parts.next()?.parse::<u64>().ok()?, parts.next()? == "true", Arc::<str>::from(parts.next()?)))
+    };
+    let notes =
+        Vec::from_iter(store::rows(listed).flat_map(|[array]| store::names_in(&array)).filter_map(read_note));
+    if notes.is_empty() {
+        return Ok(Arc::default());
+    }
+    let names = Vec::from_iter(notes.iter().map(|(.., name)| name.clone()));
+    let (_, read) = store::read(backend, i64::MAX, &names).await?;
+    let standing = |(key, lends, name): (u64, bool, Arc<str>)| {
+        let now = read
+            .get(&name)
+            .map(|role| Actor { role: role.as_principal(), privileges: role.privileges(database) });
+        match now.filter(|now| now.key() == key) {
+            None if *name == *Actor::MONITOR => lends.then(|| Actor::without_rights(&name, key)),
+            None => Some(Actor::without_rights(Actor::DROPPED, key)),
+            now => now.filter(|_| lends),
+        }
+    };
+    Ok(notes.into_iter().filter_map(standing).collect())
 }

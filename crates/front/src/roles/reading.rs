@@ -99,5 +99,8 @@ fn with_groups(mut role: Role, all: &Map<Arc<str>, Role>) -> Role {
                 grant.privileges;
         }
     }
+    let name = sql::Actor::MONITOR;
+    let monitors = || Group { name: name.into(), key: Principal::key_of(name, ""), is_inherited: true };
+    role.principal.groups.extend(role.is_monitor.then(monitors));
     role
 }

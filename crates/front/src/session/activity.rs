@@ -183,7 +183,8 @@ impl<B: Backend> Session<'_, B> {
     /// For a statement that reads `pg_locks` or takes a lock together with its database, and takes what it needs to that one's owner.
     pub(super) async fn supply_sessions(&mut self, query: &Query, statement: &mut Statement) -> Result<()> {
         let leading = sql::advisory::leading_query(statement);
-        if leading.is_none() && !query.names.lists_locks {
+        let lists_sessions = query.names.lists_sessions && self.sees_schemas();
+        if leading.is_none() && !query.names.lists_locks && !lists_sessions {
             return Ok(());
         }
         self.run_pending_in_passing().await?;
@@ -210,7 +211,6 @@ impl<B: Backend> Session<'_, B> {
 
     fn among(&self, visible: Vec<Activity>) -> Sessions {
         Sessions {
-            process: self.seat.process,
             only_role: self.access.only_role().map(|role| role.name.as_str().into()),
             visible,
             ..Sessions::default()

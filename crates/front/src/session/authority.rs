@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use sql::Statement;
+use sql::{Statement, asking::Wants};
 use values::Result;
 
 use super::Session;
@@ -63,7 +63,15 @@ impl<B: Backend> Session<'_, B> {
         if !self.access.confine(&routed.database, &mut routed.statement)? {
             Box::pin(self.resolve_grant(&mut routed)).await?;
         }
-        if !self.access.supply_lenders(&routed.database, &mut routed.statement) && self.launched.is_none() {
+        // A lookup shows neither the lenders that this transaction has made, nor those of the past.
+        let has_own_view =
+            !(self.block.changes.is_empty() && self.block.fresh_starts.is_empty()) || self.as_of().is_some();
+        let may_be_asked = &mut routed.statement.sender.may_be_asked;
+        let is_wary = may_be_asked.contains(Wants::LENDERS) && (has_own_view || self.sees_schemas());
+        may_be_asked.remove(if has_own_view { Wants::LENDERS } else { Wants::empty() });
+        if !self.access.supply_lenders(&routed.database, &mut routed.statement, is_wary)
+            && self.launched.is_none()
+        {
             Box::pin(self.look_up_lenders(&mut routed)).await?;
         }
         // Only now, so that no grant is ever resolved by a leased read.

@@ -51,6 +51,7 @@ impl<B: Backend> Session<'_, B> {
         self.position.origin != Origin::Extended
             && !(self.block.is_begun() || self.skipping || self.has_changed_settings)
             && self.in_doubt.is_none()
+            && !self.is_much_asked()
             && self.access.follows(&settings.wish)
             && self.copying.is_none()
             && self.outflow.is_none()

@@ -432,6 +432,7 @@ impl<B: Backend> Session<'_, B> {
         };
         self.begin_statement(Some(statement), false)?;
         self.show_running(&prepared.shown, matches!(statement, Scanned::Control(_)));
+        self.asked.query = prepared.text.clone().map(|text| (text, 1));
         self.prepare_to_change(name).await?;
         if let State::Run = self.portals.get(name)?.state {
             Box::pin(self.run_pending_in_passing()).await?;

@@ -46,7 +46,8 @@ impl<B: Backend> Session<'_, B> {
         self.evaluate_on(Image::empty(), statement).await
     }
 
-    pub(super) async fn evaluate_on(&mut self, image: Image, statement: Statement) -> Result<Answer> {
+    pub(super) async fn evaluate_on(&mut self, image: Image, mut statement: Statement) -> Result<Answer> {
+        statement.sender.may_be_asked &= sql::asking::Wants::CLIENT;
         let act: Act<_> = |engine, image, statement, options| engine.run(image, &[statement], options);
         let mut run = self.locally(image, statement, act).await?;
         run.result?;

@@ -14,6 +14,7 @@
 mod activity;
 mod administer;
 mod advisory;
+mod asked;
 mod authority;
 mod catalog;
 mod control;
@@ -144,6 +145,7 @@ struct Session<'a, B: Backend> {
     listening: Option<Box<Listening>>,
     replication: replication::Replication,
     origins: oids::Origins,
+    asked: asked::Asked,
 
     position: Position,
     /// An error has made us drop messages up to the next Sync.
@@ -238,6 +240,7 @@ impl<'a, B: Backend> Session<'a, B> {
             unchecked: None,
             has_changed_settings: false,
             past_allowed: None,
+            asked: Default::default(),
             closed: None,
             cancel,
             watch: Watch::new(front.host.clone()),
@@ -472,7 +475,10 @@ impl<'a, B: Backend> Session<'a, B> {
         self.statements.remove("");
         let (scanned, _) = self.scan(text, 0).await.inspect_err(|_| self.look_for_begin(text))?;
         let is_control = scanned.iter().all(|it| matches!(it, Ok(Scanned::Control(_))));
-        self.show_running(if scanned.iter().all(activity::may_be_shown) { text } else { HIDDEN }, is_control);
+        let may_be_shown = scanned.iter().all(activity::may_be_shown);
+        self.show_running(if may_be_shown { text } else { HIDDEN }, is_control);
+        let is_kept = may_be_shown && self.sees_schemas() && text.len() <= asked::MOST_QUERY_BYTES;
+        self.asked.query = is_kept.then(|| (text.into(), scanned.len()));
         if let Some(Err(error)) =
             scanned.iter().find(|it| it.as_ref().is_err_and(|it| it.state == SqlState::SYNTAX_ERROR))
         {
@@ -524,6 +530,7 @@ impl<'a, B: Backend> Session<'a, B> {
     }
 
     fn ready(&mut self) {
+        self.asked.query = None;
         (self.position.request, self.opens_block) = (self.position.request + 1, false);
         self.settings.current.report(&mut self.told, &mut self.replies);
         self.replies.ready(match self.block.status {
@@ -543,6 +550,7 @@ impl<'a, B: Backend> Session<'a, B> {
         let error = self.explain_refused_write(error);
         self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
+        self.note_question(&error);
         if self.run_again(&error) {
             return;
         }
@@ -586,6 +594,8 @@ impl<'a, B: Backend> Session<'a, B> {
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = self.undated_statement(query, arguments, formats);
+        self.introduce(query, &mut statement, true);
+        self.pending.is_last_read = false;
         (statement.now, statement.elapsed) = self.start_time();
         statement
     }
@@ -602,6 +612,7 @@ impl<'a, B: Backend> Session<'a, B> {
             statement.if_writes = sql::IfWrites::Ask;
         }
         (statement.result_formats, statement.is_unaudited) = (formats, true);
+        self.introduce(query, &mut statement, false);
         statement
     }
 
@@ -644,8 +655,12 @@ impl<'a, B: Backend> Session<'a, B> {
             Box::pin(self.run_pending_in_passing()).await?;
             self.block.analyzing_since = Some(self.front.host.now());
         }
+        let mut is_awaited = false;
         match database {
             Some(mut database) => {
+                if query.is_block() || self.is_much_asked() {
+                    is_awaited = self.supply_asked(query, &mut statement).boxed().await?;
+                }
                 if query.names.catalog && !query.may_change_schema && !self.sees_schemas() {
                     database = Box::pin(self.aim_at_catalog(query, &mut statement, database)).await?;
                 }
@@ -655,7 +670,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.names.names_roles {
                     self.supply_roles(query, &mut statement, &database).boxed().await?;
                 }
-                if query.names.lists_locks || query.names.asks_own_process {
+                if query.names.lists_locks || query.names.lists_sessions || query.names.asks_own_process {
                     self.supply_sessions(query, &mut statement).boxed().await?;
                 }
                 if query.names.lists_published && *database == *sql::ALWAYS_THERE {
@@ -706,7 +721,9 @@ impl<'a, B: Backend> Session<'a, B> {
                 self.run_without_tables(statement, query, reply).boxed().await
             }
         }?;
-        if query.cursor.is_some() || self.block.analyzing_since.is_some() {
+        if is_awaited {
+            self.await_stored_code().boxed().await?;
+        } else if query.cursor.is_some() || self.block.analyzing_since.is_some() {
             Box::pin(self.run_pending_in_passing()).await?;
         }
         if let Placement::Alone(_) = query.placement {

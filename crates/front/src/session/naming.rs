@@ -93,12 +93,8 @@ impl<B: Backend> Session<'_, B> {
             _ => Leads::Here,
         };
         let session = || SessionNames {
-            database: self.own.clone(),
-            path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
-            privileges: self.access.privileges(named.unwrap_or(first)),
             settings: if names.reads_settings { self.all_settings() } else { Vec::new() },
-            drew: None,
-            oids: Vec::new(),
+            ..self.session_names(named.unwrap_or(first))
         };
         Naming {
             reached,
@@ -107,6 +103,19 @@ impl<B: Backend> Session<'_, B> {
             schemas: names.schemas.clone(),
             manages_database: query.manages_database,
             session: (names.catalog || names.reads_settings).then(|| Box::new(session())),
+        }
+    }
+
+    /// Without those that are costly to send.
+    pub(super) fn session_names(&self, database: &str) -> SessionNames {
+        let settings = &self.settings.current;
+        SessionNames {
+            database: self.own.clone(),
+            path: settings.schemas().filter(|_| !settings.sees_schemas).map(String::from).collect(),
+            privileges: self.access.privileges(database),
+            settings: Vec::new(),
+            drew: None,
+            oids: Vec::new(),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use sql::{Answer, Flow, Formats, Statement, scan::Declaration};
+use sql::{Answer, Flow, Formats, Statement, asking::Attention, scan::Declaration};
 use values::{Level, Notice, Result, SqlError, SqlState, fail};
 
 use super::{
@@ -128,6 +128,8 @@ pub struct Pending {
     pub writes_elsewhere: bool,
     /// Whether a description must wait for them.
     pub changes_schema: bool,
+    /// The session has read nothing since the last of them, but perhaps COMMIT or ROLLBACK.
+    pub is_last_read: bool,
     pub kept: Option<Box<Answer>>,
     /// If one of them fails, a savepoint may spare the portals up to this one.
     pub spares_portals: PortalId,
@@ -227,6 +229,15 @@ impl Pending {
         self.len() > 1 && self.batch.statements.iter().any(|routed| routed.terms.as_of.is_some())
     }
 
+    /// Raises the attention of the last one, unless the session has gone on since.
+    pub fn attend_to_last(&mut self, attention: impl FnOnce(&str) -> Attention) {
+        if let Some(Routed { database, statement, .. }) =
+            self.batch.statements.last_mut().filter(|_| self.is_last_read)
+        {
+            statement.sender.attention = statement.sender.attention.max(attention(database));
+        }
+    }
+
     /// What [`Pending::put_back`] needs to undo a `take`.
     pub fn copy(&self) -> Batch {
         self.batch.clone()
@@ -289,6 +300,7 @@ impl<B: Backend> Session<'_, B> {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
         }
         let (database, query) = (routed.database.clone(), routed.statement.seed);
+        pending.is_last_read = true;
         pending.batch.statements.push(routed);
         pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, query, mark, writes, database });
         Ok(timeout)
@@ -330,7 +342,7 @@ impl<B: Backend> Session<'_, B> {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
             if let Some(sequel) = answer.sequel.take() {
-                self.adopt_cursors(&gap.database, sequel.cursors);
+                self.adopt(&gap.database, *sequel);
             }
             if answer.has_defined {
                 self.note_stored_definition(&gap.database);

@@ -305,7 +305,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
             || session.access.is_frozen(&database)
             || session.may_mean_users_database(&database, &statement.naming)
             || !session.access.confine(&database, statement).ok()?
-            || !session.access.supply_lenders(&database, statement)
+            || !session.access.supply_lenders(&database, statement, false)
         {
             return None;
         }

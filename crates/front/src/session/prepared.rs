@@ -49,6 +49,8 @@ pub struct Prepared {
     /// For `pg_stat_activity`.
     pub shown: Box<str>,
     is_shown_whole: bool,
+    /// For `current_query()`.
+    pub text: Option<Arc<str>>,
     size: usize,
     _weight: Option<Weight>,
 }
@@ -90,9 +92,13 @@ impl<B: Backend> Session<'_, B> {
         let is_about_roles = matches!(statement, Some(Scanned::Control(Control::Role { .. })));
         let shown = Box::<str>::from(if is_about_roles { HIDDEN } else { shown(text) });
         let zone = Box::<str>::from(zone(&self.settings.current.for_statements));
+        let is_kept = self.sees_schemas() && !is_about_roles && text.len() <= super::asked::MOST_QUERY_BYTES;
         let size = STATEMENT_OVERHEAD + text.len() + shown.len() + zone.len() + 8 * declared.len();
         let (types, first_database) = Default::default();
-        let _weight = self.weigh_prepared(name, size + 2 * name.len() + scanned_bytes)?;
+        let _weight = self.weigh_prepared(
+            name,
+            size + 2 * name.len() + scanned_bytes + usize::from(is_kept) * text.len(),
+        )?;
         Ok(Arc::new(Prepared {
             name: name.into(),
             statement,
@@ -100,6 +106,7 @@ impl<B: Backend> Session<'_, B> {
             types,
             zone,
             is_shown_whole: *shown == *text,
+            text: is_kept.then(|| text.into()),
             date_order: date_order(&self.settings.current.for_statements),
             first_database,
             shown,

@@ -113,7 +113,8 @@ impl<B: Backend> Session<'_, B> {
         // An errand's mistake is none in the CALL's own text.
         self.position.presumed = Presumed::Nothing;
         loop {
-            let Sequel { errands, pause, cursors: _ } = *answer.sequel.take().unwrap_or_default();
+            let Sequel { errands, pause, cursors: _, settings: _ } =
+                *answer.sequel.take().unwrap_or_default();
             let awaited = matches!(pause, Some((Awaited::Answer, _))).then_some(errands.len());
             for (errand, number) in errands.into_iter().zip(1..) {
                 self.run_errand(errand, awaited == Some(number)).await?;

@@ -15,6 +15,7 @@ use std::{
 use futures::FutureExt;
 use sql::{
     Answer, Command, Flow, Hearing,
+    asking::Attention,
     scan::{Control, Modes, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -189,6 +190,7 @@ impl<B: Backend> Session<'_, B> {
     /// A load waits its turn for as long as the bucket needs, which a limit that nobody chose must not
     /// turn into a failure. So the platform's default is given again for each megabyte.
     fn take_batch(&mut self) -> Batch {
+        self.pending.attend_to_last(|it| if *it == *self.own { Attention::Last } else { Attention::None });
         self.block.sent_bytes += self.pending.size_in_bytes();
         let (mut batch, megabytes) = (self.pending.take(), (self.block.sent_bytes >> 20) as u32);
         if batch.statements.is_empty() {
@@ -470,6 +472,7 @@ impl<B: Backend> Session<'_, B> {
 
     /// Gives the errors of [`Session::fill_gaps`].
     async fn try_ending(&mut self, ending: Ending) -> Result<Option<SqlError>> {
+        self.pending.attend_to_last(|_| Attention::Ending);
         // A commit whose check cannot be made is refused like any other, and so its transaction is over.
         let (ending, check, unchecked) = match self.checks_of(ending).await {
             Ok(check) => (ending, check, None),
@@ -489,6 +492,11 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) fn forget_transaction(&mut self, committed: bool) {
         if committed {
+            self.block
+                .changes
+                .iter()
+                .flat_map(|it| &it.database)
+                .for_each(|it| self.access.forget_lenders(it));
             self.report_changes("committed");
             self.listening.iter_mut().for_each(|it| it.may_have_notified |= self.block.has_written);
             self.block.guesses.iter().filter_map(Weak::upgrade).for_each(|it| it.confirm_types());
@@ -546,6 +554,8 @@ impl<B: Backend> Session<'_, B> {
         self.block.has_snapshot |= is_query;
         self.block.queries += usize::from(is_query);
         self.block.is_implicit = is_implicit;
+        self.pending.is_last_read &=
+            matches!(statement, Some(Scanned::Control(Control::Commit { .. } | Control::Rollback { .. })));
         self.block.statements += 1;
         Ok(())
     }

@@ -381,7 +381,12 @@ impl Binder<'_> {
             return refuse(format_args!("{name}({given})"));
         }
         let arguments = self.coerce_all(arguments, builtin.args)?;
-        let own = if builtin.has_effects { Volatility::Effectful } else { Volatility::Stable };
+        let own = match builtin.has_effects {
+            // Taking such a lock early, or for a row too many, can only make others wait.
+            true if name.starts_with("pg_advisory_xact_lock") => Volatility::Volatile,
+            true => Volatility::Effectful,
+            false => Volatility::Stable,
+        };
         let volatility = own.max(most_volatile(&arguments));
         self.note(own);
         self.writes |= builtin.draws;

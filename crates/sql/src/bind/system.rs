@@ -106,7 +106,7 @@ impl Binder<'_> {
             }
             ("pg_sequence_last_value", [sequence]) => {
                 let sequence = self.cast_to_alias(sequence.clone(), Alias::Class)?;
-                let id = self.builtin("pg_id_of_oid", vec![sequence])?;
+                let id = self.builtin("pg_readable_sequence", vec![sequence])?;
                 self.last_value(&id)
             }
             // The number is a width to wrap at, which asks for the pretty form.

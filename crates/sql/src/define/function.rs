@@ -226,6 +226,7 @@ impl Definer<'_> {
             parallel,
             cost,
             rows,
+            ref settings,
         } = written;
         let mut later = parameters.iter().skip_while(|it| it.default.is_none() && it.mode != 'v');
         if kind == Object::Procedure && later.any(|it| it.mode == 'o') {
@@ -265,7 +266,13 @@ impl Definer<'_> {
             && parameters.iter().all(|it| it.declared.polymorphic_name().is_none());
         let language = match is_plpgsql {
             true => Language::PlPgSql,
-            false if is_plain && !is_security_definer && crate::parse::is_one_query(&query)? => {
+            false
+                if is_plain
+                    && !is_security_definer
+                    && settings.is_empty()
+                    && !query.contains("set_config")
+                    && crate::parse::is_one_query(&query)? =>
+            {
                 let is_own = |it: &str| it == name.name || parameters.iter().any(|own| own.name == it);
                 self.runner.connection.context().check_qualifiers(&query, is_own)?;
                 Language::Query
@@ -304,6 +311,7 @@ impl Definer<'_> {
             outputs,
             modes: modes.unwrap_or_default(),
             is_procedure: kind == Object::Procedure,
+            settings: settings.clone(),
         };
 
         function.check_results_can_be_deduced()?;

@@ -38,6 +38,11 @@ impl Definer<'_> {
     }
 
     pub(super) fn role(&self, role: &RoleName) -> Result<Actor> {
+        if let RoleName::Named(name) = role
+            && [Actor::DROPPED, Actor::MONITOR].contains(&&**name)
+        {
+            return Ok(Actor::without_rights(name, crate::Principal::key_of(name, "")));
+        }
         syntax::refuse_any(&[(
             matches!(role, RoleName::Named(name) if name.starts_with("pg_")),
             "naming a predefined role here",

@@ -160,11 +160,8 @@ impl Definer<'_> {
             let hint = "Drop its objects by name, or use REASSIGN OWNED first.";
             return Err(SqlError::unsupported("DROP OWNED for a role that owns something", hint));
         }
-        let (lists, defaults, audiences) =
-            (&mut self.rights.lists, &mut self.rights.defaults, &mut self.rights.audiences);
-        defaults.retain(|(creator, ..), _| !roles.contains(creator));
-        let lists = lists.values_mut().chain(defaults.values_mut().map(|it| &mut it.1));
-        lists.for_each(|list| list.0.retain(|(role, _)| !roles.contains(role)));
+        self.rights.revoke_all(&roles);
+        let audiences = &mut self.rights.audiences;
         audiences.values_mut().for_each(|audience| audience.retain(|role| !roles.contains(role)));
         for table in &mut self.catalog.tables {
             table.policies.retain(|policy| audiences.get(&policy.id).is_none_or(|it| !it.is_empty()));

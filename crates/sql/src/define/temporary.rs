@@ -30,6 +30,7 @@ impl Definer<'_> {
         }
         let holder = context.settings.as_ref().and_then(|settings| settings.temporary);
         if holder.is_none() {
+            context.ask(crate::asking::Wants::TEMPORARY)?;
             let hint = "Connect to the database that is to have it.";
             return Err(SqlError::unsupported("a temporary relation on a connection to postgres", hint));
         } else if self.catalog.schemas.len() >= MAX_SCHEMAS {

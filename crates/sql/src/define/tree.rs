@@ -483,6 +483,7 @@ pub struct NewFunction {
     /// Empty for FROM CURRENT.
     pub path: Option<Vec<String>>,
     pub is_security_definer: bool,
+    pub settings: Vec<(String, String)>,
     pub parallel: char,
     pub cost: Option<f32>,
     pub rows: Option<f32>,

@@ -57,11 +57,22 @@ impl Default for Actor {
 impl Actor {
     pub(crate) const ADMINISTRATOR: &Self = &Self { role: None, privileges: Privileges::all() };
 
+    /// What catalogs and dumps call any role that has been dropped. Its own name may have passed to another.
+    pub const DROPPED: &str = "pg_dropped_role";
+    /// A grant to it is for every role that may monitor.
+    pub const MONITOR: &str = "pg_monitor";
+
+    /// A role that has nothing on the database, and is in no group.
+    pub fn without_rights(name: &str, key: RoleKey) -> Self {
+        let role = Principal { name: name.into(), key, ..Principal::default() };
+        Self { role: Some(role.into()), privileges: Privileges::empty() }
+    }
+
     pub fn name(&self) -> &str {
         self.role.as_ref().map_or("postgres", |role| &role.name)
     }
 
-    pub(crate) fn key(&self) -> RoleKey {
+    pub fn key(&self) -> RoleKey {
         self.role.as_ref().map_or(ADMINISTRATOR, |role| role.key)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Catalog, Id, Table};
+use catalog::{Catalog, Id, Table, namespace::Path};
 use values::{SqlError, SqlState};
 
 use super::{
@@ -82,6 +82,15 @@ impl<'a> Authority<'a> {
     pub fn held_on_column(self, relation: Id, number: Option<u16>) -> Allowed {
         let lists = self.rights.column_lists(relation).filter(|(own, _)| number.is_none_or(|it| it == *own));
         lists.map(|(_, list)| list.held_by(self.actor)).collect()
+    }
+
+    /// A search path passes over the schemas that its role may not use.
+    pub fn usable(self, mut path: Path) -> Path {
+        let is_closed = |id: &Id| !self.held(*id, Kind::Schema).contains(Allowed::USAGE);
+        if !self.actor.privileges.open_every_schema() && path.iter().any(is_closed) {
+            path.to_mut().retain(|id| !is_closed(id));
+        }
+        path
     }
 
     pub fn meets(self, need: &Need) -> bool {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use syntax::Object;
 
 use super::{
-    actor::{ADMINISTRATOR, Actor, EVERYONE, Principal, RoleKey},
+    actor::{ADMINISTRATOR, Actor, EVERYONE, RoleKey},
     allowed::{Allowed, Kind},
 };
 
@@ -84,27 +84,31 @@ impl Rights {
         actor.key()
     }
 
-    /// The notes that differ from how their roles stand now, put right. A role whose name has passed on has no standing.
-    pub fn corrections(&self, current: &[Actor]) -> Vec<Actor> {
-        let correct = |noted: &Actor| {
-            let now = &current[current.binary_search_by_key(&noted.name(), Actor::name).ok()?];
-            if now.key() == noted.key() {
-                return (now != noted).then(|| now.clone());
-            }
-            let dropped = Principal { name: noted.name().into(), key: noted.key(), ..Principal::default() };
-            Some(Actor { role: Some(dropped.into()), privileges: crate::Privileges::empty() })
-        };
-        self.roles().filter_map(correct).collect()
+    pub fn is_wrong_about(&self, actor: &Actor) -> bool {
+        self.roles.get(&actor.key()).is_some_and(|noted| noted != actor)
     }
 
-    /// The names, in order, of the roles whose rights a view or a function may use.
-    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<&str> {
+    /// A dropped role loses its grants, and keeps only what nobody else could be given.
+    pub fn correct(&mut self, actor: &Actor) {
+        let key = self.remember(actor);
+        if actor.name() == Actor::DROPPED {
+            self.revoke_all(&[key]);
+        }
+    }
+
+    pub fn revoke_all(&mut self, roles: &[RoleKey]) {
+        self.defaults.retain(|(creator, ..), _| !roles.contains(creator));
+        let lists = self.lists.values_mut().chain(self.defaults.values_mut().map(|it| &mut it.1));
+        lists.for_each(|list| list.0.retain(|(role, _)| !roles.contains(role)));
+    }
+
+    /// The roles whose rights a view or a function may use.
+    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
         let views =
             catalog.relations().filter(|it| matches!(it.kind(), Object::View | Object::MaterializedView));
         let functions =
             catalog.objects().filter(|it| matches!(&it.body, Body::Function(own) if own.is_security_definer));
-        let owners = views.map(Relation::id).chain(functions.map(|it| it.id)).map(|id| self.owner(id));
-        owners.filter(|owner| owner.role.is_some()).map(Actor::name).collect()
+        views.map(Relation::id).chain(functions.map(|it| it.id)).map(|id| self.owner(id).key()).collect()
     }
 
     pub fn owner(&self, object: Id) -> &Actor {

@@ -104,6 +104,11 @@ impl Query {
         self.template.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("call"))
     }
 
+    /// Whether it is a DO. No other statement begins with those letters.
+    pub fn is_block(&self) -> bool {
+        self.template.get(..2).is_some_and(|verb| verb.eq_ignore_ascii_case("do"))
+    }
+
     /// Whether it is TRUNCATE or CREATE, after which `COPY ... FREEZE` may fill a table.
     pub fn begins_afresh(&self) -> bool {
         let is_it = |verb: &str| verb.eq_ignore_ascii_case("truncate") || verb.eq_ignore_ascii_case("create");
@@ -121,7 +126,7 @@ impl Query {
 
     /// Whether it is a DO with a definition or TRUNCATE in it, as far as its words tell.
     pub fn is_block_that_defines(&self) -> bool {
-        self.words().next().is_some_and(|word| word.eq_ignore_ascii_case("do"))
+        self.is_block()
             && self.words().any(|word| Self::DEFINING.iter().any(|verb| word.eq_ignore_ascii_case(verb)))
     }
 

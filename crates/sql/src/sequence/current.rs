@@ -120,11 +120,12 @@ fn check_apart(counters: &Counters) -> Result<()> {
 }
 
 pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: bool) -> Result<()> {
-    if context.naming.sees_schemas {
+    if context.naming.sees_schemas || context.running.is_some() {
         let drew = context.counters.drew.get_or_insert_default();
         drew.is_partial |= !is_own_database(&context.naming);
         let name = match drew.values.get(&sequence) {
             Some(&(name, _)) => name,
+            None if !context.naming.sees_schemas => 0,
             None => name_of(&context.catalog, context.catalog.sequence(sequence)?),
         };
         drew.values.insert(sequence, (name, value));
@@ -135,16 +136,22 @@ pub(super) fn note(context: &mut Context, sequence: Id, value: i64, is_next: boo
 
 /// With no argument it is `lastval`.
 pub fn currval(context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    let named = arguments.first().map(|oid| context.catalog.sequence(oid.int() as Id)).transpose()?;
+    let (id, is_in_code) = (named.map(|sequence| sequence.id), context.is_in_stored_code());
+    let may_read = |id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT);
+    // The statements of stored code come in a known order.
+    if let Some(own) = context.counters.drew.as_ref().filter(|_| is_in_code)
+        && let Some((&id, &(_, value))) = id.or(own.last).and_then(|id| own.values.get_key_value(&id))
+    {
+        return may_read(id).map(|()| value.into());
+    }
     let drew = context.naming.session.as_ref().and_then(|session| session.drew.as_ref());
     let Some(drew) = drew.filter(|_| is_own_database(&context.naming)) else {
-        return refusal("in a function, with a database's name, or on a connection to postgres");
+        context.ask(crate::asking::Wants::SESSION)?;
+        return refusal("with a database's name, or on a connection to postgres");
     };
-    let named = arguments.first().map(|oid| context.catalog.sequence(oid.int() as Id)).transpose()?;
-    let id = named.map(|sequence| sequence.id);
-    id.or(drew.last)
-        .into_iter()
-        .try_for_each(|id| context.check_sequence_rights(id, Allowed::USAGE | Allowed::SELECT))?;
-    context.counters.asked.insert(id);
+    id.or(drew.last).into_iter().try_for_each(may_read)?;
+    context.counters.asked.extend((!is_in_code).then_some(id));
     check_apart(&context.counters)?;
     match (id.or(drew.last).and_then(|id| drew.values.get(&id)), named) {
         (Some(&(name, value)), _) if named.is_none_or(|it| name_of(&context.catalog, it) == name) => {

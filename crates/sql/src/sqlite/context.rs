@@ -28,6 +28,7 @@ pub struct Context {
     /// Whether there is no such database, and the statement runs on an empty stand-in.
     pub is_missing: bool,
     pub naming: Naming,
+    pub sender: crate::asking::Sender,
     /// Whether the statement writes, or draws from a sequence.
     pub writes: bool,
     pub path: Path,

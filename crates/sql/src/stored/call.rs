@@ -26,7 +26,7 @@ use crate::{
     run::Row,
     schema::Schema,
     sqlite::{Connection, context::Context},
-    steering::{Sequel, Steering},
+    steering::{Sequel, Setting, Steering},
     variables::{Datum, Variables},
 };
 
@@ -45,19 +45,27 @@ pub fn within(
 ) -> (Result<Answer>, Option<Arc<Schema>>) {
     let mut running = Running::new(statement.as_caller(), schema);
     running.has_locking_cursor = statement.lists_rows;
+    running.is_block = plan.command == Command::Do;
     running.is_in_block = matches!(statement.steering, Steering::InBlock);
     if matches!(plan.command, Command::Call | Command::Do) {
         running.steering = statement.steering.clone();
     }
     running.overlap.begin(nested::open(plan, &running.schema, true));
-    connection.context().running = Some(Box::new(running));
+    let zone = {
+        let mut context = connection.context();
+        context.running = Some(Box::new(running));
+        context.env.zone.clone()
+    };
     let mut done = CONNECTION.set(connection, work).and_then(|answer| {
         let cursors = std::mem::take(&mut connection.context().running().cursors);
         let cursors = cursors.leave_to_session(connection)?;
-        let sequel = Sequel { cursors, ..std::mem::take(&mut connection.context().running().sequel) };
+        let mut context = connection.context();
+        let settings = std::mem::take(&mut context.running().settings);
+        let sequel = Sequel { cursors, settings, ..std::mem::take(&mut context.running().sequel) };
         Ok(Answer { sequel: (sequel != Sequel::default()).then(|| sequel.into()), ..answer })
     });
     let mut context = connection.context();
+    context.env.zone = zone;
     let Running { schema, has_defined, notices, .. } =
         *context.running.take().expect("it was put there above");
     match done.as_mut().map_err(|error| context.error.as_mut().unwrap_or(error)) {
@@ -130,8 +138,18 @@ pub(super) fn enter<T>(
     let outer_path = function.path.clone().map(|own| std::mem::replace(&mut context.path, own.into()));
     context.running().own_paths += usize::from(outer_path.is_some());
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
+    context.running().calls += 1;
+    let has_clauses = outer_path.is_some() || !function.settings.is_empty();
+    let outer_clauses = has_clauses.then(|| (context.running().clauses.len(), context.env.zone.clone()));
     drop(context);
-    let run = || run(function, &mut Frame::new(connection, &compiled));
+    let run = || {
+        for (name, value) in &function.settings {
+            let clause = Setting { name: name.clone(), value: Some(value.clone()), is_local: true };
+            connection.context().follow(&clause)?;
+            connection.context().running().clauses.push(clause);
+        }
+        run(function, &mut Frame::new(connection, &compiled))
+    };
     let done = if function.is_security_definer {
         crate::permit::as_owner(connection, routine.id, run)
     } else {
@@ -139,6 +157,13 @@ pub(super) fn enter<T>(
     };
     let mut context = connection.context();
     context.running().overlap.snapshot = outer_snapshot;
+    context.running().calls -= 1;
+    if let Some((count, zone)) = outer_clauses {
+        context.running().clauses.truncate(count);
+        if function.settings.iter().any(|(name, _)| name == "timezone") {
+            context.env.zone = zone;
+        }
+    }
     if let Some(path) = outer_path {
         (context.path, context.running().own_paths) = (path, context.running().own_paths - 1);
     }
@@ -153,8 +178,11 @@ pub fn run_block(connection: &Connection, body: &str) -> Result<()> {
     let compiled = Compiled::new(&context.catalog, &context.path, INLINE, &function, Elements::default())?;
     let steering = std::mem::take(&mut context.running().steering);
     check_fragments(&context, &compiled)?;
+    context.running().calls += 1;
     drop(context);
-    Frame::new(connection, &compiled).run_steered(&function, steering).map(drop)
+    let done = Frame::new(connection, &compiled).run_steered(&function, steering);
+    connection.context().running().calls -= 1;
+    done.map(drop)
 }
 
 /// For CREATE FUNCTION, which has just put it in the catalog. As in PostgreSQL, only SQL has its names looked up so early.
@@ -180,6 +208,10 @@ pub fn check_body(
         let find =
             |parts: &[String]| program.find(fragment.scope, parts, |it| matches!(nulls[it], Datum::Row(..)));
         let variables = Variables { find: &find, data: nulls, conflict: program.conflict, transitions: &[] };
+        if fragment.text.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("set ")) {
+            last = None;
+            continue;
+        }
         let prepared =
             Prepared::new(schema, Authority::ADMINISTRATOR, path, &fragment.text, variables, false)?;
         last = prepared.shape;

@@ -16,7 +16,9 @@ use crate::{
 
 /// Whether PostgreSQL would have raised it too. A handler that caught one of our refusals or limits would turn it into an answer.
 fn is_postgres_error(error: &SqlError) -> bool {
-    !error.is_refusal() && !matches!(&error.state.0[..2], b"53" | b"54" | b"57" | b"XX")
+    !error.is_refusal()
+        && !crate::asking::is_question(error)
+        && !matches!(&error.state.0[..2], b"53" | b"54" | b"57" | b"XX")
 }
 
 /// Goes back to a mark, which was made under this schema.
@@ -47,6 +49,8 @@ pub struct Subtransaction {
     cursors: u64,
     notifications: Option<crate::Notifications>,
     rows: Option<crate::feed::Captured>,
+    settings: super::settings::Kept,
+    errands: usize,
     /// Once it has ended, if it has written.
     mark: Option<Option<Mark>>,
 }
@@ -54,7 +58,7 @@ pub struct Subtransaction {
 impl Subtransaction {
     pub fn begin(connection: &Connection) -> Self {
         let mut context = connection.context();
-        let rows = context.owed.rows.clone();
+        let (rows, settings) = (context.owed.rows.clone(), context.keep_settings());
         let (notifications, running) = (context.owed.notifications.clone(), context.running());
         running.guarded += 1;
         let (touched, cursors) = (running.overlap.touched.len(), running.cursors.count);
@@ -65,6 +69,8 @@ impl Subtransaction {
             cursors,
             notifications,
             rows,
+            settings,
+            errands: running.sequel.errands.len(),
             mark: None,
         }
     }
@@ -77,6 +83,7 @@ impl Subtransaction {
     pub fn undo(self, connection: &Connection) -> Result<()> {
         connection.context().owed.notifications = self.notifications;
         connection.context().owed.rows = self.rows;
+        connection.context().restore_settings(self.settings);
         connection.context().running().overlap.touched.truncate(self.touched);
         self.mark.map_or(Ok(()), |mark| undo(connection, mark, self.schema))
     }
@@ -108,6 +115,7 @@ impl<'a> Frame<'a> {
         let Some(handler) = handler else { return Err(error) };
         connection.context().running().is_raising = false;
         connection.context().running().cursors.close_after(subtransaction.cursors);
+        connection.context().running().sequel.errands.truncate(subtransaction.errands);
         subtransaction.undo(connection)?;
         self.data[block.caught[0]] = Datum::of(Type::Text, error.state.as_str());
         self.data[block.caught[1]] = Datum::of(Type::Text, &*error.message);

@@ -142,7 +142,12 @@ impl<'a> Frame<'a> {
 
     pub fn query(&self, query: &Rows, wanted: Collected) -> Result<Outcome> {
         let (text, data) = match query {
-            Rows::Written(sql) => return self.run(self.prepare(*sql)?, &self.data, wanted),
+            Rows::Written(sql) => {
+                return match self.prepare(*sql) {
+                    Ok(prepared) => self.run(prepared, &self.data, wanted),
+                    Err(error) => self.leave_to_session(&self.compiled.program.fragments[*sql].text, error),
+                };
+            }
             Rows::Dynamic(..) if let Some(given) = self.pausing.as_ref().and_then(|it| it.given.take()) => {
                 return Ok(given);
             }
@@ -168,9 +173,12 @@ impl<'a> Frame<'a> {
             if self.compiled.title.ends_with(INLINE) {
                 context.check_qualifiers(one, |_| false)?;
             }
-            let prepared = Prepared::new(&schema, context.authority(), &context.path, one, variables, false)?;
+            let prepared = Prepared::new(&schema, context.authority(), &context.path, one, variables, false);
             drop(context);
-            last = self.run(Arc::new(prepared), &data, wanted.clone())?;
+            last = match prepared {
+                Ok(prepared) => self.run(Arc::new(prepared), &data, wanted.clone()),
+                Err(error) => self.leave_to_session(one, error),
+            }?;
         }
         Ok(last)
     }

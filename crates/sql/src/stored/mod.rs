@@ -10,6 +10,7 @@
 //! | `frame`, `assign` | Hold a call's variables, and fit values to them |
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
 //! | `pause` | Leaves a procedure at COMMIT, or for another database, and comes back to it |
+//! | `settings` | Carries out SET, and leaves statements about roles to the session |
 //! | `nested` | Runs one statement of SQL inside another |
 //! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
 
@@ -26,10 +27,12 @@ mod overlap;
 mod pause;
 mod prepare;
 mod running;
+mod settings;
 mod trigger;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
 pub use compile::Programs;
 pub use overlap::Overlap;
 pub use running::Running;
+pub use settings::{checked_setting, is_applications_own};
 pub use trigger::Firing;

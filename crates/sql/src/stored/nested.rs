@@ -179,13 +179,9 @@ fn redefine(runner: Runner, schema: &Schema, plan: &Plan) -> Result<Answer> {
 impl Context {
     /// Has the rest of the statement go by other definitions.
     pub(super) fn adopt(&mut self, schema: Arc<Schema>) {
-        let caller = self.running().caller.clone();
-        // Unless a function has set its own, the path may have gained or lost a schema.
-        if self.running().own_paths == 0 {
-            self.path = caller.path(&schema.catalog);
-        }
         self.counters.forget_dropped(&schema.catalog);
         self.catalog = schema.catalog.clone();
         self.running().schema = schema;
+        self.find_path_again();
     }
 }

@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Answer, Arguments, Format,
     scan::{Query, Scanned, Scanner},
-    steering::{Awaited, Errand, Resumption, Steering},
+    steering::{Awaited, Errand, Resumption, Setting, Steering},
     variables::{Datum, Shape},
 };
 
@@ -52,6 +52,7 @@ struct Saved {
     trail: Vec<Turn>,
     data: Vec<Datum>,
     row_count: u64,
+    settings: Vec<Setting>,
     cursors: Cursors,
 }
 
@@ -132,6 +133,8 @@ impl<'a> Frame<'a> {
             };
             (pausing.trail, self.data, self.row_count) = (saved.trail, saved.data, saved.row_count);
             connection.context().running().cursors = saved.cursors;
+            saved.settings.iter().try_for_each(|it| connection.context().follow(it))?;
+            connection.context().running().settings = saved.settings;
             pausing.given.set(answer.as_ref().map(|answer| self.outcome_of(answer)).transpose()?);
         }
         self.pausing = Some(Box::new(pausing));
@@ -148,8 +151,16 @@ impl<'a> Frame<'a> {
         }
         let (trail, data) =
             (self.pausing.take().map(|it| it.trail).unwrap_or_default(), std::mem::take(&mut self.data));
-        let saved =
-            Saved { definition: fingerprint(function), trail, data, row_count: self.row_count, cursors };
+        let mut settings = std::mem::take(&mut connection.context().running().settings);
+        settings.retain(|it| !it.is_local);
+        let saved = Saved {
+            definition: fingerprint(function),
+            settings,
+            trail,
+            data,
+            row_count: self.row_count,
+            cursors,
+        };
         let Some(frame) = postcard::to_stdvec(&saved).ok().filter(|frame| frame.len() <= MAX_FRAME_BYTES)
         else {
             let message = format!(

@@ -9,7 +9,7 @@ use crate::{
     Statement,
     schema::Schema,
     sqlite::savepoint::Mark,
-    steering::{Sequel, Steering},
+    steering::{Sequel, Setting, Steering},
 };
 
 /// An error carries them too, and outlives the account that paid for them.
@@ -30,6 +30,16 @@ pub struct Running {
     pub cursors: Cursors,
     /// How many of the calls under way have set a search path of their own.
     pub own_paths: usize,
+    /// How many calls and DO blocks are under way.
+    pub calls: usize,
+    /// The client's statement is a DO.
+    pub is_block: bool,
+    /// The changes that outlast the call that made them.
+    pub settings: Vec<Setting>,
+    /// What the SET clauses of the calls under way have set, from the outermost.
+    pub clauses: Vec<Setting>,
+    /// Those that the session is yet to create or drop.
+    pub changed_roles: Vec<String>,
     /// The error that is on its way out came from RAISE.
     pub is_raising: bool,
     pub trigger_depth: i64,
@@ -61,6 +71,11 @@ impl Running {
             marks,
             stack,
             trigger_depth: 0,
+            calls: 0,
+            is_block: false,
+            settings: Vec::new(),
+            clauses: Vec::new(),
+            changed_roles: Vec::new(),
             is_in_block: false,
             steering: Steering::None,
             sequel: Sequel::default(),
@@ -68,6 +83,11 @@ impl Running {
             notices,
             notice_bytes,
         }
+    }
+
+    /// Whether the code that is running is the body of the client's own DO.
+    pub fn is_in_clients_block(&self) -> bool {
+        self.is_block && self.calls == 1
     }
 
     /// Half of the stack is for the highest syntax tree, which the innermost call may yet parse.

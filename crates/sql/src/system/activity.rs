@@ -50,8 +50,6 @@ pub enum Signal {
 /// The sessions that a statement may see and signal.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
-    /// The client's own.
-    pub process: u32,
     /// The role whose sessions it may signal. `None` for all.
     pub only_role: Option<Arc<str>>,
     /// In the order of their processes.

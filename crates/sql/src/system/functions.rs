@@ -103,6 +103,7 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
     [
         BUILTINS,
         super::objects::BUILTINS,
+        super::client::BUILTINS,
         super::triggers::BUILTINS,
         super::rights::BUILTINS,
         super::partitions::BUILTINS,

@@ -5,6 +5,7 @@
 mod activity;
 mod alias;
 mod bounds;
+mod client;
 mod depend;
 mod describe;
 mod functions;
@@ -118,3 +119,6 @@ fn namespaces(context: &Context) -> impl Iterator<Item = (Id, Cow<'_, str>)> {
         context.catalog.all_schemas().filter(|own| !context.is_missing || SYSTEM_SCHEMAS.contains(own));
     schemas.map(|(id, _)| (id, context.schema(id)))
 }
+
+/// `server_version_num`
+pub const SERVER_VERSION_NUMBER: &str = "150000";

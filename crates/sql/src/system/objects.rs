@@ -337,6 +337,9 @@ pub fn function_rows(context: &Context) -> Vec<Row> {
             None => RECORD,
         };
         let defaults = Vec::from_iter(all().filter_map(|parameter| parameter_default(context, parameter)));
+        let settings = Vec::from_iter(
+            set_clauses(context, function, false).map(|(name, value)| format!("{name}={value}")),
+        );
         row![oid: object.id, proname: &object.name, pronamespace: object.schema, prolang: language(function).0,
              prokind: if function.is_procedure { "p" } else { "f" }, proowner: context.owner_oid(object.id), proacl: context.access_list(object.id, crate::rights::WHOLE),
              procost: function.cost.unwrap_or(100.0).to_string(), prorows: function.rows.unwrap_or(if is_set { 1000.0 } else { 0.0 }).to_string(),
@@ -347,14 +350,32 @@ pub fn function_rows(context: &Context) -> Vec<Row> {
              proallargtypes: has_modes.then(|| Vec::from_iter(all().map(|it| it.declared.oid()))), proargmodes: has_modes.then(|| Vec::from_iter(modes)),
              proargnames: all().any(|it| !it.name.is_empty()).then(|| Vec::from_iter(all().map(|it| &it.name))),
              proargdefaults: describe::tree(context, |_| Some(defaults.join(", ")).filter(|all| !all.is_empty())),
-             prosrc: &function.query, proconfig: search_path(context, function, quote).map(|path| vec![format!("search_path={path}")])]
+             prosrc: &function.query, proconfig: Some(settings).filter(|all| !all.is_empty())]
     };
     functions(&context.catalog).map(of).collect()
 }
 
-fn search_path(context: &Context, function: &Function, spell: fn(&str) -> String) -> Option<String> {
-    let names = function.path.as_ref()?.iter().filter_map(|&id| context.catalog.schema_name(id));
-    Some(names.map(spell).reduce(|list, next| format!("{list}, {next}")).unwrap_or_else(|| spell("")))
+/// Each name with its value, as `proconfig` has it or else as a definition does.
+fn set_clauses<'f>(
+    context: &Context,
+    function: &'f Function,
+    in_quotes: bool,
+) -> impl Iterator<Item = (&'f str, String)> {
+    let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
+    let spell = |name: &str| if in_quotes { literal(name) } else { quote(name) };
+    let path = function.path.as_ref().map(|path| {
+        let names = path.iter().filter_map(|&id| context.catalog.schema_name(id));
+        (
+            "search_path",
+            names.map(spell).reduce(|list, next| format!("{list}, {next}")).unwrap_or_else(|| spell("")),
+        )
+    });
+    path.into_iter().chain(function.settings.iter().map(move |(name, value)| {
+        (
+            if name == "timezone" { "TimeZone" } else { name },
+            if in_quotes { literal(value) } else { value.clone() },
+        )
+    }))
 }
 
 pub fn operator_class_rows(context: &Context) -> Vec<Row> {
@@ -525,8 +546,8 @@ fn definition(context: &Context, object: &Defined, function: &Function) -> Optio
     options.extend(function.rows.filter(|rows| *rows != 1000.0).map(|rows| format!(" ROWS {rows}")));
     options += if options.is_empty() { "" } else { "\n" };
     options.extend(
-        search_path(context, function, |name| format!("'{}'", name.replace('\'', "''")))
-            .map(|path| format!(" SET search_path TO {path}\n")),
+        set_clauses(context, function, true)
+            .map(|(name, value)| format!(" SET {} TO {value}\n", quote(name))),
     );
     let mut tag = format!("${}", object.kind().keyword().to_lowercase());
     while function.query.contains(&tag) && account::spend_on(function.query.len()).is_ok() {

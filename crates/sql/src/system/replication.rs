@@ -87,18 +87,6 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_current_wal_insert_lsn", &[], Type::Lsn, present),
     define("pg_last_wal_receive_lsn", &[], Type::Lsn, |_, _| Ok(Value::Null)),
     define("pg_last_wal_replay_lsn", &[], Type::Lsn, |_, _| Ok(Value::Null)),
-    // No row has an `xmin` to compare it with, so it is only for a client that wants a number to log.
-    define("pg_current_xact_id", &[], Type::Xid8, |context, _| {
-        let process = super::activity::sessions_at_hand(context)
-            .map_err(|_| {
-                SqlError::unsupported(
-                    "pg_current_xact_id() in a function, or beside a table,",
-                    "Use a sequence.",
-                )
-            })?
-            .process;
-        Ok((context.env.transaction_time << 11 | i64::from(process % 2048)).into())
-    }),
     define("pg_create_logical_replication_slot", &[Name, Name, Bool, Bool], Text, |context, given| {
         rows(context, CREATED, creation(given))
     })

@@ -91,8 +91,15 @@ pub const BUILTINS: &[Builtin] = &[
         let through = Some(id(&arguments[1..])).filter(|&view| view != 0);
         context.check_sees_whole(id(arguments), through).map(|()| true.into())
     }),
-    define("bucketbound_lenders", &[], values::Type::Array(&Text), |context, _| {
-        Ok(Vec::from_iter(context.rights().lenders(&context.catalog)).datum())
+    // For each role that the database names: its key, whether it lends its rights, and its name.
+    define("bucketbound_roles", &[], values::Type::Array(&Text), |context, _| {
+        let lenders = context.rights().lenders(&context.catalog);
+        let of = |role: &Actor| format!("{} {} {}", role.key(), lenders.contains(&role.key()), role.name());
+        Ok(Vec::from_iter(context.rights().roles().map(of)).datum())
+    })
+    .shows_rights(),
+    define("pg_readable_sequence", &[Oid], Int8, |context, oid| {
+        context.check_sequence_rights(id(oid), Allowed::SELECT | Allowed::USAGE).map(|()| oid[0].clone())
     })
     .shows_rights(),
     define("bucketbound_has_row_security", &[], Bool, |context, _| {
@@ -103,6 +110,10 @@ pub const BUILTINS: &[Builtin] = &[
 impl Context {
     /// Its session has looked up the roles that the statement's own words name.
     pub fn find_role(&self, name: &str) -> Result<Option<Actor>> {
+        if self.running.iter().flat_map(|it| &it.changed_roles).any(|role| role == name) {
+            let what = format!("naming the role \"{name}\" in the DO that creates or drops it");
+            return Err(SqlError::unsupported(what, "Name it in a later statement."));
+        }
         let named = self.settings.iter().flat_map(|settings| &settings.named_roles);
         let found = [&self.actor, Actor::ADMINISTRATOR].into_iter().find(|it| it.name() == name);
         match (found, named.into_iter().find(|(own, _)| own == name)) {

@@ -124,7 +124,6 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_encoding_to_char", &[Int4], Name, |_, code| {
         Ok(ENCODINGS.split(' ').nth(code[0].int() as usize).unwrap_or_default().into())
     }),
-    define("pg_backend_pid", &[], Int4, |context, _| Ok(activity::sessions(context)?.process.datum())),
     define("pg_blocking_pids", &[Int4], Type::Array(&Int4), |context, it| {
         activity::blockers(context, &it[0])
     }),
@@ -164,10 +163,11 @@ pub const BUILTINS: &[Builtin] = &[
     .shows_rights(),
     define("current_setting", &[Text, Bool], Text, |context, arguments| {
         let name = arguments[0].text();
-        let is_own = name.split_once('.').is_some_and(|(family, _)| {
-            !["bucketbound", "plpgsql", "pg_stat_statements"].iter().any(|it| it.eq_ignore_ascii_case(family))
-        });
-        let own = context.settings.as_ref().map_or(Some(&[][..]), |it| it.own.as_deref()).filter(|_| is_own);
+        if let Some(known) = context.setting_at_hand(name)? {
+            return Ok(known.into());
+        }
+        let own = context.settings.as_ref().map_or(Some(&[][..]), |it| it.own.as_deref());
+        let own = own.filter(|_| crate::stored::is_applications_own(name));
         match settings(context)
             .or_else(|refusal| own.ok_or(refusal))?
             .iter()
@@ -181,7 +181,11 @@ pub const BUILTINS: &[Builtin] = &[
         }
     })
     .optional(1),
-    define("set_config", &[Text, Text, Bool], Text, |_, _| {
+    define("set_config", &[Text, Text, Bool], Text, |context, arguments| {
+        if let (true, [Value::Text(name), value, is_local]) = (context.is_in_stored_code(), arguments) {
+            let value = (!value.is_null()).then(|| value.text());
+            return context.set(name, value, *is_local == Value::Bool(true)).map(Value::from);
+        }
         Err(SqlError::unsupported(
             "set_config with NULL or an expression, or beside anything else,",
             "Call it in a SELECT of its own, with strings or parameters. For NULL, use RESET.",
@@ -216,7 +220,9 @@ fn of_session(context: &Context) -> Result<&Context> {
 pub fn settings(context: &Context) -> Result<&[(String, String)]> {
     match context.naming.session.as_ref().map(|session| &session.settings[..]) {
         Some(settings @ [_, ..]) => Ok(settings),
-        _ => syntax::refuse("reading this setting in a function, a default, a check or a view"),
+        _ => context.ask(crate::asking::Wants::SESSION).and_then(|()| {
+            syntax::refuse("reading this setting in a function, a default, a check or a view")
+        }),
     }
 }
 

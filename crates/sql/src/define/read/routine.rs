@@ -50,6 +50,19 @@ impl Reader<'_, '_> {
         self.expect("% type").map(|()| RoutineType::OfColumn(table, column))
     }
 
+    fn set_clause(&mut self) -> Result<(String, String)> {
+        let name = match self.eat("time zone") {
+            true => "timezone".into(),
+            false => {
+                let name = self.dotted_name()?.to_string().replace('"', "").to_ascii_lowercase();
+                self.refuse_any("SET ...", "from current, to default, = default")?;
+                self.either("=", "to").map(|_| name)?
+            }
+        };
+        let value = crate::stored::checked_setting(&name, Some(&self.value()?))?;
+        Ok((name, value.unwrap_or_default()))
+    }
+
     /// What follows DO.
     pub(super) fn anonymous_block(&mut self) -> Result<String> {
         let (before, body) = (self.after("language", Self::value)?, self.text()?);
@@ -85,17 +98,18 @@ impl Reader<'_, '_> {
             parallel: 'u',
             cost: None,
             rows: None,
+            settings: Vec::new(),
         };
         let (mut language, mut seen) = (None, Vec::new());
         const OPTIONS: &str = "language, as, immutable, stable, volatile, strict, returns null on null input, called on null input, \
-            security definer, security invoker, not leakproof, parallel, cost, rows, set search_path";
+            security definer, security invoker, not leakproof, parallel, cost, rows, set search_path, set";
         while let Some(option) = self.eat_any(OPTIONS) {
             let group = match option {
                 "immutable" | "stable" => "volatile",
                 "returns null on null input" | "called on null input" => "strict",
                 _ => option.split(' ').next().unwrap_or(option),
             };
-            if seen.contains(&group) {
+            if seen.contains(&group) && group != "set" {
                 fail!(SYNTAX_ERROR, "conflicting or redundant options");
             }
             seen.push(group);
@@ -119,6 +133,7 @@ impl Reader<'_, '_> {
                     self.either("=", "to")?;
                     function.path = Some(self.list(Self::value)?);
                 }
+                "set" => function.settings.push(self.set_clause()?),
                 _ => {}
             }
         }

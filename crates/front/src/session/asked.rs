@@ -1,0 +1,146 @@
+//! Gives stored code what it [needs of the session](sql::asking), and takes on what it has changed there.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use sql::{
+    Reached, Statement,
+    asking::{Attention, Client, Question, Wants},
+    scan::{Control, Query, Scanned},
+    steering::{Errand, Sequel, Setting},
+};
+use values::{Result, SqlError};
+
+use super::Session;
+use crate::Backend;
+
+/// Beyond this, a session forgets the template that asked first.
+const MOST_TEMPLATES: usize = 64;
+/// The longest text that is kept for `current_query()`.
+pub const MOST_QUERY_BYTES: usize = 1 << 20;
+/// Each statement of a query carries all of its text. These bound the sum: before that has been asked for, and after.
+const MOST_CARRIED_BYTES: [usize; 2] = [64 << 10, 16 << 20];
+
+#[derive(Default)]
+pub struct Asked {
+    for_client: bool,
+    /// By their hashes.
+    templates: Vec<(u64, Wants)>,
+    /// The text that is being run, with the number of its statements.
+    pub query: Option<(Arc<str>, usize)>,
+    /// What the awaited statement has left to do.
+    errands: Vec<Errand>,
+}
+
+impl Asked {
+    pub fn by(&self, query: &Query) -> Wants {
+        if self.templates.is_empty() {
+            return Wants::empty();
+        }
+        let hash = Question::hash(&query.template);
+        self.templates.iter().filter(|it| it.0 == hash).map(|it| it.1).collect()
+    }
+}
+
+impl<B: Backend> Session<'_, B> {
+    /// Whether a [plain](super::plain) request would lack something.
+    pub(super) fn is_much_asked(&self) -> bool {
+        !self.asked.templates.is_empty() || self.asked.for_client && self.sees_schemas()
+    }
+
+    pub(super) fn note_question(&mut self, error: &SqlError) {
+        let Some(Question { wants, template, database }) = Question::in_error(error) else { return };
+        self.asked.for_client |= wants.contains(Wants::CLIENT);
+        if wants.contains(Wants::LENDERS) {
+            self.access.doubt_lenders(&database);
+        }
+        if !Wants::OF_STRANGERS.contains(wants) {
+            self.asked.templates.truncate(MOST_TEMPLATES - 1);
+            self.asked.templates.insert(0, (template, wants));
+        }
+    }
+
+    /// Says who sends a statement. One that `cannot_run_again` is told of its client before it asks.
+    pub(super) fn introduce(&self, query: &Query, statement: &mut Statement, cannot_run_again: bool) {
+        let is_own = match statement.naming.reached {
+            Reached::ByQualifier => false,
+            reached => self.sees_schemas() || reached == Reached::ByConnection,
+        };
+        statement.sender.may_be_asked = if is_own { Wants::all() } else { Wants::OF_STRANGERS };
+        if self.asked.for_client
+            || query.names.asks_own_process
+            || cannot_run_again && statement.may_come_to_write()
+        {
+            let most = MOST_CARRIED_BYTES[usize::from(self.asked.by(query).contains(Wants::SESSION))];
+            let whole =
+                self.asked.query.as_ref().filter(|(text, statements)| text.len() * statements <= most);
+            // The rest of a query may be about other merchants.
+            let text = match is_own && self.sees_schemas() {
+                true => whole.map(|it| &it.0),
+                false => Some(&query.template).filter(|it| it.len() <= most),
+            };
+            statement.sender.client = Some(Arc::new(Client {
+                process: self.seat.process,
+                address: self.seat.line.address,
+                application: self.settings.current.application_name().into(),
+                query: text.cloned(),
+            }));
+        }
+    }
+
+    /// Gives a statement what its template has asked for before. Returns whether its answer must be awaited.
+    pub(super) async fn supply_asked(&mut self, query: &Query, statement: &mut Statement) -> Result<bool> {
+        let mut wants = self.asked.by(query);
+        // Migrations are full of these, and it costs them nothing.
+        if query.is_block() && self.block.interactive.is_some() {
+            wants |= Wants::ATTENTION | Wants::SESSION;
+        }
+        wants &= statement.sender.may_be_asked;
+        statement.sender.may_be_asked -= wants;
+        if wants.contains(Wants::SESSION) {
+            let session =
+                statement.naming.session.get_or_insert_with(|| self.session_names(&self.own).into());
+            (session.settings, session.drew) = (self.all_settings(), Some(self.drew.clone()));
+        }
+        if wants.contains(Wants::TEMPORARY) && self.sees_schemas() && !statement.read_only {
+            self.hold_temporary().boxed().await?;
+        }
+        if wants.contains(Wants::ATTENTION) {
+            statement.sender.attention = Attention::Awaited;
+        }
+        Ok(wants.contains(Wants::ATTENTION))
+    }
+
+    /// Runs the pending statements, and then what the last of them has left to do.
+    pub(super) async fn await_stored_code(&mut self) -> Result<()> {
+        let ran = self.run_pending_in_passing().await;
+        let errands = std::mem::take(&mut self.asked.errands);
+        for Errand { text, .. } in ran.map(|()| errands)? {
+            for scanned in self.scan(&text, 0).await?.0 {
+                if let Scanned::Control(Control::Role { tag, changes, says_schema }) = scanned? {
+                    says_schema.then(|| self.check_schemas_are_databases()).transpose()?;
+                    self.change_roles(tag, &changes).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Its transaction may have committed, so this cannot fail.
+    pub(super) fn adopt(&mut self, database: &Arc<str>, sequel: Sequel) {
+        self.adopt_cursors(database, sequel.cursors);
+        if *database != self.own {
+            return;
+        }
+        self.asked.errands = sequel.errands;
+        for Setting { name, value, is_local } in sequel.settings {
+            let changed = self.settings.change(is_local, |settings| match &value {
+                Some(value) => settings.set_from_text(&name, value),
+                None => settings.reset(&name, &self.initial),
+            });
+            if let Err(error) = changed {
+                self.closed = Some(error.into());
+            }
+        }
+    }
+}

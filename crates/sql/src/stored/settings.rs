@@ -1,0 +1,216 @@
+//! SET, `set_config` and statements about roles, in stored code. They are the session's to carry out.
+//!
+//! A change holds here for the rest of the statement, and its answer [leaves it to the session](crate::steering::Sequel).
+//! By then the transaction may have committed, so we take only what the session is sure to.
+
+use catalog::namespace::Path;
+use values::{Result, SqlError, Zone, fail, quote_identifier};
+
+use super::frame::{Frame, Outcome};
+use crate::{
+    Arguments,
+    asking::{Attention, Wants},
+    scan::{Control, Scanned, Scanner, split_names},
+    sqlite::context::Context,
+    steering::{Errand, Setting},
+};
+
+const MOST_BYTES: usize = 16 << 10;
+const MOST_SETTINGS: usize = 64;
+
+/// Such as `app.actor`.
+pub fn is_applications_own(name: &str) -> bool {
+    name.split_once('.').is_some_and(|(family, _)| {
+        !["bucketbound", "plpgsql", "pg_stat_statements"].iter().any(|it| it.eq_ignore_ascii_case(family))
+    })
+}
+
+/// The value as SHOW would give it. `None` stands for the default, which only the session knows.
+pub fn checked_setting(name: &str, value: Option<&str>) -> Result<Option<String>> {
+    let is_one_of =
+        |words: &str| value.is_none_or(|it| words.split(' ').any(|word| word.eq_ignore_ascii_case(it)));
+    let is_amount = |units: &[&str]| {
+        let has_unit =
+            |it: &str, unit| it.strip_suffix(unit).is_some_and(|number: &str| number.parse::<u16>().is_ok());
+        value.is_none_or(|it| units.iter().any(|unit| has_unit(it, *unit)))
+    };
+    let fits = match (name, value) {
+        (_, Some(long)) if name.len() + long.len() + 2 > MOST_BYTES => {
+            fail!(LIMIT_EXCEEDED, "a setting may hold at most {MOST_BYTES} bytes")
+        }
+        _ if is_applications_own(name) => name.split('.').all(syntax::is_plain),
+        ("timezone", Some(zone)) => return Ok(Some(Zone::named(zone)?.name().into())),
+        ("search_path", Some(list)) => split_names(list, ',')
+            .is_some_and(|all| all.iter().find(|it| *it != "$user").is_none_or(|it| it != "pg_temp")),
+        ("client_min_messages", _) => is_one_of("debug log notice warning error"),
+        ("lock_timeout" | "statement_timeout", _) => is_amount(&["", "ms", "s", "min"]),
+        ("work_mem" | "maintenance_work_mem", _) => is_amount(&["kB", "MB", "GB"]),
+        ("plan_cache_mode", _) => is_one_of("auto force_custom_plan force_generic_plan"),
+        _ => {
+            const SWITCHES: &str = "jit synchronous_commit enable_bitmapscan enable_hashagg enable_hashjoin enable_indexonlyscan \
+                enable_indexscan enable_material enable_mergejoin enable_nestloop enable_seqscan enable_sort";
+            SWITCHES.split(' ').any(|it| it == name) && is_one_of("on off true false")
+        }
+    };
+    if !fits {
+        return Err(SqlError::unsupported(
+            format_args!("this change of {name} in stored code"),
+            "Send it from the client.",
+        ));
+    }
+    Ok(value.map(String::from))
+}
+
+/// The settings as stored code had them at some point.
+pub struct Kept {
+    settings: Vec<Setting>,
+    clauses: Vec<Setting>,
+    path: Path,
+    zone: Zone,
+}
+
+impl Context {
+    pub fn is_in_stored_code(&self) -> bool {
+        self.running.as_ref().is_some_and(|it| it.calls > 0)
+    }
+
+    /// One that stored code has changed, or that every statement brings with it.
+    pub fn setting_at_hand(&self, name: &str) -> Result<Option<String>> {
+        let changed = self.running.iter().flat_map(|it| it.settings.iter().chain(&it.clauses));
+        let is = |own: &str| own.eq_ignore_ascii_case(name);
+        Ok(match changed.rev().find(|it| is(&it.name)) {
+            Some(Setting { value: None, .. }) => {
+                return syntax::refuse("reading a setting that stored code has reset");
+            }
+            Some(setting) => setting.value.clone(),
+            None if is("timezone") => Some(self.env.zone.name().into()),
+            None if is("server_version_num") => Some(crate::SERVER_VERSION_NUMBER.into()),
+            None if is("application_name")
+                && self.naming.session.as_ref().is_none_or(|it| it.settings.is_empty()) =>
+            {
+                Some(self.client()?.application.clone())
+            }
+            None => None,
+        })
+    }
+
+    /// Returns the new value.
+    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result<String> {
+        let name = name.to_ascii_lowercase();
+        let setting = Setting { value: checked_setting(&name, value)?, name, is_local };
+        let (shown, running) = (setting.value.clone().unwrap_or_default(), self.running());
+        // A function's own SET clause puts back what was there before.
+        let clause = running.clauses.iter().rposition(|it| it.name == setting.name);
+        let is_confined = clause.is_some() || setting.name == "search_path" && running.own_paths > 0;
+        match (is_confined, is_local) {
+            (true, true) => {}
+            (true, false) => {
+                return syntax::refuse("SET without LOCAL in a function with a SET clause of that name");
+            }
+            (false, true) => self.need_attention(Attention::Ending)?,
+            (false, false) => self.need_attention(Attention::Last)?,
+        }
+        self.follow(&setting)?;
+        let running = self.running();
+        if let Some(at) = clause {
+            running.clauses[at] = setting;
+        } else if is_confined {
+            running.clauses.push(setting);
+        } else {
+            running.settings.retain(|it| it.name != setting.name || is_local && !it.is_local);
+            running.settings.push(setting);
+        }
+        if running.settings.len() > MOST_SETTINGS {
+            fail!(LIMIT_EXCEEDED, "a statement's stored code may change at most {MOST_SETTINGS} settings");
+        }
+        Ok(shown)
+    }
+
+    fn need_attention(&self, least: Attention) -> Result<()> {
+        if self.sender.attention >= least {
+            return Ok(());
+        }
+        self.client()?;
+        self.ask(Wants::ATTENTION)?;
+        Err(SqlError::unsupported(
+            "changing the session from this stored code",
+            "Connect to its database, or give the function a SET clause of that name.",
+        ))
+    }
+
+    /// Gives it its effect on the rest of the statement.
+    pub(super) fn follow(&mut self, setting: &Setting) -> Result<()> {
+        match (&*setting.name, &setting.value) {
+            ("timezone", Some(zone)) => self.env.zone = Zone::named(zone)?,
+            ("search_path", Some(list)) if self.naming.is_at_home() => {
+                let caller = self.running().caller.clone();
+                self.path = caller.path_of(split_names(list, ',').as_deref(), &self.catalog);
+            }
+            ("search_path", _) => {
+                return syntax::refuse("setting search_path in another database's stored code");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// After a definition, the path may have gained or lost a schema.
+    pub(super) fn find_path_again(&mut self) {
+        let running = self.running();
+        let outside = running.settings.iter().filter(|_| running.own_paths == 0);
+        let set = outside.chain(&running.clauses).rfind(|it| it.name == "search_path");
+        let (names, caller) =
+            (set.and_then(|it| split_names(it.value.as_ref()?, ',')), running.caller.clone());
+        match names {
+            Some(names) => self.path = caller.path_of(Some(&names), &self.catalog),
+            None if running.own_paths == 0 => self.path = caller.path(&self.catalog),
+            None => {}
+        }
+    }
+
+    pub(super) fn keep_settings(&mut self) -> Kept {
+        let (settings, clauses) = (self.running().settings.clone(), self.running().clauses.clone());
+        Kept { settings, clauses, path: self.path.clone(), zone: self.env.zone.clone() }
+    }
+
+    pub(super) fn restore_settings(&mut self, Kept { settings, clauses, path, zone }: Kept) {
+        self.running().clauses = clauses;
+        (self.running().settings, self.path, self.env.zone) = (settings, path, zone);
+    }
+}
+
+impl Frame<'_> {
+    /// For a statement that could not be planned. `error` stands unless the statement is for the session.
+    #[inline(never)]
+    pub(super) fn leave_to_session(&self, text: &str, error: SqlError) -> Result<Outcome> {
+        let (mut scanned, context) = (Vec::new(), &mut *self.connection.context());
+        let is_scanned = self.compiled.is_volatile && Scanner::default().scan(text, 0, &mut scanned).is_ok();
+        let (true, [Ok(Scanned::Control(control))]) = (is_scanned, &scanned[..]) else { return Err(error) };
+        match control {
+            Control::Set { name, values, local } => {
+                let spell =
+                    |it: &String| if name == "search_path" { quote_identifier(it) } else { it.clone() };
+                let value = values.iter().map(spell).reduce(|list, next| format!("{list}, {next}"));
+                context.set(name, value.as_deref(), *local)?;
+            }
+            Control::Reset(Some(name)) => drop(context.set(name, None, false)?),
+            // The session does it with its client's rights, so it must be that client's own code.
+            Control::Role { tag, changes, .. } if context.running().is_in_clients_block() => {
+                for change in changes.iter().filter(|_| ["CREATE ROLE", "DROP ROLE"].contains(tag)) {
+                    if context.find_role(&change.role)?.is_some() && *tag == "CREATE ROLE" {
+                        fail!(DUPLICATE_OBJECT, "role \"{}\" already exists", change.role);
+                    }
+                    context.running().changed_roles.push(change.role.clone());
+                }
+                context.need_attention(Attention::Awaited)?;
+                context
+                    .running()
+                    .sequel
+                    .errands
+                    .push(Errand { text: text.into(), arguments: Arguments::default() });
+            }
+            _ => return Err(error),
+        }
+        Ok(Outcome::default())
+    }
+}
