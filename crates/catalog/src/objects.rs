@@ -8,7 +8,7 @@ use values::{Extension, Result, SqlError, SqlState, Type, Value, fail};
 use crate::{Catalog, Check, Column, Id, Name, Relation};
 pub use crate::{
     declared::Declared,
-    routine::{Function, Parameter, Returns},
+    routine::{Function, Guise, Parameter, Returns},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +66,8 @@ impl Defined {
             Body::Enum(_) | Body::Composite(_) => Object::Type,
             Body::Domain(_) => Object::Domain,
             Body::Function(Function { is_procedure: true, .. }) => Object::Procedure,
+            Body::Function(Function { guise: Guise::Aggregate(_), .. }) => Object::Aggregate,
+            Body::Function(Function { guise: Guise::Operator(_), .. }) => Object::Operator,
             Body::Function(_) => Object::Function,
             Body::Extension => Object::Extension,
         }
@@ -77,8 +79,8 @@ impl Defined {
             Body::Enum(_) => Some(Declared::plain(Type::Enum(self.id))),
             Body::Composite(_) => Some(Declared::plain(Type::Composite(self.id))),
             Body::Domain(domain) => Some(Declared { domain: Some(self.id), ..domain.base }),
-            Body::Extension if self.name == "citext" => Some(Declared::plain(Type::Citext)),
-            Body::Extension | Body::Function(_) => None,
+            Body::Extension => Type::from_name(&self.name).map(Declared::plain),
+            Body::Function(_) => None,
         }
     }
 
@@ -146,7 +148,7 @@ impl Catalog {
 
     pub fn type_with_oid(&self, oid: Id) -> Option<Declared> {
         match Type::from_oid(oid).map(Declared::plain) {
-            Some(own) if own.ty.defined_oid().is_none() && own.ty.name() != "citext" => Some(own),
+            Some(own) if own.ty.defined_oid().is_none() && !own.ty.is_of_extension() => Some(own),
             Some(rows) if let Some(relation) = rows.ty.relation() => self.find_id(relation).map(|_| rows),
             Some(defined) => self.definer_of(defined).map(|_| defined),
             None => self.object(oid).filter(|object| object.kind() == Object::Domain)?.as_type(),

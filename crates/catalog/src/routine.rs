@@ -35,6 +35,46 @@ pub struct Function {
     /// Its SET clauses, but for `search_path`.
     #[serde(deserialize_with = "since::<7, _, _>")]
     pub settings: Vec<(String, String)>,
+    #[serde(deserialize_with = "since::<7, _, _>")]
+    pub guise: Guise,
+}
+
+/// Aggregates and operators are named, overloaded and owned as functions are. They have no body, but use other functions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Guise {
+    #[default]
+    Plain,
+    Aggregate(Box<Aggregate>),
+    Operator(Id),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// One of the database's functions, or of [`BUILTIN_TRANSITIONS`].
+    pub transition: Id,
+    pub finish: Option<Id>,
+    pub state: Declared,
+    pub initial: Option<String>,
+}
+
+/// Each with its oid, its name, whether it is strict, and the operator that does the same.
+pub const BUILTIN_TRANSITIONS: [(Id, &str, bool, &str); 6] = [
+    (378, "array_append", false, "||"),
+    (383, "array_cat", false, "||"),
+    (1258, "textcat", true, "||"),
+    (1724, "numeric_add", true, "+"),
+    (1726, "numeric_mul", true, "*"),
+    (3301, "jsonb_concat", true, "||"),
+];
+
+impl Guise {
+    pub fn functions(&self) -> Vec<Id> {
+        match self {
+            Self::Plain => Vec::new(),
+            Self::Aggregate(own) => own.finish.into_iter().chain([own.transition]).collect(),
+            Self::Operator(function) => vec![*function],
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,6 +150,7 @@ impl Function {
             modes,
             is_procedure,
             settings: Vec::new(),
+            guise: Guise::Plain,
         }
     }
 

@@ -46,9 +46,7 @@ impl Oid {
         match Id::try_from(number).ok()? {
             PUBLIC_ID => Some(Self::Public),
             oid if MOVED.contains(&oid) => Some(Self::Moved(oid)),
-            oid if Type::from_oid(oid).is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Citext) => {
-                Some(Self::Extension(oid))
-            }
+            oid if Type::from_oid(oid).is_some_and(Type::is_of_extension) => Some(Self::Extension(oid)),
             oid if oid <= FIRST_ID || oid >= MOVED.end || OF_NAMES.contains(&oid) => None,
             oid => Some(Self::Counted(oid)),
         }

@@ -37,7 +37,7 @@ pub struct Schema {
     pub has_deferrable_keys: bool,
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
-    has_functions: bool,
+    pub has_functions: bool,
     pub has_stored_code: bool,
     pub has_row_security: bool,
     pub programs: Programs,

@@ -239,7 +239,7 @@ impl<'a> Transaction<'a> {
             self.connection.context().shelf.builds = builds;
         }
         let runner = Runner { connection: self.connection, arguments: &arguments, types: &plan.parameters };
-        let may_interpret = self.schema.has_stored_code || plan.command == Command::Do;
+        let may_interpret = self.schema.has_functions || plan.command == Command::Do;
         let mut answer = if may_interpret {
             self.work_with_stored_code(runner, plan, statement)
         } else {

@@ -54,9 +54,16 @@ pub enum Object {
     Trigger,
     Policy,
     Publication,
+    Aggregate,
+    Operator,
 }
 
 impl Object {
+    /// Whether it is known by its name and its parameters.
+    pub fn has_parameters(self) -> bool {
+        matches!(self, Self::Function | Self::Procedure | Self::Aggregate | Self::Operator)
+    }
+
     pub fn keyword(self) -> &'static str {
         match self {
             Self::Database => "DATABASE",
@@ -74,6 +81,8 @@ impl Object {
             Self::Trigger => "TRIGGER",
             Self::Policy => "POLICY",
             Self::Publication => "PUBLICATION",
+            Self::Aggregate => "AGGREGATE",
+            Self::Operator => "OPERATOR",
         }
     }
 }

@@ -80,8 +80,8 @@ pub fn data_type(data_type: &DataType) -> Result<(Type, Typmod)> {
             _ => fail!(UNDEFINED_OBJECT, "type \"{own}\" does not exist"),
         }
     }
-    // The catalog says whether this database has `citext`.
-    match Type::from_name(&name).filter(|ty| ty.name() != "citext") {
+    // The catalog says whether this database has an extension's.
+    match Type::from_name(&name).filter(|ty| !ty.is_of_extension()) {
         Some(ty) => Ok((ty, ty.typmod(numbers)?)),
         None if matches!(data_type, DataType::Custom(_, _))
             && !values::is_builtin(name.trim_end_matches("[]")) =>

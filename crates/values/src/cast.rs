@@ -52,6 +52,7 @@ fn least_context(from: Type, to: Type) -> Option<Coercion> {
         (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => Explicit,
         (Cidr, Inet) | (Bit, Varbit) | (Varbit, Bit) | (Citext, Text | Varchar) => Implicit,
+        (Hstore, Json | Jsonb) | (Array(Text), Hstore) => Explicit,
         (Inet, Cidr) => Assignment,
         _ if let (Some(from), Some(to)) = (from.element(), to.element()) => return least_context(from, to),
         _ if to.category() == Category::String => Assignment,
@@ -187,6 +188,8 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type, env: &Env) -> Result<
         (Time, Interval) => crate::Interval { micros: value.int(), months: 0, days: 0 }.into(),
         (Interval, Time) => value.interval().micros.rem_euclid(DAY).into(),
 
+        (Hstore, Json | Jsonb) => json::document(to, json::encode(from, value, env))?,
+        (Array(Text), Hstore) => crate::hstore::Hstore::of_list(value.array())?.into_value()?,
         (Jsonb, Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8) => {
             match json::Json::parse(value.text())? {
                 json::Json::Bool(value) if to == Bool => value.into(),

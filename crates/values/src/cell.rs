@@ -111,6 +111,7 @@ impl Type {
                 | Self::Json
                 | Self::Jsonb
                 | Self::JsonPath
+                | Self::Hstore
                 | Self::Inet
                 | Self::Cidr,
                 Cell::Text(text),
@@ -130,7 +131,13 @@ pub struct Collation(Type);
 impl Collation {
     pub fn all() -> impl Iterator<Item = Self> {
         Type::all()
-            .chain([Type::Citext, Type::Array(&Type::Citext), Type::Record, Type::Array(&Type::Record)])
+            .chain([
+                Type::Citext,
+                Type::Array(&Type::Citext),
+                Type::Array(&Type::Hstore),
+                Type::Record,
+                Type::Array(&Type::Record),
+            ])
             .filter_map(Type::collation)
     }
 

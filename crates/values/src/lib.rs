@@ -16,6 +16,7 @@ mod codec;
 mod env;
 mod error;
 mod functions;
+mod hstore;
 mod json;
 mod network;
 mod numeric;

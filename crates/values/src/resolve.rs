@@ -245,7 +245,11 @@ impl<Body: Copy> Table<Body> {
                 missing(name, args)
             });
         };
-        let overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
+        let mut overloads: Vec<_> = indexes.iter().map(|&at| &self.overloads[at]).collect();
+        // The database may lack the extension, whose operators would make others ambiguous.
+        if is_operator(name) && !args.contains(&Type::Hstore) {
+            overloads.retain(|overload| !overload.slots.contains(&Slot::Is(Type::Hstore)));
+        }
         account::spend(overloads.len() * (1 + args.len()))?;
         let overload = pick(name, &overloads, args)?;
         let Some(body) = overload.body else { return Err(refusal(name, args)) };
@@ -353,7 +357,7 @@ fn leaning<Body>(candidates: &[&Overload<Body>], at: usize) -> Option<(Category,
 /// Whether a routine hands its arguments on without looking inside them.
 fn only_carries(name: &str, args: &[Type]) -> bool {
     const NAMES: &str = "array array_agg array_append array_cat array_dims array_length array_lower array_ndims array_prepend \
-        array_upper cardinality generate_subscripts slice subscript unnest";
+        array_upper cardinality gathered generate_subscripts slice subscript unnest";
     NAMES.split(' ').any(|own| own == name) || (name == "||" && args.iter().any(|ty| ty.is_array()))
 }
 
@@ -386,7 +390,7 @@ fn missing(name: &str, args: &[Type]) -> SqlError {
 fn refusal(name: &str, args: &[Type]) -> SqlError {
     const INSTEAD: [(&[&str], &str); 8] = [
         (&["pg_sleep"], "Wait in the client."),
-        (&["txid_", "xact_id", "snapshot"], "Use a sequence, or gen_random_uuid()."),
+        (&["txid_", "xact_id", "snapshot"], "Use txid_current(), or a sequence."),
         (&["tsvector", "tsquery", "ts_"], "Search with ILIKE or a regular expression."),
         (&["xml", "xpath"], "Use jsonb and its functions."),
         (&["timeofday"], "Use clock_timestamp()::text."),

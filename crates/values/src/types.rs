@@ -58,6 +58,8 @@ pub enum Type {
     TstzRange,
     /// Text that compares as its lower case does. Only a database with the extension may name it.
     Citext,
+    /// Likewise. It is held as its text, in which the keys are in order.
+    Hstore,
     /// The oid of one database's enum. Its values are their labels, and only that database's catalog knows which
     /// there are and in what order.
     Enum(u32),
@@ -198,13 +200,19 @@ facts! {
     TsRange    3908 3909 -1 Range    "tsrange"     "tsrange";
     TstzRange  3910 3911 -1 Range    "tstzrange"   "tstzrange";
     Citext    16300 16301 -1 String  "citext"      "citext";
+    Hstore    16302 16303 -1 User    "hstore"      "hstore";
     Record     2249 2287 -1 Pseudo   "record"      "record";
 }
 
 impl Type {
     /// Every type that all databases have, but the arrays and `record`.
     pub fn scalars() -> impl Iterator<Item = Self> {
-        SCALARS.iter().map(|facts| facts.ty).filter(|&ty| ty != Self::Citext && ty != Self::Record)
+        SCALARS.iter().map(|facts| facts.ty).filter(|&ty| !ty.is_of_extension() && ty != Self::Record)
+    }
+
+    /// Whether it, or its element, comes with the extension of its name.
+    pub fn is_of_extension(self) -> bool {
+        matches!(self.element().unwrap_or(self), Self::Citext | Self::Hstore)
     }
 
     pub fn all() -> impl Iterator<Item = Self> {

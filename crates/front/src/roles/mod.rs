@@ -326,8 +326,12 @@ impl<'a> Access<'a> {
             inherits: true,
             ..Default::default()
         };
-        (!self.is_administrator())
-            .then(|| [own].into_iter().chain(principal.groups.iter().map(group)).collect())
+        (!self.is_administrator()).then(|| {
+            [own]
+                .into_iter()
+                .chain(principal.groups.iter().filter(|it| it.name != Actor::MONITOR).map(group))
+                .collect()
+        })
     }
 
     /// For `pg_database`. It is the limit that this node enforces, and no part of a transaction.

@@ -66,8 +66,13 @@ impl<B: Backend> Session<'_, B> {
         // A lookup shows neither the lenders that this transaction has made, nor those of the past.
         let has_own_view =
             !(self.block.changes.is_empty() && self.block.fresh_starts.is_empty()) || self.as_of().is_some();
+        let is_exposed = self.is_in_block()
+            || self.checkpoint.is_none()
+            || routed.statement.naming.session.is_some()
+            || routed.statement.copies_in();
         let may_be_asked = &mut routed.statement.sender.may_be_asked;
-        let is_wary = may_be_asked.contains(Wants::LENDERS) && (has_own_view || self.sees_schemas());
+        let is_wary =
+            may_be_asked.contains(Wants::LENDERS) && (has_own_view || is_exposed && self.sees_schemas());
         may_be_asked.remove(if has_own_view { Wants::LENDERS } else { Wants::empty() });
         if !self.access.supply_lenders(&routed.database, &mut routed.statement, is_wary)
             && self.launched.is_none()

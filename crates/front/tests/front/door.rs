@@ -244,7 +244,10 @@ async fn a_role_sees_and_signals_only_its_own_sessions() {
         assert_eq!(ask(merchant, &format!("SELECT pg_terminate_backend({process})")).await, "42501");
     }
     assert_eq!(ask(&administrator, "SELECT pg_cancel_backend(1)").await, "f");
-    assert_eq!(ask(merchant, "SELECT pid FROM pg_stat_activity, t").await, "0A000");
+    assert_eq!(
+        ask(merchant, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity LEFT JOIN t ON true").await,
+        "0A000"
+    );
     assert_eq!(ask(merchant, "SELECT pg_cancel_backend(pg_backend_pid())").await, "57014");
 
     // Each ends exactly the sessions that PostgreSQL would.

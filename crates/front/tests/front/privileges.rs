@@ -40,7 +40,7 @@ const STATEMENTS: &[(&str, &[&str])] = &[
     ("SET session_replication_role = replica; DELETE FROM t", &["DELETE", "CREATE"]),
 ];
 
-async fn shop() -> (Server, Client) {
+pub async fn shop() -> (Server, Client) {
     let (server, administrator) = platform().await;
     let more = "CREATE TABLE mine.keyed (a int PRIMARY KEY); CREATE SEQUENCE mine.ids; CREATE VIEW mine.v AS SELECT a FROM mine.t;
         CREATE FUNCTION mine.empty() RETURNS void LANGUAGE sql SET search_path = mine AS 'DELETE FROM t'";
@@ -192,6 +192,11 @@ async fn views_and_functions_lend_only_what_their_owner_still_has() {
         for (change, expected) in [(&*make, "5"), (taken, left)] {
             administrator.batch_execute(change).await.unwrap();
             let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
+            for query in ["SELECT coalesce(max, 0) FROM mine.lent", "SELECT coalesce(mine.lend(), 0)"] {
+                // After a definition, the node knows of no lenders until the database asks.
+                administrator.batch_execute("COMMENT ON VIEW mine.lent IS NULL").await.unwrap();
+                assert_eq!(ask(&administrator, query).await, expected, "{change}: {query}");
+            }
             for query in ["SELECT coalesce(max, 0) FROM lent", "SELECT coalesce(lend(), 0)"] {
                 assert_eq!(ask(&clerk, query).await, expected, "{change}: {query}");
             }
@@ -260,4 +265,41 @@ async fn grants_that_were_stored_without_a_list_of_privileges_still_hold() {
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
     assert_eq!(ask(&merchant, "TRUNCATE more").await, "");
     assert_eq!(ask(&merchant, "DROP TABLE more").await, "42501");
+}
+
+#[tokio::test]
+async fn no_catalog_gives_a_dropped_roles_name() {
+    let (server, administrator) = shop().await;
+    let set_up = "CREATE ROLE gone; GRANT SELECT ON mine.t TO gone; ALTER TABLE mine.keyed OWNER TO gone;
+        CREATE POLICY own ON mine.t TO gone USING (true)";
+    administrator.batch_execute(set_up).await.unwrap();
+    administrator.batch_execute("DROP ROLE gone; CREATE ROLE gone").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let shown = "SELECT relacl FROM pg_class WHERE relname = 't'; SELECT tableowner FROM pg_tables WHERE tablename = 'keyed';
+        SELECT roles FROM pg_policies";
+    assert_eq!(ask(&merchant, shown).await, "{postgres=arwdDxt/postgres},pg_dropped_role,{pg_dropped_role}");
+    assert_eq!(ask(&merchant, "CREATE POLICY restored ON t TO pg_dropped_role USING (true)").await, "");
+}
+
+#[tokio::test]
+async fn a_closed_schema_and_a_closed_sequence_give_postgres_errors() {
+    let (server, administrator) = shop().await;
+    administrator
+        .batch_execute("CREATE USER clerk PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO clerk")
+        .await
+        .unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up = "CREATE SCHEMA closed; CREATE TABLE closed.own (); CREATE TABLE closed.t (); GRANT SELECT ON t TO clerk";
+    merchant.batch_execute(set_up).await.unwrap();
+    let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
+    for (query, expected) in [
+        ("SET search_path = closed, public", ""),
+        ("TABLE own", "42P01"),
+        ("TABLE closed.own", "42501"),
+        ("SELECT count(*) FROM t WHERE false", "0"),
+        ("SELECT pg_sequence_last_value('ids')", "42501"),
+        ("SELECT count(last_value) FROM pg_sequences", "0"),
+    ] {
+        assert_eq!(ask(&clerk, query).await, expected, "{query}");
+    }
 }

@@ -123,7 +123,11 @@ impl Binder<'_> {
             written.insert(0, self.resolved(value)?);
         }
         syntax::refuse_any(&[(is_of_rows && call.distinct, "DISTINCT on whole rows")])?;
-        let name = if is_of_rows && call.name == "json_agg" {
+        let whole = catalog::Name { schema: call.schema.clone(), name: call.name.clone() };
+        let name = if self.is_own_aggregate(&whole) {
+            written = self.gather(&whole, &written)?;
+            "gathered"
+        } else if is_of_rows && call.name == "json_agg" {
             "json_rows"
         } else if call.within_group {
             &*ordered
@@ -248,7 +252,7 @@ impl Binder<'_> {
             WindowType::NamedWindow(name) => self.named_window(name)?,
             WindowType::WindowSpec(specification) => self.window(specification)?,
         };
-        let value = match values::is_aggregate(&call.name) {
+        let value = match !is_window_function(&call.name) || values::is_aggregate(&call.name) {
             true => self.aggregate(call, Some(&window))?,
             false if call.filter.is_some() => {
                 return refuse("FILTER on a window function that is no aggregate");

@@ -1,5 +1,7 @@
 //! Which of a database's functions a call means, and which argument goes to which parameter.
 
+use std::borrow::Cow;
+
 use catalog::{
     polymorphic::Elements,
     routine::{Function, Language},
@@ -15,6 +17,7 @@ use crate::{
     catalog::{Name, Part},
     objects::{Declared, Defined},
     syntax::{self, grammar::VARIADIC, refuse},
+    system::Alias,
 };
 
 /// What a call's name and arguments lead to.
@@ -58,6 +61,20 @@ pub fn named_arguments(list: &[FunctionArg]) -> Result<(Vec<&Expr>, Vec<String>)
     Ok((exprs, names))
 }
 
+/// As an argument, `t.*` means the row `t`.
+pub fn without_stars(list: &[FunctionArg]) -> Cow<'_, [FunctionArg]> {
+    let mut plain = Cow::Borrowed(list);
+    for (at, argument) in list.iter().enumerate() {
+        if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) = argument
+            && let [only] = &name.0[..]
+            && let Some(row) = only.as_ident()
+        {
+            plain.to_mut()[at] = FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Identifier(row.clone())));
+        }
+    }
+    plain
+}
+
 /// Where one argument of a call goes.
 #[derive(Clone, Copy)]
 struct Landing {
@@ -90,6 +107,29 @@ fn landings(function: &Function, count: usize, names: &[String]) -> Option<Vec<L
 }
 
 impl<'a> Binder<'a> {
+    pub(super) fn callables(&self, name: &Name) -> Vec<&'a Defined> {
+        match self.temporary.filter(|_| name.schema.is_some() && self.is_filling) {
+            Some(temporary) => self.catalog.callables(name, &[temporary]),
+            None => self.catalog.callables(name, self.path_of_text()),
+        }
+    }
+
+    /// The literals in a row that is written out take their types from its parameter, if only one composite type is in question.
+    pub(super) fn arguments_for(&mut self, name: &Name, exprs: &[&Expr]) -> Result<Vec<Typed>> {
+        let bind = |(at, &expr): (usize, &&Expr)| {
+            let is_row = matches!(expr, Expr::Tuple(_))
+                || matches!(expr, Expr::Function(call) if super::clauses::Call::of(call).is_ok_and(|it| it.is_keyword("row")));
+            let found = if is_row { self.callables(name) } else { Vec::new() };
+            let parameters = found.into_iter().flat_map(|it| it.as_function()).map(|it| &it.parameters);
+            let types = parameters.flat_map(|all| all.get(at).or(all.last())).map(|it| it.declared.ty);
+            let mut types = types.map(|ty| ty.element().unwrap_or(ty)).filter(|ty| ty.holds_composites());
+            let only = types.next().filter(|first| types.all(|ty| ty == *first));
+            let row = only.and_then(|ty| self.row_for(expr, ty, Coercion::Implicit).transpose());
+            row.unwrap_or_else(|| self.expression(expr))
+        };
+        exprs.iter().enumerate().map(bind).collect()
+    }
+
     /// `None` if the database defines nothing of that name. No function of its own has a name of PostgreSQL's.
     pub(super) fn callee(
         &mut self,
@@ -99,7 +139,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Option<Callee<'a>>> {
         let is_systems =
             name.schema.as_deref().map_or(values::is_builtin(&name.name), |schema| schema == "pg_catalog");
-        let found = if is_systems { Vec::new() } else { self.catalog.callables(name, self.path_of_text()) };
+        let found = if is_systems { Vec::new() } else { self.callables(name) };
         let extension = found.first().filter(|object| object.as_function().is_none());
         match (found.first(), name.schema.as_deref()) {
             _ if !names.is_empty() && (is_systems || extension.is_some()) => {
@@ -199,13 +239,16 @@ fn choose<'a>(
             _ => fitting.push(new),
         }
     }
-    let given = Vec::from_iter(arguments.iter().map(|value| value.declared().oid()));
+    let given = Vec::from_iter(arguments.iter().map(|value| {
+        value.alias.filter(|_| value.ty == Type::Oid).and_then(Alias::oid).unwrap_or(value.declared().oid())
+    }));
     if fitting.iter().any(|it| oids(&it.2) == given) {
         fitting.retain(|it| oids(&it.2) == given);
     }
     let types = Vec::from_iter(arguments.iter().map(|value| value.ty));
     let takes = |(landing, &ty): (&Landing, &Type)| {
         landing.declared.polymorphic_name().is_some()
+            || Alias::of(landing.declared) == Some(Alias::Class) && matches!(ty, Type::Text | Type::Varchar)
             || values::choose_overload([vec![landing.declared.ty]].into_iter(), &[ty]).is_ok()
     };
     fitting.retain(|it| it.2.iter().zip(&types).all(takes));
@@ -214,7 +257,7 @@ fn choose<'a>(
             "choosing among overloads of {name} that take domains or any type, without a cast,"
         ));
     }
-    if matches!(&fitting[..], [only] if only.1.is_polymorphic()) {
+    if fitting.len() == 1 {
         return Ok(fitting.remove(0));
     }
     let overloads = fitting.iter().map(|it| it.2.iter().map(|landing| landing.declared.ty).collect());

@@ -73,6 +73,7 @@ impl Binder<'_> {
         match (name, left.len(), right.len()) {
             ("OVERLAPS", 2, 2) => self.function("overlaps", [left, right].concat()),
             ("OVERLAPS", ..) => refuse("OVERLAPS of anything but two pairs"),
+            (_, 1, 1) if let Some(value) = self.own_operator(name, [&left[0], &right[0]])? => Ok(value),
             _ => self.compare(left, name, right),
         }
     }

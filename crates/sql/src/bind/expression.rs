@@ -236,12 +236,14 @@ impl Binder<'_> {
     }
 
     fn operator_name(&self, operator: &BinaryOperator) -> Result<String> {
-        let of_citext = || self.catalog.schema_name(self.catalog.extension("citext")?.schema);
+        let homes = || {
+            ["citext", "hstore"].map(|name| self.catalog.schema_name(self.catalog.extension(name)?.schema))
+        };
         match operator {
             BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {
                 [name] => Ok(name.clone()),
                 [schema, name]
-                    if schema.eq_ignore_ascii_case("pg_catalog") || Some(&**schema) == of_citext() =>
+                    if schema.eq_ignore_ascii_case("pg_catalog") || homes().contains(&Some(schema)) =>
                 {
                     Ok(name.clone())
                 }

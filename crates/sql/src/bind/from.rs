@@ -294,6 +294,7 @@ impl Binder<'_> {
                         None | Some("pg_catalog"),
                         false,
                     ) = (of_json, name.schema.as_deref(), with_ordinality || !names.is_empty())
+                        && !super::populate::has_base(&name.name, &arguments)
                     {
                         return self.records(&name.name, &arguments, alias, before, joining);
                     } else if name.schema.is_some() && name.name == "unnest" && arguments.len() > 1 {
@@ -611,13 +612,12 @@ impl Binder<'_> {
     ) -> Result<Source> {
         let scope = Scope::new(before.clone(), Clause::Plain("functions in FROM"));
         let (references, comes_first) = (self.references(), std::mem::take(&mut self.may_call_first));
-        let (arguments, scope) =
-            self.within(scope, |binder| binder.expressions(arguments.iter().copied()))?;
+        let (arguments, scope) = self.within(scope, |binder| binder.arguments_for(name, arguments))?;
         let (is_lateral, is_volatile) = (scope.references > 0, most_volatile(&arguments).is_volatile());
         if let Some(Callee::Own(object, function, arguments)) = self.callee(name, &arguments, names)? {
             syntax::refuse_any(&[(with_ordinality, "WITH ORDINALITY on a database's own function")])?;
             let column = alias.map_or_else(|| name.name.clone(), |alias| syntax::name(&alias.name));
-            let query = match function.is_interpreted() {
+            let query = match self.must_interpret(object, function, &arguments) {
                 true => {
                     let (handles, fields) =
                         self.interpreted_rows(object, function, &arguments, &column, comes_first)?;
@@ -710,7 +710,7 @@ impl Binder<'_> {
         alias: Option<&TableAlias>,
         is_lateral: bool,
     ) -> Result<Source> {
-        if let ("json_each" | "json_each_text" | "jsonb_each" | "jsonb_each_text", [object]) =
+        if let ("json_each" | "json_each_text" | "jsonb_each" | "jsonb_each_text" | "each", [object]) =
             (name, &arguments[..])
             && !object.volatility.is_volatile()
         {
@@ -727,7 +727,9 @@ impl Binder<'_> {
             return Ok(self.side_by_side(&calls, &["x", "n"], with_ordinality, is_lateral));
         } else if name == "coalesce" {
             return refuse("COALESCE in FROM");
-        } else if !super::function::is_set_function(name) || !values::is_builtin(name) {
+        } else if !super::function::is_set_function(name)
+            || !values::is_builtin(name) && values::Extension::of_function(name).is_none()
+        {
             return self.single_function(name, arguments, alias, with_ordinality, is_lateral);
         }
         let from_zero = name == "generate_subscripts"

@@ -94,9 +94,14 @@ impl Binder<'_> {
                         schema != "pg_catalog"
                     }) =>
             {
+                let whole = Name { schema: call.schema.clone(), name: name.into() };
+                if self.is_own_aggregate(&whole) {
+                    return self.own_aggregate(call);
+                }
+                let list = super::callee::without_stars(list);
                 let exprs;
-                (exprs, names) = named_arguments(list)?;
-                self.expressions(exprs)?
+                (exprs, names) = named_arguments(&list)?;
+                self.arguments_for(&whole, &exprs)?
             }
             _ if call.schema.as_ref().is_some_and(|schema| schema != "pg_catalog") => {
                 self.expressions(call.arguments()?)?
@@ -133,6 +138,10 @@ impl Binder<'_> {
                 )? {
                     Some(Callee::Own(object, function, arguments)) => {
                         self.own_call(object, function, arguments, earlier_constants)?
+                    }
+                    _ if let Some(row) = self.populated(name, &arguments)? => row,
+                    Some(Callee::Builtin) if is_set_function(name) => {
+                        self.generator_in_outputs(name, arguments)?
                     }
                     Some(Callee::Builtin) => self.function_or_cast(name, arguments)?,
                     None => self.named_call(name, arguments)?,

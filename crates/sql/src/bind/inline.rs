@@ -1,6 +1,8 @@
 //! Calls of functions in `LANGUAGE sql`. The function's query takes the place of the call, with the arguments in
 //! the places of its parameters. Where that would evaluate something more or less often than a call does, and it could
-//! show, the call is refused.
+//! show, the function is interpreted instead.
+
+use std::borrow::Cow;
 
 use sqlparser::ast::{self, SelectItem, SetExpr};
 use values::{Coercion, Result, SqlError, SqlState, Type, Value, Volatility, fail};
@@ -39,12 +41,21 @@ fn is_opaque(function: &Function, query: &ast::Query) -> bool {
     only_expression(query).is_none() || function.is_security_definer || function.path.is_some()
 }
 
-fn check_are_steady(arguments: &[Typed]) -> Result<()> {
-    if most_volatile(arguments).is_volatile() {
-        Err(unrepeatable("as an argument of a function in SQL"))
-    } else {
-        Ok(())
+/// Its body as one query, if it is that or only returns an expression.
+fn only_query(function: &Function) -> Option<Cow<'_, str>> {
+    if !function.is_interpreted() {
+        return Some(function.query.as_str().into());
     }
+    let (text, mut lexer, mut first, mut second) =
+        (&function.query, syntax::lexer::Lexer::new(&function.query), Vec::new(), Vec::new());
+    let has_two = lexer.next_statement(&mut first).ok()? && lexer.next_statement(&mut second).ok()?;
+    let is_return =
+        has_two && syntax::cursor::Cursor::new(text, &first).eat("begin return") && second.len() == 1;
+    let is_plain = matches!(function.returns, Returns::One(_))
+        && function.settings.is_empty()
+        && !function.is_polymorphic();
+    let expression = &text[first.get(2)?.start..first.last()?.end];
+    (is_return && is_plain && !function.is_security_definer).then(|| format!("SELECT {expression}").into())
 }
 
 fn mismatch(function: &Defined) -> SqlError {
@@ -80,7 +91,7 @@ impl<'a> Binder<'a> {
         if self.calling.contains(&object.id) {
             return refuse("a function that calls itself");
         }
-        let query = syntax::query(&function.query)?;
+        let query = syntax::query(&only_query(function).unwrap_or_default())?;
         let is_opaque = is_opaque(function, &query);
         // PostgreSQL plans such a query without its arguments, so nothing that is computed from them is a constant.
         let hides_arguments = is_opaque
@@ -144,6 +155,21 @@ impl<'a> Binder<'a> {
         self.conform(value, to, Coercion::Assignment)
     }
 
+    pub(super) fn must_interpret(
+        &mut self,
+        object: &Defined,
+        function: &Function,
+        arguments: &[Typed],
+    ) -> bool {
+        // An index cannot call the interpreter.
+        if function.volatility == 'i' && self.is_stored_value() && !self.is_outline {
+            return only_query(function).is_none();
+        }
+        function.is_interpreted()
+            || self.calling.contains(&object.id)
+            || most_volatile(arguments).is_volatile()
+    }
+
     /// A call in an expression. The outlines of its arguments come after the first `earlier`.
     #[inline(never)]
     pub(super) fn own_call(
@@ -153,7 +179,7 @@ impl<'a> Binder<'a> {
         given: Vec<Typed>,
         earlier: usize,
     ) -> Result<Typed> {
-        if function.is_interpreted() {
+        if self.must_interpret(object, function, &given) {
             return self.interpreted_value(object, function, given);
         }
         let (outlines, reads) =
@@ -184,7 +210,6 @@ impl<'a> Binder<'a> {
         let Returns::One(result) = function.returns else {
             return refuse("a set-returning function in SQL outside FROM");
         };
-        check_are_steady(&arguments)?;
         let keeps_rows = |value: &Typed| value.sql.contains(names::KEPT);
         let stand_in = |sql| Typed::declared_as(sql, result);
         let (value, volatility) =
@@ -312,7 +337,6 @@ impl<'a> Binder<'a> {
             Returns::SetOf(result) => Some(result.ty),
             other => other.relation().map(Type::rows_of),
         };
-        check_are_steady(&arguments)?;
         let stand_in = |sql: String| {
             Query::new(columns.iter().map(Field::blank).collect(), format!(" FROM (SELECT 1 WHERE {sql})"))
         };

@@ -51,6 +51,10 @@ impl<'a> Binder<'a> {
     ) -> Result<Volatility> {
         if function.is_procedure != is_call {
             fail!(WRONG_OBJECT_TYPE, "{} is {}a procedure", object.name, if is_call { "not " } else { "" });
+        } else if !function.guise.functions().is_empty()
+            && self.gathering.last().is_none_or(|it| it.0 != object.id)
+        {
+            return refuse("calling an aggregate or an operator in this way");
         } else if function.returns == Returns::Trigger {
             return refuse("calling a trigger's function from anything but a trigger");
         } else if function.volatility == 'i' && self.is_stored_value() && !self.is_outline {
@@ -87,12 +91,24 @@ impl<'a> Binder<'a> {
                 return Err(SqlError::unsupported(what, "Call it in FROM."));
             }
         };
-        Ok(Typed {
-            typmod: result.typmod,
-            domain: result.domain,
-            alias: cursor_aliases(object).next().flatten(),
-            ..self.value_of_call(routine, own, arguments, result.ty)
-        })
+        let value = self.value_of_call(routine, own, arguments, result.ty).known_as(result);
+        Ok(Typed { alias: cursor_aliases(object).next().flatten().or(value.alias), ..value })
+    }
+
+    /// A call of an aggregate, on the rows that have been `gathered` of these arguments.
+    pub(super) fn folded(
+        &mut self,
+        object: &Defined,
+        function: &Function,
+        arguments: &[Typed],
+        gathered: Typed,
+    ) -> Result<Typed> {
+        let own = self.note_interpreted(object, function, false)?;
+        let (routine, function) = instance(object, function, arguments)?;
+        let Returns::One(result) = function.returns else {
+            unreachable!("no other aggregate can be created")
+        };
+        Ok(self.value_of_call(routine, own, vec![gathered], result.ty).known_as(result))
     }
 
     fn value_of_call(&mut self, routine: Routine, own: Volatility, arguments: Vec<Typed>, ty: Type) -> Typed {
@@ -131,7 +147,10 @@ impl<'a> Binder<'a> {
     fn result_fields(&self, routine: Routine, name: &str) -> Result<Vec<Field>> {
         let mut fields = self.declared_fields(&routine.find(self.catalog)?.1, name)?;
         let aliases = self.catalog.object(routine.id).into_iter().flat_map(cursor_aliases);
-        fields.iter_mut().zip(aliases).for_each(|(field, alias)| field.value.alias = alias);
+        fields
+            .iter_mut()
+            .zip(aliases)
+            .for_each(|(field, alias)| field.value.alias = alias.or(field.value.alias));
         Ok(fields)
     }
 
@@ -166,9 +185,10 @@ impl<'a> Binder<'a> {
         list: &[FunctionArg],
         is_call: bool,
     ) -> Result<Option<(Step, Routine, Cow<'a, Function>)>> {
-        let (name, (exprs, names)) = (syntax::object_name(name)?, named_arguments(list)?);
+        let list = super::callee::without_stars(list);
+        let (name, (exprs, names)) = (syntax::object_name(name)?, named_arguments(&list)?);
         let arguments =
-            self.in_clause(Clause::Plain("functions in FROM"), |binder| binder.expressions(exprs))?;
+            self.in_clause(Clause::Plain("functions in FROM"), |binder| binder.arguments_for(&name, &exprs))?;
         match self.callee(&name, &arguments, &names)? {
             Some(Callee::Own(object, function, arguments)) if is_call || function.is_interpreted() => {
                 self.finished_reads = if self.interpreted.is_empty() { self.reads.len() } else { 0 };
@@ -213,6 +233,10 @@ impl<'a> Binder<'a> {
             && let Some(bound) = self.lone_call(&select)?
         {
             return Ok(Some(bound));
+        }
+        if self.own_set_in_from(query)?.is_some() {
+            self.may_call_first = select.from.is_empty() && clauses.is_bare() && select.is_bare();
+            return Ok(None);
         }
         let is_function = |relation| {
             Named::of(relation).is_ok_and(|it| it.arguments.is_some() && self.may_mean(it.name, |_| true))
@@ -401,7 +425,7 @@ fn cursor_aliases(object: &Defined) -> impl Iterator<Item = Option<Alias>> {
         .map(|it| it.is_cursor().then_some(Alias::Row(REFCURSOR)))
 }
 
-fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {
+pub fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {
     match Call::of(call).ok()? {
         Call { form: Form::List(list), distinct: false, order: [], filter: None, over: None, .. } => {
             Some(list)
@@ -410,12 +434,17 @@ fn plain_list(call: &ast::Function) -> Option<&[FunctionArg]> {
     }
 }
 
-fn named(item: &SelectItem) -> Option<(String, &Expr)> {
+/// `None` for a `*`.
+pub fn labelled(item: &SelectItem) -> Option<(Option<&Ident>, &Expr)> {
     match item {
-        SelectItem::UnnamedExpr(expr) => Some((column_name(expr), expr)),
-        SelectItem::ExprWithAlias { expr, alias } => Some((syntax::name(alias), expr)),
+        SelectItem::UnnamedExpr(expr) => Some((None, expr)),
+        SelectItem::ExprWithAlias { expr, alias } => Some((Some(alias), expr)),
         _ => None,
     }
+}
+
+fn named(item: &SelectItem) -> Option<(String, &Expr)> {
+    labelled(item).map(|(label, expr)| (label.map_or_else(|| column_name(expr), syntax::name), expr))
 }
 
 fn aliased(expr: Expr, alias: String) -> SelectItem {

@@ -30,9 +30,11 @@ mod meaning;
 mod merge;
 mod needs;
 mod order;
+mod own;
 mod partitions;
 mod pin;
 mod policies;
+mod populate;
 mod postponed;
 mod query;
 mod reach;
@@ -316,6 +318,8 @@ pub struct Binder<'a> {
     /// Set while the next function in FROM is all that the statement selects from, and then its call, which comes first.
     may_call_first: bool,
     first_call: Option<crate::plan::Member>,
+    /// The own aggregates that are being bound, each with its arguments.
+    gathering: Vec<(Id, Vec<Typed>)>,
     /// That of the most volatile call so far, in the innermost expression or query that is being bound.
     volatility: Volatility,
     /// How many calls compute a value from a row, and so may fail on some rows only.
@@ -428,6 +432,7 @@ impl<'a> Binder<'a> {
             finished_reads: 0,
             may_call_first: false,
             first_call: None,
+            gathering: Vec::new(),
             volatility: Volatility::Immutable,
             row_calls: 0,
             has_limit: false,
@@ -555,7 +560,9 @@ impl<'a> Binder<'a> {
             if alias.is_some_and(|alias| alias.oid().is_some()) && field.value.ty.is_array() {
                 return refuse("an array of regclass or its kin as a result");
             }
-            let target = if alias.is_some() { Type::Text } else { field.value.ty };
+            // Stored code goes on working with the oid.
+            let is_kept = self.variables.is_some() && field.value.ty == Type::Oid;
+            let target = if alias.is_some() && !is_kept { Type::Text } else { field.value.ty };
             let value = self.coerce(field.value.clone(), target, values::Coercion::Assignment)?;
             let typmod = if target.holds_records() { Typmod::NONE } else { value.typmod };
             field.value = Typed { alias: field.value.alias, typmod, ..self.resolved(value)? };

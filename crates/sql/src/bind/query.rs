@@ -132,7 +132,7 @@ pub fn seen_as(source: &str, outputs: &[Field]) -> Vec<Field> {
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Query> {
-        let in_from = super::from_json::records_in_from(query)?;
+        let in_from = super::from_json::records_in_from(query)?.or(self.own_set_in_from(query)?);
         self.query_of(&Clauses::of(in_from.as_deref().unwrap_or(query))?)
     }
 

@@ -27,8 +27,13 @@ impl Typed {
         Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
     }
 
-    pub(super) fn declared_as(sql: String, Declared { ty, typmod, domain }: Declared) -> Self {
-        Self { typmod, domain, ..Self::new(sql, ty) }
+    pub(super) fn declared_as(sql: String, declared: Declared) -> Self {
+        Self::new(sql, declared.ty).known_as(declared)
+    }
+
+    pub(super) fn known_as(self, declared: Declared) -> Self {
+        let alias = crate::system::Alias::of(declared);
+        Self { typmod: declared.typmod, domain: declared.domain.filter(|_| alias.is_none()), alias, ..self }
     }
 
     /// The same kind of value, computed from this one.
@@ -193,6 +198,9 @@ impl<'a> Binder<'a> {
 
     /// Casts a value to a type, its modifier and its domain.
     pub(super) fn conform(&mut self, value: Typed, to: Declared, context: Coercion) -> Result<Typed> {
+        if let Some(alias) = crate::system::Alias::of(to) {
+            return self.cast_to_alias(value, alias);
+        }
         // A value of the domain is not checked again, and so may break a check that is NOT VALID.
         if to.domain.is_some() && value.declared() == to {
             return Ok(value);

@@ -155,7 +155,8 @@ impl<'a> Binder<'a> {
         Ok(Some(match (datum, &parts[taken..]) {
             (Datum::Scalar(declared, _), _) => {
                 let alias = (name == "tg_argv" && declared.ty.is_array()).then_some(Alias::FromZero);
-                Typed { alias, ..self.take(taking, Use::Value(variable), *declared) }
+                let value = self.take(taking, Use::Value(variable), *declared);
+                Typed { alias: alias.or(value.alias), ..value }
             }
             (Datum::Row(None, _), []) => Typed::constant(Value::Null, Type::Unknown),
             (Datum::Row(None, _), _) => return Err(unassigned(name)),
@@ -231,15 +232,15 @@ impl<'a> Binder<'a> {
         }
         // A record's modifier means something only in the statement that made it.
         let typmod = if ty.holds_records() { Typmod::NONE } else { typmod };
-        Typed { typmod, domain, ..Typed::slot(Slot::Argument(at), ty) }
+        Typed::slot(Slot::Argument(at), ty).known_as(Declared { ty, typmod, domain })
     }
 }
 
 /// Assigns its one argument. Where SQL has no cast for that, PL/pgSQL goes through the value's text.
-pub fn conversion(catalog: &Catalog, from: Type, to: Declared) -> Result<Scalar> {
-    let (mut binder, mut value) =
-        (Binder::for_definition(catalog, true), Typed::slot(Slot::Argument(0), from));
-    if !values::can_cast(from, to.ty, Coercion::Assignment) {
+pub fn conversion(catalog: &Catalog, given: Declared, to: Declared) -> Result<Scalar> {
+    let (from, mut binder) = (given.ty, Binder::for_definition(catalog, true));
+    let mut value = Typed { alias: Alias::of(given), ..Typed::slot(Slot::Argument(0), from) };
+    if !values::can_cast(from, to.ty, Coercion::Assignment) && Alias::of(to).is_none() {
         let text = match from {
             Type::Composite(_) | Type::Void => Typed { ty: Type::Text, ..value },
             _ => binder.function("output_text", vec![value])?,

@@ -97,6 +97,11 @@ impl Definer<'_> {
             self.check_alterable(table, alteration)?;
         }
         match (alteration, relation) {
+            (Alteration::Attach(..) | Alteration::Detach(_), _)
+                if !self.table_named(name)?.is_partitioned() =>
+            {
+                fail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", name.name)
+            }
             (Alteration::Attach(partition, bound), _) => self.attach(
                 relation.of_kind(kind)?.id(),
                 self.relation(partition)?.of_kind(kind)?.id(),

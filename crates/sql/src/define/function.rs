@@ -18,8 +18,11 @@ use crate::{
 const MAX_PARAMETERS: usize = 100;
 
 /// A call would have to choose among PostgreSQL's overloads too, and we do not know them all.
-pub fn check_name(name: &str) -> Result<()> {
-    if values::is_builtin(name) || Extension::of_function(name).is_some() || name.starts_with("bucketbound_")
+pub fn check_name(catalog: &catalog::Catalog, name: &str) -> Result<()> {
+    if values::is_builtin(name)
+        || Extension::of_function(name)
+            .is_some_and(|it| it.name == "pg_stat_statements" || catalog.extension(it.name).is_some())
+        || name.starts_with("bucketbound_")
     {
         return Err(SqlError::unsupported(
             format_args!("a function with PostgreSQL's name {name}"),
@@ -59,12 +62,15 @@ impl Definer<'_> {
     }
 
     /// A function forgets its types' modifiers.
-    fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
+    pub(super) fn routine_type(&self, written: &RoutineType) -> Result<Declared> {
         let declared = match written {
             RoutineType::Written(written)
                 if let Some(any) = Declared::polymorphic(&syntax::type_name(written).0) =>
             {
                 return Ok(any);
+            }
+            RoutineType::Written(written) if let Some(alias) = crate::system::Alias::declared(written) => {
+                alias
             }
             RoutineType::Written(written) => self.catalog.type_of_value(written, &self.path)?,
             RoutineType::OfColumn(table, column) => {
@@ -83,7 +89,7 @@ impl Definer<'_> {
     }
 
     /// Those that have one of these modes.
-    fn parameters(&self, written: &[NewParameter], modes: &str) -> Result<Vec<Parameter>> {
+    pub(super) fn parameters(&self, written: &[NewParameter], modes: &str) -> Result<Vec<Parameter>> {
         if written.len() > MAX_PARAMETERS {
             fail!(TOO_MANY_ARGUMENTS, "functions cannot have more than {MAX_PARAMETERS} arguments");
         }
@@ -239,7 +245,7 @@ impl Definer<'_> {
             .filter(|it| it.contains(['o', 'b', 'v']));
         let (schema, parameters, outputs) =
             (self.home(name)?, self.parameters(parameters, "ibv")?, self.parameters(parameters, "ob")?);
-        check_name(&name.name)?;
+        check_name(&self.catalog, &name.name)?;
         let returns = self.returns(kind, returns.as_ref(), &outputs)?;
         let Some(query) = query.clone() else {
             fail!(INVALID_FUNCTION_DEFINITION, "no function body specified")
@@ -312,6 +318,7 @@ impl Definer<'_> {
             modes: modes.unwrap_or_default(),
             is_procedure: kind == Object::Procedure,
             settings: settings.clone(),
+            guise: Default::default(),
         };
 
         function.check_results_can_be_deduced()?;
@@ -398,7 +405,7 @@ impl Definer<'_> {
     }
 }
 
-fn has_signature(object: &Defined, oids: &[u32]) -> bool {
+pub(super) fn has_signature(object: &Defined, oids: &[u32]) -> bool {
     object.as_function().is_some_and(|function| {
         function.parameters.iter().map(|it| it.declared.oid()).eq(oids.iter().copied())
     })

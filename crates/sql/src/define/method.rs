@@ -19,10 +19,13 @@ fn class(
 ) -> Result<(Option<&'static str>, Option<&'static str>)> {
     let is_text = ty.category() == Category::String;
     let is_range = ty.category() == Category::Range;
-    let is_scalar =
-        ty.is_ordered() && !is_range && !ty.is_array() && !matches!(ty, Type::Jsonb | Type::Citext);
+    let is_scalar = ty.is_ordered()
+        && !is_range
+        && !ty.is_array()
+        && !matches!(ty, Type::Jsonb | Type::Citext | Type::Hstore);
     Ok(match (method, written, ty) {
         (Method::Gin, None | Some("jsonb_ops"), Type::Jsonb) => (None, None),
+        (Method::Gin | Method::Gist, None, Type::Hstore) => (None, None),
         (Method::Gin, Some("jsonb_path_ops"), Type::Jsonb) => (Some("jsonb_path_ops"), None),
         (Method::Gin, None | Some("array_ops"), _) if ty.is_array() => (None, None),
         (Method::Gin, Some("gin_trgm_ops"), _) if is_text => (Some("gin_trgm_ops"), Some("pg_trgm")),

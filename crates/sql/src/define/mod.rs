@@ -8,6 +8,7 @@ mod constraint;
 mod drop;
 mod function;
 mod grant;
+mod guise;
 mod index;
 mod inherit;
 mod like;

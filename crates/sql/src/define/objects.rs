@@ -37,6 +37,8 @@ impl Definer<'_> {
             About::CreateComposite(name, fields) => self.create_composite(name, fields),
             About::CreateDomain(domain) => self.create_domain(domain),
             About::CreateFunction(function) => self.create_function(function),
+            About::CreateAggregate(aggregate) => self.create_aggregate(aggregate),
+            About::CreateOperator(operator, function) => self.create_operator(operator, function),
             About::CreateExtension { name, version, if_not_exists } => {
                 self.create_extension(name, version.as_deref(), *if_not_exists)
             }
@@ -109,7 +111,14 @@ impl Definer<'_> {
             Some("pg_catalog") => return refuse("an extension in pg_catalog"),
             _ => self.home(&name)?,
         };
-        if extension.name == Type::Citext.name() {
+        if let Some(own) =
+            self.catalog.objects().find(|it| it.as_function().is_some() && extension.has(&it.name))
+        {
+            return refuse(format_args!(
+                "an extension that has a function with PostgreSQL's name {}",
+                own.name
+            ));
+        } else if Type::from_name(extension.name).is_some() {
             self.check_type_name(schema, extension.name)?;
         }
         let id = self.catalog.new_id();
@@ -125,7 +134,7 @@ impl Definer<'_> {
             .try_for_each(|schema| self.catalog.schema(schema).map(drop))?;
         let is_builtin = name.schema.is_none() && values::is_builtin(&name.name);
         let found = match kind {
-            Object::Function | Object::Procedure if !is_builtin => {
+            _ if *kind == Object::Operator || kind.has_parameters() && !is_builtin => {
                 Some(self.function(name, parameters.as_deref())?)
             }
             Object::Extension if name.name != "plpgsql" => self.catalog.extension(&name.name),
@@ -223,7 +232,7 @@ impl Definer<'_> {
             // Stored calls are rewritten by their names alone.
             return refuse("renaming or moving a function that has or would have overloads");
         } else if object.as_function().is_some() {
-            super::function::check_name(name)?;
+            super::function::check_name(&self.catalog, name)?;
         }
         self.renaming(|definer| {
             let object = definer.object_mut(id);
@@ -295,6 +304,7 @@ impl Definer<'_> {
                     _ => function.results().iter().any(|column| self.is_any(column.declared, objects)),
                 };
                 in_result
+                    || function.guise.functions().iter().any(|id| objects.contains(id))
                     || function
                         .parameters
                         .iter()

@@ -116,7 +116,9 @@ impl Definer<'_> {
                 About::CreateEnum(..)
                 | About::CreateComposite(..)
                 | About::CreateDomain(_)
-                | About::CreateFunction(_),
+                | About::CreateFunction(_)
+                | About::CreateAggregate(_)
+                | About::CreateOperator(..),
             )
             | Definition::CreateTableAs { .. }
             | Definition::CreateMaterialized { .. }
@@ -188,7 +190,7 @@ impl Definer<'_> {
             owner.iter().for_each(|owner| self.rights.set_owner(id, owner));
             let kind = match object {
                 Object::Table | Object::View | Object::MaterializedView => Kind::Table,
-                Object::Function | Object::Procedure => Kind::Function,
+                Object::Function | Object::Procedure | Object::Aggregate => Kind::Function,
                 Object::Sequence => Kind::Sequence,
                 Object::Schema => Kind::Schema,
                 _ => continue,

@@ -205,9 +205,7 @@ impl Definer<'_> {
     /// The partition keeps its indexes and constraints, but not its parent's triggers.
     pub(super) fn detach(&mut self, parent: Id, id: Id) -> Result<()> {
         let above = self.catalog.table(parent);
-        if !above.is_partitioned() {
-            fail!(INVALID_OBJECT_DEFINITION, "table \"{}\" is not partitioned", above.name);
-        } else if self.catalog.partitions(parent).all(|table| table.id != id) {
+        if self.catalog.partitions(parent).all(|table| table.id != id) {
             fail!(UNDEFINED_TABLE, "relation is not a partition of relation \"{}\"", above.name);
         }
         self.check_nothing_pending(id, "ALTER TABLE")?;

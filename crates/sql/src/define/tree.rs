@@ -400,6 +400,9 @@ pub enum About {
     CreateComposite(Name, Vec<(String, DataType)>),
     CreateDomain(NewDomain),
     CreateFunction(NewFunction),
+    CreateAggregate(NewAggregate),
+    /// With the name of its function.
+    CreateOperator(ObjectName, Name),
     /// The name's schema is the one to install it in.
     CreateExtension {
         name: Name,
@@ -420,6 +423,8 @@ impl About {
             Self::CreateEnum(..) | Self::CreateComposite(..) => Command::Create(Object::Type),
             Self::CreateDomain(_) => Command::Create(Object::Domain),
             Self::CreateFunction(function) => Command::Create(function.kind),
+            Self::CreateAggregate(_) => Command::Create(Object::Aggregate),
+            Self::CreateOperator(..) => Command::Create(Object::Operator),
             Self::CreateExtension { .. } => Command::Create(Object::Extension),
             Self::Change(_, ObjectChange::Comment(_)) => Command::Comment,
             Self::Change(name, _) => Command::Alter(name.kind),
@@ -487,6 +492,17 @@ pub struct NewFunction {
     pub parallel: char,
     pub cost: Option<f32>,
     pub rows: Option<f32>,
+}
+
+pub struct NewAggregate {
+    pub name: Name,
+    pub or_replace: bool,
+    pub parameters: Vec<NewParameter>,
+    pub transition: Name,
+    pub finish: Option<Name>,
+    pub state: RoutineType,
+    pub initial: Option<String>,
+    pub parallel: char,
 }
 
 pub struct NewParameter {

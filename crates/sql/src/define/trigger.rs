@@ -59,6 +59,16 @@ impl Definer<'_> {
                         Some(old) => (old.id, old.comment),
                         None => (self.catalog.new_id(), None),
                     };
+                if written.or_replace && replaced.is_none() && trigger.moment.is_per_row {
+                    for below in Vec::from_iter(
+                        self.catalog.downwards(self.catalog.table(id)).into_iter().map(|it| it.id),
+                    ) {
+                        self.catalog
+                            .table_mut(below)
+                            .triggers
+                            .retain(|it| it.name != name || it.constraint.is_some());
+                    }
+                }
                 self.catalog.table_mut(id).triggers.push(trigger);
             }
             (TriggerChange::Drop { if_exists: true }, None) => {}

@@ -244,7 +244,7 @@ fn names_stranger(text: &str, tokens: &[Token]) -> bool {
                     | "varying"
             )
             && (tokens[at].kind == Kind::QuotedName || values::quote_identifier(&name) == name)
-            && Type::from_name(&name).is_none_or(|ty| ty == Type::Citext)
+            && Type::from_name(&name).is_none_or(Type::is_of_extension)
             && !values::is_builtin(name.trim_start_matches('_'))
     };
     let has_cast = tokens.iter().any(|token| token.text(text).eq_ignore_ascii_case("cast"));

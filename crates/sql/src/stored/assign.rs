@@ -18,8 +18,17 @@ pub fn convert(connection: &Connection, from: Declared, value: Value, to: Declar
     }
     let schema = connection.context().running().schema.clone();
     let runner = Runner { connection, arguments: &[value], types: &[from.ty] };
-    let converted = runner.value(&schema.conversion(from.ty, to)?.0, Inputs::default());
+    let converted = runner.value(&schema.conversion(from, to)?.0, Inputs::default());
     converted.map_err(|error| connection.context().error.take().unwrap_or(error))
+}
+
+/// As its type writes it, which for a boolean is not what a cast gives.
+pub fn to_text(connection: &Connection, declared: Declared, value: Value) -> Result<Option<String>> {
+    Ok(match crate::system::Alias::of(declared) {
+        _ if value.is_null() => None,
+        Some(_) => Some(convert(connection, declared, value, Declared::plain(Type::Text))?.text().into()),
+        None => Some(declared.ty.to_text(&value, &connection.context().env)),
+    })
 }
 
 /// A row becomes its text.
@@ -27,11 +36,11 @@ pub fn to_scalar(connection: &Connection, datum: Datum) -> Result<(Declared, Val
     match datum {
         Datum::Scalar(declared, value) => Ok((declared, value)),
         Datum::Row(Some(shape), Some(row)) => {
-            let env = &connection.context().env;
-            let text = |((_, own), value): (&(_, Declared), &Value)| {
-                if value.is_null() { Value::Null } else { own.ty.to_text(value, env).into() }
+            let field = |((_, own), value): (&(_, Declared), Value)| {
+                to_text(connection, *own, value).map(Value::from)
             };
-            let text = composite::spell(&Vec::from_iter(shape.fields.iter().zip(&row).map(text)))?;
+            let text =
+                composite::spell(&shape.fields.iter().zip(row).map(field).collect::<Result<Vec<_>>>()?)?;
             Ok((Declared::plain(Type::Text), text))
         }
         Datum::Row(..) => Ok((Declared::plain(Type::Text), Value::Null)),

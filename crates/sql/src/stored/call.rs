@@ -6,7 +6,7 @@ use catalog::{
     Catalog,
     objects::Declared,
     polymorphic::{Elements, Routine},
-    routine::{Function, Language, Returns},
+    routine::{Function, Guise, Language, Returns},
 };
 use values::{Result, SqlState, Type, Value, fail};
 
@@ -105,14 +105,13 @@ fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec
         if function.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
         }
-        for ((&variable, parameter), value) in
-            frame.compiled.inputs.iter().zip(&function.parameters).zip(arguments)
-        {
-            match &mut frame.data[variable] {
-                Datum::Scalar(_, cell) => *cell = value,
-                _ => frame.set(variable, Datum::Scalar(parameter.declared, value))?,
-            }
+        if let Guise::Aggregate(aggregate) = &function.guise {
+            let [Value::Bytes(rows)] = &arguments[..] else {
+                return syntax::refuse("calling an aggregate in this way");
+            };
+            return frame.fold(function, aggregate, rows);
         }
+        frame.take_arguments(function, arguments)?;
         frame.run_steered(function, steering)
     })
 }
@@ -132,6 +131,12 @@ pub(super) fn enter<T>(
     let path = function.path.as_deref().unwrap_or(&context.path);
     let compiled = schema.compiled(routine, path, || {
         let written = schema.catalog.object(routine.id).and_then(|it| it.as_function()).unwrap_or(function);
+        let written = match &written.guise {
+            Guise::Aggregate(aggregate) => {
+                &super::aggregate::as_function(&schema.catalog, written, aggregate)
+            }
+            _ => written,
+        };
         Compiled::new(&schema.catalog, path, name, written, routine.elements)
     })?;
     context.running().cursors.are_shared |= compiled.shares_cursors;
@@ -241,6 +246,18 @@ fn check_fragments(context: &Context, Compiled { program, .. }: &Compiled) -> Re
 }
 
 impl<'a> Frame<'a> {
+    pub(super) fn take_arguments(&mut self, function: &Function, arguments: Row) -> Result<()> {
+        for ((&variable, parameter), value) in
+            self.compiled.inputs.iter().zip(&function.parameters).zip(arguments)
+        {
+            match &mut self.data[variable] {
+                Datum::Scalar(_, cell) => *cell = value,
+                _ => self.set(variable, Datum::Scalar(parameter.declared, value))?,
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn run_body(&mut self) -> Result<Vec<Datum>> {
         self.run_to_pause().map(|_| std::mem::take(&mut self.returned))
     }

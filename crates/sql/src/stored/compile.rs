@@ -39,7 +39,7 @@ pub const TRIGGER_VARIABLES: [(&str, Type); 10] = [
 #[derive(Default)]
 pub struct Programs {
     compiled: Mutex<Map<Routine, Arc<Compiled>>>,
-    conversions: Mutex<Map<(Type, Id, i32), Conversion>>,
+    conversions: Mutex<Map<(Id, Id, i32), Conversion>>,
 }
 
 type Conversion = Arc<(Scalar, Weight)>;
@@ -84,8 +84,8 @@ impl Schema {
         Ok(self.programs.compiled.lock().entry(id).insert_entry(Arc::new(compiled)).get().clone())
     }
 
-    pub(super) fn conversion(&self, from: Type, to: Declared) -> Result<Conversion> {
-        let (mut known, key) = (self.programs.conversions.lock(), (from, to.oid(), to.typmod.0));
+    pub(super) fn conversion(&self, from: Declared, to: Declared) -> Result<Conversion> {
+        let (mut known, key) = (self.programs.conversions.lock(), (from.oid(), to.oid(), to.typmod.0));
         if let Some(conversion) = known.get(&key) {
             return Ok(conversion.clone());
         }
@@ -159,6 +159,7 @@ impl Compiled {
         let types = function.parameters.iter().map(|it| {
             let domain = it.declared.domain.and_then(|id| catalog.object(id)).map(|it| it.name.clone());
             domain
+                .or_else(|| crate::system::alias_name(it.declared))
                 .unwrap_or_else(|| catalog.with_enum_names(&it.declared.ty.to_string(), |it| it.name.clone()))
         });
         let is_plain = function.path.is_none() && !function.is_security_definer;
@@ -221,6 +222,9 @@ fn null_of(typing: &Typing, earlier: &[Datum], catalog: &Catalog, path: &[Id]) -
             let name = syntax::own_type(&written).filter(|(_, is_array)| !is_array);
             match name.map(|(name, _)| row_named(&name)).transpose()?.flatten() {
                 Some(row) => row,
+                None if let Some(alias) = crate::system::Alias::declared(&written) => {
+                    Datum::null(catalog, alias)
+                }
                 None => Datum::null(catalog, catalog.type_of_value(&written, path)?),
             }
         }

@@ -8,7 +8,7 @@ use syntax::plpgsql::{Conflict, Rows, Sql};
 use values::{Result, SqlError, SqlState, Type, Value, fail};
 
 use super::{
-    assign::{convert, to_scalar},
+    assign::{convert, to_scalar, to_text},
     compile::Compiled,
     nested,
     pause::Pausing,
@@ -236,10 +236,9 @@ impl<'a> Frame<'a> {
         Ok(self.value(sql, Type::Bool)? == Value::Bool(true))
     }
 
-    /// As its type writes it, which for a boolean is not what a cast gives.
     pub fn text(&self, sql: Sql) -> Result<Option<String>> {
         let (from, value) = to_scalar(self.connection, self.evaluate(sql)?)?;
-        Ok((!value.is_null()).then(|| from.ty.to_text(&value, &self.connection.context().env)))
+        to_text(self.connection, from, value)
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! | File | Does |
 //! |---|---|
-//! | `call`, `trigger` | Takes a call from its arguments to its result |
+//! | `call`, `trigger`, `aggregate` | Takes a call from its arguments to its result |
 //! | `compile`, `prepare` | Read a body once for each schema, and plan each of its statements when it is first reached |
 //! | `frame`, `assign` | Hold a call's variables, and fit values to them |
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
@@ -14,6 +14,7 @@
 //! | `nested` | Runs one statement of SQL inside another |
 //! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
 
+mod aggregate;
 mod assign;
 mod call;
 mod compile;

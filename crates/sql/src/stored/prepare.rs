@@ -96,8 +96,9 @@ impl Prepared {
         if plan.reads_catalogs && crate::scan::asks_of_schemas(text)? {
             plan.hidden_catalogs = HiddenCatalogs::BySchema;
         }
-        let field = |(column, &ty): (&crate::Column, _)| {
-            (column.name.to_string(), Declared { ty, typmod: Typmod(column.modifier), domain: None })
+        let field = |(column, &ty): (&crate::Column, &values::Type)| {
+            let alias = (ty == values::Type::Oid && column.oid != ty.oid()).then_some(column.oid);
+            (column.name.to_string(), Declared { ty, typmod: Typmod(column.modifier), domain: alias })
         };
         let shape = |columns: &Arc<[_]>| {
             Arc::new(Shape { fields: columns.iter().zip(&plan.types).map(field).collect(), ty: None })

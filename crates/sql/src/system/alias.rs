@@ -15,6 +15,7 @@ use super::{
 use crate::{
     catalog::{Catalog, Id, Name, Relation, no_relation},
     naming::no_schema,
+    objects::Declared,
     sqlite::context::Context,
     syntax,
     temporary::PG_TEMP,
@@ -55,6 +56,16 @@ const OIDS: [(Alias, u32, &str, &str); 6] = [
 impl Alias {
     pub fn named(type_name: &str) -> Option<Self> {
         OIDS.iter().find(|(_, _, input, _)| input.strip_suffix("in") == Some(type_name)).map(|it| it.0)
+    }
+
+    /// As a parameter, a result or a variable is declared: as a domain with its oid, over `oid`.
+    pub fn declared(written: &sqlparser::ast::DataType) -> Option<Declared> {
+        Some(Declared { domain: Self::named(&syntax::type_name(written).0)?.oid(), ..Declared::plain(Oid) })
+    }
+
+    pub fn of(declared: Declared) -> Option<Self> {
+        let oid = declared.domain.filter(|_| declared.ty == Oid)?;
+        OIDS.iter().find(|it| it.1 == oid).map(|it| it.0)
     }
 
     /// The type that a client is told of, if not text.
@@ -144,30 +155,22 @@ pub const BUILTINS: &[Builtin] = &[
             .object(id(oid))
             .filter(|it| it.as_function().is_some())
             .map(|it| context.object_name(it, &it.name));
-        Ok(written(oid, own.or_else(|| function(id(oid)).map(|record| quote(record[1])))))
+        let transition =
+            catalog::routine::BUILTIN_TRANSITIONS.iter().find(|it| it.0 == id(oid)).map(|it| it.1);
+        Ok(written(oid, own.or_else(|| function(id(oid)).map(|record| record[1]).or(transition).map(quote))))
     }),
-    define("regprocedurein", &[Text], Oid, |context, name| {
-        read(name, |text| {
-            let (name, types) = text.split_once('(').unwrap_or((text, ""));
-            let types = types.trim_end().trim_end_matches(')').split(',').filter(|it| !it.trim().is_empty());
-            let types: Option<Vec<Id>> = types.map(|it| type_named(context, it.trim()).ok()).collect();
-            let has_types = |id| {
-                let function = context.catalog.object(id).and_then(|it| it.as_function());
-                function.map(|it| Vec::from_iter(it.parameters.iter().map(|own| own.declared.oid()))) == types
-            };
-            if let Some(own) = own_function(context, name, has_types) {
-                return Ok(own);
-            }
-            let found = function_named(name)?;
-            let is_whole = signature(found).is_some_and(|own| text.replace(", ", ",").ends_with(&own));
-            if is_whole {
-                Ok(found)
-            } else {
-                syntax::refuse(format_args!("the function {text} as a regprocedure"))
-            }
-        })
+    define("regprocedurein", &[Text], Oid, |context, name| read(name, |text| procedure_named(context, text)))
+        .gives(Alias::Procedure),
+    define("to_regprocedure", &[Text], Oid, |context, name| {
+        Ok(unless_absent(procedure_named(context, name[0].text()))?.datum())
     })
     .gives(Alias::Procedure),
+    define("to_regproc", &[Text], Oid, |context, name| {
+        let found = own_function(context, name[0].text(), |_| true)
+            .map_or_else(|| function_named(name[0].text()), Ok);
+        Ok(unless_absent(found)?.datum())
+    })
+    .gives(Alias::Proc),
     define("regprocedureout", &[Oid], Text, |context, oid| {
         Ok(written(oid, signature(id(oid)).or_else(|| context.own_signature(id(oid)))))
     }),
@@ -290,6 +293,34 @@ fn function_named(text: &str) -> Result<Id> {
     let is_systems = name.schema.as_deref().is_none_or(|schema| schema == "pg_catalog");
     match FUNCTIONS.iter().find(|record| is_systems && record[1] == name.name) {
         Some(record) => Ok(postgres::oid(record[0])),
+        None if !values::is_builtin(&name.name) && values::Extension::of_function(&name.name).is_none() => {
+            fail!(UNDEFINED_FUNCTION, "function \"{text}\" does not exist")
+        }
         None => syntax::refuse(format_args!("the function {name} as a regproc")),
+    }
+}
+
+fn procedure_named(context: &Context, text: &str) -> Result<Id> {
+    let refusal = || syntax::refuse(format_args!("the function {text} as a regprocedure"));
+    let Some((name, types)) = text.trim_end().strip_suffix(')').and_then(|it| it.split_once('(')) else {
+        return refusal();
+    };
+    let types = types.split(',').filter(|it| !it.trim().is_empty());
+    let Some(types) = types.map(|it| type_named(context, it.trim()).ok()).collect::<Option<Vec<_>>>() else {
+        return refusal();
+    };
+    let has_types = |id| {
+        let function = context.catalog.object(id).and_then(|it| it.as_function());
+        function
+            .is_some_and(|it| it.parameters.iter().map(|own| own.declared.oid()).eq(types.iter().copied()))
+    };
+    if let Some(own) = own_function(context, name, has_types) {
+        return Ok(own);
+    }
+    let found = function_named(name)?;
+    if signature(found).is_some_and(|own| text.replace(", ", ",").ends_with(&own)) {
+        Ok(found)
+    } else {
+        refusal()
     }
 }

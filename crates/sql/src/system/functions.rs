@@ -435,7 +435,8 @@ pub(super) fn shelved(context: &mut Context, columns: &'static str, rows: Vec<Ro
 /// For the kinds of object that only the system and its extensions define. NULL if there is no such object.
 fn is_visible(context: &Context, catalog: &str, object: Id) -> Value {
     let is_listed = || {
-        let tables = pg_catalog::TABLES.iter().filter(|table| table.name == catalog);
+        let tables =
+            pg_catalog::TABLES.iter().chain(super::objects::TABLES).filter(|table| table.name == catalog);
         tables.flat_map(|table| (table.rows)(context)).any(|row| row.contains(&("oid", object.datum())))
     };
     (postgres::has(catalog, object) || is_listed()).then_some(true).datum()

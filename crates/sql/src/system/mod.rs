@@ -122,3 +122,7 @@ fn namespaces(context: &Context) -> impl Iterator<Item = (Id, Cow<'_, str>)> {
 
 /// `server_version_num`
 pub const SERVER_VERSION_NUMBER: &str = "150000";
+
+pub fn alias_name(declared: crate::objects::Declared) -> Option<String> {
+    postgres::type_name(Alias::of(declared)?.oid()?)
+}

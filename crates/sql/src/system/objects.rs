@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Object,
     catalog::{self, Catalog, Check, Column, Expression, Fill, Id, Name, Relation},
-    objects::{Body, Declared, Defined, Domain, Function, Parameter, Returns},
+    objects::{Body, Declared, Defined, Domain, Function, Guise, Parameter, Returns},
     sqlite::context::Context,
 };
 
@@ -55,7 +55,11 @@ impl Context {
     }
 
     fn type_name(&self, declared: Declared) -> String {
-        let own = declared.polymorphic_name().map(String::from).or_else(|| self.own_type_name(declared));
+        let own = declared
+            .polymorphic_name()
+            .map(String::from)
+            .or_else(|| super::alias_name(declared))
+            .or_else(|| self.own_type_name(declared));
         own.unwrap_or_else(|| declared.ty.to_string())
     }
 
@@ -79,13 +83,17 @@ fn domains(catalog: &Catalog) -> impl Iterator<Item = (&Defined, &Domain)> {
 }
 
 fn functions(catalog: &Catalog) -> impl Iterator<Item = (&Defined, &Function)> {
-    catalog.objects().filter_map(|object| Some((object, object.as_function()?)))
+    catalog
+        .objects()
+        .filter(|it| it.kind() != Object::Operator)
+        .filter_map(|object| Some((object, object.as_function()?)))
 }
 
 /// Where the catalogs list it.
 pub fn address(object: &Defined) -> Address {
     let catalog = match object.kind() {
-        Object::Function | Object::Procedure => "pg_proc",
+        Object::Function | Object::Procedure | Object::Aggregate => "pg_proc",
+        Object::Operator => "pg_operator",
         Object::Extension => "pg_extension",
         _ => "pg_type",
     };
@@ -102,6 +110,39 @@ pub const TABLES: &[Table] = &[
                 Vec::from_iter(labels.map(|label| row![oid: label.id, enumtypid: object.id, enumsortorder: label.order.to_string(), enumlabel: &label.text]))
             };
             context.catalog.objects().filter(|object| object.kind() == Object::Type).flat_map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_aggregate",
+        columns: "aggkind=n aggfinalmodify=r aggmfinalmodify=r",
+        rows: |context| {
+            let of = |(object, function): (&Defined, &Function)| {
+                let Guise::Aggregate(own) = &function.guise else { return None };
+                Some(
+                    row![aggfnoid: object.id, aggtransfn: own.transition, aggfinalfn: own.finish.unwrap_or(0),
+                          aggtranstype: own.state.oid(), agginitval: own.initial.as_ref()],
+                )
+            };
+            functions(&context.catalog).filter_map(of).collect()
+        },
+    },
+    Table {
+        name: "pg_operator",
+        columns: "oprkind=b",
+        rows: |context| {
+            let of = |object: &Defined| {
+                let own @ Function { guise: Guise::Operator(function), parameters, .. } =
+                    object.as_function()?
+                else {
+                    return None;
+                };
+                Some(
+                    row![oid: object.id, oprname: &object.name, oprnamespace: object.schema, oprowner: context.owner_oid(object.id),
+                          oprleft: parameters[0].declared.oid(), oprright: parameters[1].declared.oid(),
+                          oprresult: result_type(own)?.oid(), oprcode: *function],
+                )
+            };
+            context.catalog.objects().filter_map(of).collect()
         },
     },
     Table {
@@ -240,6 +281,7 @@ fn of_routine(context: &Context, object: &Defined) -> Row {
 pub fn data_type(context: &Context, declared: Declared) -> String {
     match declared.ty {
         _ if let Some(name) = declared.polymorphic_name() => name.into(),
+        _ if let Some(name) = super::alias_name(declared) => name,
         ty if ty.is_array() => "ARRAY".into(),
         ty if ty.holds_composites() || context.catalog.definer_of(declared).is_some() => {
             "USER-DEFINED".into()
@@ -341,7 +383,7 @@ pub fn function_rows(context: &Context) -> Vec<Row> {
             set_clauses(context, function, false).map(|(name, value)| format!("{name}={value}")),
         );
         row![oid: object.id, proname: &object.name, pronamespace: object.schema, prolang: language(function).0,
-             prokind: if function.is_procedure { "p" } else { "f" }, proowner: context.owner_oid(object.id), proacl: context.access_list(object.id, crate::rights::WHOLE),
+             prokind: object.kind().keyword()[..1].to_lowercase(), proowner: context.owner_oid(object.id), proacl: context.access_list(object.id, crate::rights::WHOLE),
              procost: function.cost.unwrap_or(100.0).to_string(), prorows: function.rows.unwrap_or(if is_set { 1000.0 } else { 0.0 }).to_string(),
              prosecdef: function.is_security_definer, proisstrict: function.is_strict, proretset: is_set,
              provolatile: function.volatility.to_string(), proparallel: function.parallel.to_string(),
@@ -455,7 +497,18 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
                     .flat_map(|it| &it.default)
                     .flat_map(|text| named(text, &nothing));
                 let rows = function.returns.relation().map(|relation| ("pg_class", relation, 0));
-                types.chain(defaults).chain(rows).collect()
+                types
+                    .chain(defaults)
+                    .chain(rows)
+                    .chain(
+                        function
+                            .guise
+                            .functions()
+                            .into_iter()
+                            .filter_map(|id| catalog.object(id))
+                            .map(address),
+                    )
+                    .collect()
             }
         };
         needed.into_iter().for_each(|on| add(own, on, "n"));
@@ -489,6 +542,9 @@ pub fn dependencies(catalog: &Catalog, mut add: impl FnMut(Address, Address, &'s
 }
 
 fn language(function: &Function) -> (Id, &'static str) {
+    if let Guise::Aggregate(_) = function.guise {
+        return LANGUAGES[0];
+    }
     LANGUAGES[2 + usize::from(function.language == catalog::routine::Language::PlPgSql)]
 }
 

@@ -13,9 +13,9 @@ use crate::{
 
 /// These would list things that we have none of, or only the system's own. Any other that has no rows of ours is
 /// refused, since its being empty would be a wrong answer.
-const EMPTY: &str = "pg_aggregate pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
+const EMPTY: &str = "pg_amop pg_amproc pg_cast pg_conversion pg_db_role_setting \
     pg_event_trigger pg_foreign_data_wrapper pg_foreign_server pg_foreign_table \
-    pg_group pg_largeobject pg_largeobject_metadata pg_operator pg_opfamily \
+    pg_group pg_largeobject pg_largeobject_metadata pg_opfamily \
     pg_parameter_acl pg_prepared_xacts pg_replication_origin \
     pg_rules pg_seclabel pg_seclabels pg_shdepend pg_shdescription pg_shseclabel \
     pg_stat_replication pg_stat_subscription pg_stat_wal_receiver pg_statistic pg_statistic_ext \

@@ -57,7 +57,7 @@ pub const TABLES: &[Table] = &[
                 row.push(("tgargs", Value::Bytes(arguments)));
                 row
             };
-            context.catalog.triggers().map(of).collect()
+            context.catalog.triggers().map(of).chain(recheck_rows(&context.catalog)).collect()
         },
     },
     Table { name: "triggers", columns: "", rows: |context| event_rows(Describer::plain(context), false) },
@@ -67,6 +67,19 @@ pub const TABLES: &[Table] = &[
         rows: |context| event_rows(Describer::plain(context), true),
     },
 ];
+
+/// PostgreSQL checks a deferrable unique key by a trigger of its own.
+fn recheck_rows(catalog: &Catalog) -> impl Iterator<Item = super::Row> {
+    const AFTER_EACH_INSERT_OR_UPDATE: i32 = 21;
+    const UNIQUE_KEY_RECHECK: catalog::Id = 1250;
+    let indexes =
+        catalog.tables.iter().flat_map(|table| table.indexes.iter().map(move |index| (table, index)));
+    indexes.filter(|(_, index)| index.deferral.deferrable).map(|(table, index)| {
+        row![oid: index.id, tgrelid: table.id, tgname: format!("Unique_ConstraintTrigger_{}", index.id), tgisinternal: true,
+             tgfoid: UNIQUE_KEY_RECHECK, tgtype: AFTER_EACH_INSERT_OR_UPDATE, tgenabled: "O", tgconstrindid: index.id,
+             tgdeferrable: true, tginitdeferred: index.deferral.deferred]
+    })
+}
 
 /// One for each event of each trigger, or for each column of its UPDATE OF.
 fn event_rows(describer: Describer, by_column: bool) -> Vec<super::Row> {

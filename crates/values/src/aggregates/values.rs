@@ -38,6 +38,7 @@ pub fn add(table: &mut Aggregates) {
     table.refuse("string_agg(bytea, bytea) -> bytea");
     table.add("array_agg(anynonarray) -> anyarray", start::<Gathered>).takes_nulls();
     table.refuse("array_agg(anyarray) -> anyarray");
+    table.add("gathered(any...) -> bytea", start::<Rows>).takes_nulls();
     // `json_agg` of rows, which come as objects. PostgreSQL puts each on a line of its own.
     table
         .add("json_rows(json) -> json", || Box::new(Document { text: String::new(), is_of_rows: true }))
@@ -59,6 +60,22 @@ impl Fold for Count {
 
     fn value(&self, _: Type) -> Result<Value> {
         Ok(self.0.into())
+    }
+}
+
+/// Each row's arguments as `postcard` writes a list of them, for an aggregate that a database has defined.
+#[derive(Default)]
+struct Rows(Vec<u8>);
+
+impl Fold for Rows {
+    fn step(&mut self, row: &Call) -> Result<()> {
+        self.0 = postcard::to_extend(&row[..], std::mem::take(&mut self.0)).expect("plain data serializes");
+        crate::error::check_size(self.0.len())
+    }
+
+    fn value(&self, _: Type) -> Result<Value> {
+        account::spend_on(self.0.len())?;
+        Ok(self.0.clone().into())
     }
 }
 

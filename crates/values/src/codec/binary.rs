@@ -7,6 +7,7 @@ use super::array::unsupported_shape;
 use crate::{
     Env, Interval, Numeric, Range, Result, Type, Value, fail,
     functions::bits,
+    hstore::Hstore,
     network::Network,
     range::{Bound, subtype},
     time,
@@ -81,6 +82,7 @@ impl Type {
                 [JSONB_VERSION] => self.read_text(reader.rest(), env)?,
                 [version] => fail!(INTERNAL, "unsupported jsonb version number {version}"),
             },
+            Self::Hstore => read_hstore(&mut reader, env)?,
             Self::Array(element) => read_array(*element, &mut reader, env)?,
             Self::EnumArray(element) => read_array(Self::Enum(element), &mut reader, env)?,
             Self::Record => return Err(crate::record::no_input()),
@@ -144,6 +146,7 @@ impl Type {
                 out.put_u8(JSONB_VERSION);
                 out.put_slice(text.as_bytes());
             }
+            (Self::Hstore, _) => write_hstore(&Hstore::held(value), out),
             (_, Value::Text(text)) => out.put_slice(text.as_bytes()),
             (_, Value::Bytes(bytes)) => out.put_slice(bytes),
             (_, Value::Record(record)) => out.put_slice(&record.to_binary()),
@@ -159,6 +162,26 @@ impl Type {
 const EMPTY: u8 = 1;
 const INCLUSIVE: u8 = 2;
 const INFINITE: u8 = 8;
+
+fn read_hstore(reader: &mut Reader, env: &Env) -> Result<Value> {
+    let mut pairs = Vec::new();
+    for _ in 0..2 * i64::from(reader.i32()?) {
+        account::spend(1)?;
+        pairs.push(match usize::try_from(reader.i32()?) {
+            Ok(length) => Type::Text.read_text(reader.take(length)?, env)?,
+            Err(_) => Value::Null,
+        });
+    }
+    Hstore::of(pairs.chunks(2).map(|pair| (&pair[0], &pair[1])))?.into_value()
+}
+
+fn write_hstore(hstore: &Hstore, out: &mut impl BufMut) {
+    out.put_i32(hstore.pairs().count() as i32);
+    for text in hstore.pairs().flat_map(|(key, value)| [Some(key), value]) {
+        out.put_i32(text.map_or(-1, |text| text.len() as i32));
+        out.put_slice(text.unwrap_or_default().as_bytes());
+    }
+}
 
 fn read_range(ty: Type, reader: &mut Reader, env: &Env) -> Result<Range> {
     let [flags] = reader.array()?;

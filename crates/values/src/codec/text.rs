@@ -48,6 +48,7 @@ impl Type {
             Self::Interval => Interval::parse(text)?.into(),
             Self::Json => json::validate(text).map(|()| text)?.into(),
             Self::Bit | Self::Varbit => crate::functions::bits::parse(text)?,
+            Self::Hstore => crate::hstore::Hstore::parse(text)?.into_value()?,
             Self::JsonPath => json::path::canonical(text)?.into(),
             Self::Jsonb => {
                 json::Json::parse(text).map_err(|error| json::first_mistake(text, error))?.into_value()?

@@ -19,7 +19,7 @@ pub struct Extension {
     functions: &'static str,
 }
 
-pub static EXTENSIONS: [Extension; 8] = [
+pub static EXTENSIONS: [Extension; 10] = [
     Extension {
         name: "btree_gin",
         version: "1.3",
@@ -39,6 +39,14 @@ pub static EXTENSIONS: [Extension; 8] = [
         functions: "citext citext_cmp citext_eq citext_ge citext_gt citext_hash citext_hash_extended citext_larger citext_le \
             citext_lt citext_ne citext_pattern_cmp citext_pattern_ge citext_pattern_gt citext_pattern_le citext_pattern_lt \
             citext_smaller",
+    },
+    Extension {
+        name: "hstore",
+        version: "1.8",
+        comment: "data type for storing sets of (key, value) pairs",
+        functions: "akeys avals defined delete each exist exists_all exists_any fetchval hs_concat hs_contained hs_contains \
+            hstore hstore_to_array hstore_to_json hstore_to_json_loose hstore_to_jsonb hstore_to_jsonb_loose \
+            hstore_to_matrix isdefined isexists populate_record skeys slice slice_array svals tconvert",
     },
     Extension {
         name: "pg_stat_statements",
@@ -62,6 +70,12 @@ pub static EXTENSIONS: [Extension; 8] = [
     },
     Extension { name: "plpgsql", version: "1.0", comment: "PL/pgSQL procedural language", functions: "" },
     Extension {
+        name: "unaccent",
+        version: "1.1",
+        comment: "text search dictionary that removes accents",
+        functions: "unaccent",
+    },
+    Extension {
         name: "uuid-ossp",
         version: "1.1",
         comment: "generate universally unique identifiers (UUIDs)",
@@ -76,7 +90,11 @@ impl Extension {
     }
 
     pub fn of_function(name: &str) -> Option<&'static Self> {
-        EXTENSIONS.iter().find(|extension| extension.functions.split_whitespace().any(|own| own == name))
+        EXTENSIONS.iter().find(|extension| extension.has(name))
+    }
+
+    pub fn has(&self, function: &str) -> bool {
+        self.functions.split_whitespace().any(|own| own == function)
     }
 }
 

@@ -23,6 +23,7 @@ mod bytes;
 pub(crate) mod compare;
 mod extension;
 pub(crate) mod float;
+mod hstore;
 pub(crate) mod integer;
 mod json;
 mod json_path;
@@ -37,6 +38,7 @@ mod regex;
 mod series;
 pub(crate) mod text;
 mod time;
+mod unaccent;
 
 use std::sync::LazyLock;
 
@@ -63,6 +65,7 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         compare::add,
         extension::add,
         float::add,
+        hstore::add,
         integer::add,
         json::add,
         json_path::add,
@@ -75,11 +78,13 @@ pub(crate) static SCALARS: LazyLock<Scalars> = LazyLock::new(|| {
         range::add,
         text::add,
         time::add,
+        unaccent::add,
     ])
 });
 static GENERATORS: LazyLock<Generators> = LazyLock::new(|| {
     Table::build(&[
         array::add_generators,
+        hstore::add_generators,
         json::add_generators,
         json_path::add_generators,
         pattern::add_generators,

@@ -138,6 +138,7 @@ pub fn encode(ty: Type, value: &Value, env: &Env) -> String {
         (_, Value::Bool(value)) => value.to_string(),
         (_, Value::Record(record)) => record.to_json(env),
         (Type::Json | Type::Jsonb, _) => value.text().into(),
+        (Type::Hstore, _) => crate::hstore::Hstore::held(value).to_json(quote),
         _ if let Some(element) = ty.element() => {
             format!(
                 "[{}]",

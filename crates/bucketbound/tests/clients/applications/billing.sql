@@ -94,3 +94,15 @@ CREATE TABLE readings_2027_a PARTITION OF readings_2027 FOR VALUES WITH (MODULUS
 CREATE TABLE readings_2027_b PARTITION OF readings_2027 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 CREATE TABLE readings_other PARTITION OF readings DEFAULT;
 INSERT INTO readings SELECT n, timestamptz '2027-06-01' + n * interval '1 month', 'gas' FROM generate_series(1, 9) n;
+
+CREATE EXTENSION hstore;
+CREATE EXTENSION unaccent;
+CREATE TABLE labelled (labels hstore NOT NULL DEFAULT '' CHECK (NOT labels ? 'banned'));
+CREATE INDEX ON labelled USING gin (labels);
+INSERT INTO labelled VALUES ('plan=>"gold \"plus\"", seats=>NULL');
+CREATE FUNCTION name_of(relation regclass) RETURNS text LANGUAGE plpgsql SET timezone = 'UTC' SET app.actor = 'system'
+    AS $$ BEGIN RETURN relation; END $$;
+CREATE FUNCTION without_keys(jsonb, jsonb) RETURNS jsonb LANGUAGE sql AS $$ SELECT $1 - ARRAY(SELECT jsonb_object_keys($2)) $$;
+CREATE OPERATOR - (LEFTARG = jsonb, RIGHTARG = jsonb, FUNCTION = without_keys);
+CREATE AGGREGATE only_in_first(jsonb) (SFUNC = without_keys, STYPE = jsonb, INITCOND = '{}');
+CREATE AGGREGATE product(numeric) (SFUNC = numeric_mul, STYPE = numeric, PARALLEL = safe);

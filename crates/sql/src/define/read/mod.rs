@@ -8,6 +8,7 @@
 mod alter;
 mod create;
 mod database;
+mod guise;
 mod objects;
 mod partition;
 mod publication;

@@ -10,8 +10,15 @@ use crate::{
     syntax::refuse,
 };
 
-const KINDS: [Object; 5] =
-    [Object::Procedure, Object::Type, Object::Domain, Object::Function, Object::Extension];
+const KINDS: [Object; 7] = [
+    Object::Aggregate,
+    Object::Operator,
+    Object::Procedure,
+    Object::Type,
+    Object::Domain,
+    Object::Function,
+    Object::Extension,
+];
 
 impl Reader<'_, '_> {
     pub(super) fn about_object(&mut self) -> Result<Option<About>> {
@@ -21,6 +28,14 @@ impl Reader<'_, '_> {
                 return Ok(Some(About::CreateFunction(self.create_function(kind, or_replace)?)));
             }
         }
+        if let Some(words) = self.eat_any("create or replace aggregate, create aggregate") {
+            return Ok(Some(About::CreateAggregate(self.create_aggregate(words.contains("replace"))?)));
+        } else if ["_ operator class", "_ operator family", "_ _ operator class", "_ _ operator family"]
+            .iter()
+            .any(|it| self.sees(it))
+        {
+            return Ok(None);
+        }
         for verb in ["create", "alter", "drop", "comment on"] {
             let Some(kind) = KINDS.into_iter().find(|kind| self.eat(&format!("{verb} {}", kind.keyword())))
             else {
@@ -29,6 +44,7 @@ impl Reader<'_, '_> {
             return Ok(Some(match (verb, kind) {
                 ("create", Object::Type) => self.create_type()?,
                 ("create", Object::Domain) => About::CreateDomain(self.create_domain()?),
+                ("create", Object::Operator) => self.create_operator()?,
                 ("create", _) => self.create_extension()?,
                 ("alter", _) => About::Change(self.object_name(kind)?, self.object_change(kind)?),
                 ("drop", _) => {
@@ -54,10 +70,9 @@ impl Reader<'_, '_> {
     }
 
     pub(super) fn object_name(&mut self, kind: Object) -> Result<ObjectName> {
-        let name = self.relation()?;
-        let parameters = (matches!(kind, Object::Function | Object::Procedure) && self.sees("("))
-            .then(|| self.function_parameters())
-            .transpose()?;
+        let name = if kind == Object::Operator { self.operator_name()? } else { self.relation()? };
+        let parameters =
+            (kind.has_parameters() && self.sees("(")).then(|| self.function_parameters()).transpose()?;
         Ok(ObjectName { kind, name, parameters })
     }
 

@@ -42,7 +42,7 @@ impl Reader<'_, '_> {
         })
     }
 
-    fn type_of_routine(&mut self) -> Result<RoutineType> {
+    pub(super) fn type_of_routine(&mut self) -> Result<RoutineType> {
         if !self.sees("_ . _ % type") && !self.sees("_ . _ . _ % type") {
             return self.data_type().map(RoutineType::Written);
         }

@@ -213,7 +213,7 @@ impl Speller<'_> {
     /// Those of `citext` are in its extension's schema. Without that, the ones for `text` would be found.
     fn operator_name(&self, name: &str, left: Type) -> String {
         let qualified = self.type_name(left, Typmod::NONE);
-        match qualified.strip_suffix(".citext") {
+        match qualified.strip_suffix(".citext").or(qualified.strip_suffix(".hstore")) {
             Some(schema) => format!("OPERATOR({schema}.{name})"),
             None => name.into(),
         }

@@ -1,0 +1,70 @@
+//! What stored code may do with its caller's session, beyond what `answers/cases/audit.sql` compares with PostgreSQL.
+
+use crate::{
+    privileges::shop,
+    roles::{ask, log_in},
+};
+
+#[tokio::test]
+async fn a_merchants_code_can_neither_change_nor_overhear_the_platforms_session() {
+    let (server, platform) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up =
+        "CREATE FUNCTION run(command text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE command; END';
+        CREATE FUNCTION heard() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_query(); END'";
+    merchant.batch_execute(set_up).await.unwrap();
+    for (query, expected) in [
+        ("SET app.who = 'platform'", ""),
+        ("SELECT mine.run('SET app.who = 1')", "0A000"),
+        ("SELECT mine.run('SET LOCAL app.who = 1'); SHOW app.who", "0A000"),
+        ("SELECT mine.run('SET LOCAL app.who = 1')", ""),
+        ("SHOW app.who", "platform"),
+        ("SELECT mine.run('ALTER ROLE merchant SUPERUSER')", "0A000"),
+        ("SELECT mine.heard(); SELECT WHERE 'secret' = ''", "SELECT public.heard()"),
+    ] {
+        assert_eq!(ask(&platform, query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_clients_own_block_may_change_roles() {
+    let (server, platform) = shop().await;
+    platform.batch_execute("CREATE USER boss SUPERUSER PASSWORD 'x'").await.unwrap();
+    let boss = log_in(&server, "boss", "x", "mine").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let create =
+        |name| format!("DO $$ BEGIN CREATE ROLE {name}; EXCEPTION WHEN duplicate_object THEN NULL; END $$");
+    let function = "CREATE FUNCTION sly() RETURNS void LANGUAGE plpgsql AS 'BEGIN CREATE ROLE new_sly; END'";
+    for (client, query, expected) in [
+        (&merchant, create("new_denied"), "42501"),
+        (&merchant, function.into(), ""),
+        (&boss, "DO 'BEGIN PERFORM sly(); END'".into(), "0A000"),
+        (&boss, create("new_kept") + "; GRANT SELECT ON t TO new_kept", ""),
+        (&boss, create("new_kept"), ""),
+        (&boss, create("new_failed") + "; SELECT 1 / 0", "22012"),
+        (
+            &boss,
+            "DO 'BEGIN CREATE ROLE new_undone; RAISE sqlstate ''22012''; EXCEPTION WHEN OTHERS THEN END'"
+                .into(),
+            "",
+        ),
+        (&boss, "SELECT rolname FROM pg_roles WHERE rolname LIKE 'new%'".into(), "new_kept"),
+    ] {
+        assert_eq!(ask(client, &query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_transaction_that_cannot_run_again_is_served_when_it_is_retried() {
+    let (server, _) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up =
+        "CREATE FUNCTION act() RETURNS void LANGUAGE plpgsql AS 'BEGIN SET LOCAL app.who = ann; END'";
+    merchant.batch_execute(set_up).await.unwrap();
+    for expected in ["40001", ",ann"] {
+        assert_eq!(ask(&merchant, "BEGIN; INSERT INTO keyed VALUES (77)").await, "");
+        assert_eq!(ask(&merchant, "SELECT act(); SHOW app.who").await, expected);
+        assert_eq!(ask(&merchant, "COMMIT").await, "");
+    }
+    assert_eq!(ask(&merchant, "SELECT count(*) FROM keyed WHERE a = 77").await, "1");
+}

@@ -1,0 +1,65 @@
+//! Replacing some of a row's fields, by their names, from JSON or an `hstore`. A trigger that serves many tables changes NEW so.
+
+use sqlparser::ast::{self, Expr};
+use values::{Coercion, Result, SqlError, SqlState, Type};
+
+use super::{
+    Binder, Field, Typed,
+    volatile::{most_volatile, unrepeatable},
+};
+
+/// Whether it is a call that fills a row which may not be NULL.
+pub fn has_base(name: &str, arguments: &[&Expr]) -> bool {
+    let is_null = |expr: &Expr| matches!(expr, Expr::Value(it) if it.value == ast::Value::Null);
+    name.ends_with("populate_record")
+        && !matches!(arguments.first(), Some(Expr::Cast { expr, .. }) if is_null(expr))
+}
+
+impl Binder<'_> {
+    /// `None` unless it is such a function or operator, on a row.
+    pub(super) fn populated(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        let ty = match name {
+            "json_populate_record" => Type::Json,
+            "jsonb_populate_record" => Type::Jsonb,
+            "populate_record" | "#=" if self.catalog.extension("hstore").is_some() => Type::Hstore,
+            _ => return Ok(None),
+        };
+        let [base @ Typed { ty: Type::Composite(_), .. }, source] = arguments else { return Ok(None) };
+        if most_volatile(arguments).is_volatile() {
+            return Err(unrepeatable("in an argument of populate_record"));
+        } else if !values::can_cast(source.ty, ty, Coercion::Implicit) {
+            return Ok(None);
+        }
+        let source = self.coerce(source.clone(), ty, Coercion::Implicit)?;
+        let keyed =
+            self.coerce(source.clone(), if ty == Type::Json { Type::Jsonb } else { ty }, Coercion::Explicit)?;
+        let mut members = Vec::new();
+        for Field { name, value: old, .. } in self.spread(base)? {
+            let key = Typed::constant(name.as_str().into(), Type::Text);
+            let new = match ty {
+                Type::Hstore => {
+                    let text = self.operator(source.clone(), "->", key.clone())?;
+                    self.coerce(text, old.ty, Coercion::Explicit)?
+                }
+                _ => self.member_as(source.clone(), &name, old.declared())?,
+            };
+            let is_given = self.operator(keyed.clone(), "?", key)?;
+            let sql = format!("(CASE WHEN {} THEN {} ELSE {} END)", is_given.sql, new.sql, old.sql);
+            members.push(Typed::new(sql, old.ty));
+        }
+        let row = self.composite(members, base.ty, Coercion::Assignment)?;
+        let mut exceptions = format!("WHEN {} IS NULL AND {} IS NULL THEN NULL", base.sql, source.sql);
+        if ty != Type::Hstore {
+            let kind = self.function("jsonb_typeof", vec![keyed])?;
+            let error = SqlError::new(
+                SqlState::INVALID_PARAMETER,
+                "cannot call populate_composite on anything but an object",
+            );
+            exceptions += &format!(" WHEN {} <> 'object' THEN {}", kind.sql, self.failure(&error)?);
+        }
+        Ok(Some(Typed {
+            nullable: true,
+            ..row.moved_to(format!("(CASE {exceptions} ELSE {} END)", row.sql))
+        }))
+    }
+}
