@@ -64,6 +64,7 @@ async fn every_kind_of_client_passes_on_postgres() {
         "--style prepared --merchants 12 --parties 10",
         "--style stepwise --isolation repeatable-read",
         "--think 1ms --contenders 3",
+        "--stored-code --fee",
         "--wave 1 --wave-over 100ms --runaway --flood 2",
     ];
     for (index, flags) in variants.into_iter().enumerate() {

@@ -140,6 +140,15 @@ impl<'a> Transaction<'a> {
                 context.stop = Some(Stop::Short(first, shortage));
                 fail!(CANCELED, "the run was stopped");
             }
+            // The session shows no answer from before a question, so its first try need leave no gaps in sequences.
+            if answer
+                .as_ref()
+                .is_err_and(|it| crate::asking::is_question(context.error.as_ref().unwrap_or(it)))
+                && !statements.iter().any(|it| it.is_step() || it.sets_sequence())
+                && answers.len() == index
+            {
+                drawn.clear();
+            }
             answers.push(Answer { locks: std::mem::take(&mut context.locks.wanted).into(), ..answer? });
         }
         let firing = self.connection.context().owed.last_statement().filter(|_| last);

@@ -67,7 +67,7 @@ fn check_operators(outline: &str) -> Result<()> {
     for run in runs {
         let parted = part_signs(run);
         let operator = parted.as_deref().and_then(|parted| parted.split(' ').next()).unwrap_or(run);
-        if !["", "!=", "=>"].contains(&operator) && !values::is_builtin(operator) {
+        if !["", "!=", "=>", "#="].contains(&operator) && !values::is_builtin(operator) {
             let hint = "If it is meant as two operators, put a space between them.";
             return Err(SqlError::unsupported(format_args!("the operator {operator:.60}"), hint));
         }
@@ -94,6 +94,16 @@ pub const VARIADIC: &str = "VARIADIC...";
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     quote_conflict_keys(&mut tokens)?;
+    // Strings that only the end of a line parts are one.
+    tokens.dedup_by(|next, first| match (&mut first.token, &next.token) {
+        (Token::SingleQuotedString(whole), Token::SingleQuotedString(more))
+            if next.span.start.line > first.span.end.line =>
+        {
+            (*whole, first.span.end) = (std::mem::take(whole) + more, next.span.end);
+            true
+        }
+        _ => false,
+    });
     let mut tokens = part_subscripted_targets(tokens);
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     let may_list_parameters =

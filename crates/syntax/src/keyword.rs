@@ -133,9 +133,13 @@ impl Keyword {
             [b'p', b'g', b'_', ..] if Self::of_long(word) != Self::None => Self::of_long(word),
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
             b"regnamespace" | b"to_regnamespace" => Self::Regnamespace,
-            b"regproc" | b"regprocedure" | b"regrole" | b"to_regrole" | b"row_security_active" => {
-                Self::OfDatabase
-            }
+            b"regproc"
+            | b"regprocedure"
+            | b"to_regproc"
+            | b"to_regprocedure"
+            | b"regrole"
+            | b"to_regrole"
+            | b"row_security_active" => Self::OfDatabase,
             _ => Self::None,
         }
     }

@@ -117,3 +117,38 @@ async fn the_same_statements_wait_fail_and_skip_as_in_postgres() -> Result<()> {
     assert!(waits.iter().sum::<usize>() as u64 >= count, "{waits:?}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn advisory_locks_in_functions_exclude_each_other() -> Result<()> {
+    let servers = Servers::start().await?;
+    let set_up =
+        "CREATE FUNCTION take(kind text, key int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE got text; BEGIN
+        EXECUTE format('SELECT pg_%s($1)', kind) INTO got USING key; RETURN got; END $$";
+    servers.in_new_databases(0).await?.compare_script(0, &[set_up.into()]).await?;
+    let mut sessions = [servers.in_databases(0).await?, servers.in_databases(0).await?];
+    for (who, sql) in [
+        (0, "BEGIN"),
+        (
+            0,
+            "SELECT take('advisory_xact_lock', 1), take('advisory_xact_lock_shared', 2), take('try_advisory_xact_lock', 3)",
+        ),
+        (1, "SET lock_timeout = '30ms'"),
+        (1, "SELECT take('try_advisory_xact_lock', key) FROM generate_series(1, 4) key"),
+        (1, "SELECT take('advisory_xact_lock', 1)"),
+        (1, "BEGIN"),
+        (1, "SELECT take('try_advisory_xact_lock_shared', key) FROM generate_series(1, 4) key"),
+        (1, "SELECT take('advisory_xact_lock', 3)"),
+        (1, "ROLLBACK"),
+        (0, "SELECT take('try_advisory_xact_lock', key) FROM generate_series(1, 4) key"),
+        (0, "COMMIT"),
+        (1, "SET lock_timeout = 0; SELECT take('advisory_xact_lock', 1)"),
+    ] {
+        let request = Request::parse(sql);
+        match sessions[who].compare(&request).await? {
+            Verdict::Same(_) => {}
+            Verdict::Refused(ours) => anyhow::bail!("{sql}: {}", ours.message),
+            Verdict::Different { ours, real } => anyhow::bail!("{}", report(&request, &ours, &real)),
+        }
+    }
+    Ok(())
+}

@@ -23,7 +23,23 @@ const MOST_NAMED_DEFINITIONS: usize = 1000;
 impl<B: Backend> Session<'_, B> {
     pub(super) async fn change_roles(&mut self, tag: &'static str, changes: &[RoleChange]) -> Result<()> {
         self.check_access(|_| Ok(()))?;
-        let changes = changes.iter().map(|change| self.resolve(change)).collect::<Result<Vec<_>>>();
+        // Migrations make their runner a member of the roles that they create. `postgres` counts as a member of all.
+        let is_for_postgres = |change: &RoleChange| {
+            let role = if change.role == RoleChange::CURRENT_ROLE {
+                &*self.access.current().name
+            } else {
+                &change.role
+            };
+            role == crate::roles::ADMINISTRATOR && self.access.is_administrator()
+        };
+        let require_group = |change: &RoleChange| match &change.action {
+            RoleAction::SetMember { group, .. } if is_for_postgres(change) => {
+                RoleChange { role: group.clone(), action: RoleAction::Require }
+            }
+            _ => change.clone(),
+        };
+        let changes =
+            changes.iter().map(|change| self.resolve(&require_group(change))).collect::<Result<Vec<_>>>();
         if changes.as_ref().is_err_and(|error| error.state == values::SqlState::INSUFFICIENT_PRIVILEGE) {
             self.front.audit.denied(&self.seat.line, tag).await;
         }

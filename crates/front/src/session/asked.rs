@@ -45,7 +45,7 @@ impl Asked {
 impl<B: Backend> Session<'_, B> {
     /// Whether a [plain](super::plain) request would lack something.
     pub(super) fn is_much_asked(&self) -> bool {
-        !self.asked.templates.is_empty() || self.asked.for_client && self.sees_schemas()
+        !self.asked.templates.is_empty() || self.asked.for_client
     }
 
     pub(super) fn note_question(&mut self, error: &SqlError) {
@@ -60,22 +60,19 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
-    /// Says who sends a statement. One that `cannot_run_again` is told of its client before it asks.
-    pub(super) fn introduce(&self, query: &Query, statement: &mut Statement, cannot_run_again: bool) {
-        let is_own = match statement.naming.reached {
-            Reached::ByQualifier => false,
-            reached => self.sees_schemas() || reached == Reached::ByConnection,
-        };
-        statement.sender.may_be_asked = if is_own { Wants::all() } else { Wants::OF_STRANGERS };
-        if self.asked.for_client
-            || query.names.asks_own_process
-            || cannot_run_again && statement.may_come_to_write()
-        {
+    pub(super) fn may_be_asked(&self, reached: Reached) -> Wants {
+        let is_own = reached == Reached::ByConnection;
+        if is_own { Wants::all() } else { Wants::OF_STRANGERS }
+    }
+
+    /// Says who sends a statement, if it is likely to ask. A plain request does without, since it can always run again.
+    pub(super) fn introduce(&self, query: &Query, statement: &mut Statement) {
+        if self.asked.for_client || query.names.asks_own_process || statement.may_come_to_write() {
             let most = MOST_CARRIED_BYTES[usize::from(self.asked.by(query).contains(Wants::SESSION))];
             let whole =
                 self.asked.query.as_ref().filter(|(text, statements)| text.len() * statements <= most);
             // The rest of a query may be about other merchants.
-            let text = match is_own && self.sees_schemas() {
+            let text = match statement.naming.reached == Reached::ByConnection && self.sees_schemas() {
                 true => whole.map(|it| &it.0),
                 false => Some(&query.template).filter(|it| it.len() <= most),
             };

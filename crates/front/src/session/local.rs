@@ -31,13 +31,21 @@ impl<B: Backend> Session<'_, B> {
         if statement.window().is_some() && self.access.check(&self.own, query).is_err() {
             statement.piece = Piece::Last;
         }
-        let spare = statement.window().map(|_| statement.clone());
-        let answer = self.evaluate_locally(statement).await?;
-        if let Some(statement) = spare.filter(|_| answer.has_more()) {
+        let spare = (statement.window().is_some() || self.sees_schemas()).then(|| statement.clone());
+        let answer = self.evaluate_locally(statement).await;
+        let may_be_own_operator =
+            answer.as_ref().is_err_and(|it| it.message.starts_with("operator does not exist"))
+                && self.access.check(&self.own, query).is_ok();
+        if let Some(mut statement) =
+            spare.filter(|_| may_be_own_operator || answer.as_ref().is_ok_and(Answer::has_more))
+        {
+            if may_be_own_operator {
+                statement.naming.leads = sql::Leads::Here;
+            }
             let routed = self.routed(self.own.clone(), statement).await?;
             return self.defer(routed, reply);
         }
-        self.answer(reply, answer);
+        self.answer(reply, answer?);
         self.count_replies();
         Ok(())
     }

@@ -594,7 +594,7 @@ impl<'a, B: Backend> Session<'a, B> {
 
     fn statement(&mut self, query: &Query, arguments: Arguments, formats: Formats) -> Statement {
         let mut statement = self.undated_statement(query, arguments, formats);
-        self.introduce(query, &mut statement, true);
+        self.introduce(query, &mut statement);
         self.pending.is_last_read = false;
         (statement.now, statement.elapsed) = self.start_time();
         statement
@@ -612,7 +612,7 @@ impl<'a, B: Backend> Session<'a, B> {
             statement.if_writes = sql::IfWrites::Ask;
         }
         (statement.result_formats, statement.is_unaudited) = (formats, true);
-        self.introduce(query, &mut statement, false);
+        statement.sender.may_be_asked = self.may_be_asked(statement.naming.reached);
         statement
     }
 

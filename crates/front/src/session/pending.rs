@@ -308,7 +308,13 @@ impl<B: Backend> Session<'_, B> {
 
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
-    pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
+    pub(super) fn fill_gaps(&mut self, mut outcome: Outcome) -> Result<Option<SqlError>> {
+        // What they drew from sequences will be drawn again.
+        if outcome.error.as_ref().and_then(sql::asking::Question::in_error).is_some()
+            && outcome.answers.len() < self.pending.len()
+        {
+            outcome.answers.clear();
+        }
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
             return Ok(outcome.error);

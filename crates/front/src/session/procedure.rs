@@ -234,6 +234,7 @@ impl<B: Backend> Session<'_, B> {
         let resumption =
             answer.sequel.and_then(|it| it.pause).map(|(_, frame)| Resumption { frame, answer: None });
         (statement.steering, statement.is_unaudited) = (Steering::Alone(resumption.map(Arc::new)), true);
+        statement.sender.may_be_asked &= sql::asking::Wants::LENDERS;
         let (now, received) = (self.now(), statement.now + statement.elapsed);
         (statement.now, statement.elapsed, statement.seed) = (now, received - now, self.front.host.random());
         batch.statements[0] = self.routed(database, statement).await?;

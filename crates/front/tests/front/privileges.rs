@@ -289,7 +289,7 @@ async fn a_closed_schema_and_a_closed_sequence_give_postgres_errors() {
         .await
         .unwrap();
     let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
-    let set_up = "CREATE SCHEMA closed; CREATE TABLE closed.own (); CREATE TABLE closed.t (); GRANT SELECT ON t TO clerk";
+    let set_up = "CREATE SCHEMA closed; CREATE TABLE closed.own (a int); CREATE TABLE closed.t (a int); GRANT SELECT ON t TO clerk";
     merchant.batch_execute(set_up).await.unwrap();
     let clerk = log_in(&server, "clerk", "x", "mine").await.unwrap();
     for (query, expected) in [

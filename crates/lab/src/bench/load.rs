@@ -44,6 +44,30 @@ const SCHEMA: &str = "
         PRIMARY KEY (key, leg));
     CREATE INDEX payments_by_account ON {db}.payments (account, cents);";
 
+/// The same statements that a client would otherwise send. An invoice has up to three lines.
+const STORED_CODE: &str = "
+    ALTER TABLE {db}.customers ADD updated_at TIMESTAMPTZ;
+    ALTER TABLE {db}.balances ADD updated_at TIMESTAMPTZ;
+    CREATE FUNCTION {db}.touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at = now(); RETURN NEW; END';
+    CREATE TRIGGER touch BEFORE UPDATE ON {db}.customers FOR EACH ROW EXECUTE FUNCTION {db}.touch();
+    CREATE TRIGGER touch BEFORE UPDATE ON {db}.balances FOR EACH ROW EXECUTE FUNCTION {db}.touch();
+    CREATE PROCEDURE {db}.bill(number BIGINT, once TEXT, who BIGINT, amount BIGINT, d0 TEXT, q0 BIGINT, c0 BIGINT,
+        d1 TEXT = NULL, q1 BIGINT = NULL, c1 BIGINT = NULL, d2 TEXT = NULL, q2 BIGINT = NULL, c2 BIGINT = NULL)
+    LANGUAGE plpgsql SET search_path = {db} AS 'BEGIN
+        INSERT INTO invoices (id, key, customer, total) VALUES (number, once, who, amount);
+        INSERT INTO line_items VALUES (number, 0, d0, q0, c0);
+        IF d1 IS NOT NULL THEN INSERT INTO line_items VALUES (number, 1, d1, q1, c1); END IF;
+        IF d2 IS NOT NULL THEN INSERT INTO line_items VALUES (number, 2, d2, q2, c2); END IF;
+        UPDATE customers SET billed = billed + amount WHERE id = who;
+    END';
+    CREATE FUNCTION {db}.pay(once TEXT, part BIGINT, who BIGINT, settled BIGINT, amount BIGINT) RETURNS boolean
+    LANGUAGE plpgsql SET search_path = {db} AS 'BEGIN
+        INSERT INTO payments VALUES (once, part, who, settled, amount);
+        UPDATE balances SET cents = cents + amount WHERE account = who;
+        IF FOUND AND settled IS NOT NULL THEN UPDATE invoices SET paid = true WHERE id = settled; END IF;
+        RETURN FOUND;
+    END';";
+
 /// About 150 KB of SQL.
 const ROWS_PER_TRANSACTION: i64 = 3_000;
 /// Enough to keep a database's lock busy. Hundreds would only queue for it, and some be refused for a minute.
@@ -116,7 +140,8 @@ async fn load_batch(
     let database = &ledger.merchants[merchant].database;
     let rows = inserts(&ledger, merchant, numbers.clone())?;
     if numbers.start == 0 {
-        create_database(&pool, database, &(SCHEMA.replace("{db}", database) + &rows)).await
+        let code = if ledger.has_stored_code { STORED_CODE } else { "" };
+        create_database(&pool, database, &([SCHEMA, code].concat().replace("{db}", database) + &rows)).await
     } else {
         pool.insist(&rows).await.map(drop)
     }

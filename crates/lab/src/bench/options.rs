@@ -134,6 +134,9 @@ pub struct DataOptions {
     /// Customers of all merchants together, per generator [default: 10 a merchant, at least 10,000]
     #[arg(long, env = "BUCKETBOUND_CUSTOMERS", default_value_if("interactive", "true", "500000"))]
     pub customers: Option<u32>,
+    /// Write by procedures and functions, and keep an updated_at by a trigger
+    #[arg(long, env = "BUCKETBOUND_STORED_CODE", conflicts_with_all = ["think", "interactive"])]
+    pub stored_code: bool,
     /// Invoices that each customer starts with
     #[arg(long, env = "BUCKETBOUND_HISTORY", default_value_t = 2, default_value_if("interactive", "true", "1"), value_parser = value_parser!(u32).range(1..))]
     pub history: u32,

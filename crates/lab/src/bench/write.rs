@@ -68,6 +68,7 @@ impl Write {
     /// Given the totals that the lookups showed, it overwrites them. Given none, it adds to them.
     pub fn statements(&self, ledger: &Ledger, totals: &[i64]) -> Vec<Statement> {
         match &self.body {
+            Body::Invoice(account) if ledger.has_stored_code => vec![self.invoice_by_call(ledger, *account)],
             Body::Invoice(account) => self.invoice(ledger, *account, totals.first()),
             Body::Payment { legs, fee, .. } => self.payment(ledger, legs, *fee, totals),
         }
@@ -99,6 +100,21 @@ impl Write {
         vec![invoice, lines, customer.with(billed + total).with(account.number)]
     }
 
+    fn invoice_by_call(&self, ledger: &Ledger, account: AccountId) -> Statement {
+        let mut call = Statement::new(format!("CALL {}.bill($1", ledger.database(account)));
+        call = call
+            .with(self.id)
+            .with(ledger.key(self.id))
+            .with(account.number)
+            .with(ledger.invoice_total(self.id));
+        for item in ledger.line_items(self.id) {
+            call = call.with(item.description).with(item.quantity).with(item.cents);
+        }
+        call.sql.extend((2..=call.parameters.len()).map(|number| format!(", ${number}")));
+        call.sql.push(')');
+        call
+    }
+
     fn payment(
         &self,
         ledger: &Ledger,
@@ -109,12 +125,18 @@ impl Write {
         let mut statements = Vec::with_capacity(2 * legs.len() + 2);
         for (index, (account, leg)) in legs.iter().enumerate() {
             let db = ledger.database(*account);
-            let insert = format!(
-                "INSERT INTO {db}.payments (key, leg, account, invoice, cents) VALUES ($1, $2, $3, $4, $5)"
-            );
+            let insert = match ledger.has_stored_code {
+                true => format!("SELECT {db}.pay($1, $2, $3, $4, $5)"),
+                false => format!(
+                    "INSERT INTO {db}.payments (key, leg, account, invoice, cents) VALUES ($1, $2, $3, $4, $5)"
+                ),
+            };
             let insert = Statement::new(insert).with(ledger.key(self.id)).with(i64::from(leg.number));
             let invoice = leg.invoice.map_or(Value::Null, Value::Integer);
             statements.push(insert.with(account.number).with(invoice).with(leg.cents));
+            if ledger.has_stored_code {
+                continue;
+            }
 
             let (sum, cents) = totals.get(index).map_or(("cents + ", 0), |cents| ("", *cents));
             let update =
@@ -141,6 +163,10 @@ impl Write {
         ensure!(!self.overdraws(), "overdrew its account");
         let mut counts = answers.iter().map(Answer::count);
         let right = match &self.body {
+            Body::Invoice(_) if ledger.has_stored_code => answers.len() == 1,
+            Body::Payment { legs, fee, .. } if ledger.has_stored_code => {
+                counts.eq(std::iter::repeat_n(Some(1), legs.len() + usize::from(*fee > 0)))
+            }
             Body::Invoice(_) => counts.eq([1, ledger.line_items(self.id).count() as u64, 1].map(Some)),
             Body::Payment { legs, fee, .. } => {
                 counts.len() == 2 * legs.len() + 1 + usize::from(*fee > 0)

@@ -369,6 +369,8 @@ pub const STORIES: &[Story] = &stories![
     draws::a_setval_comes_before_an_error_under_a_savepoint in trio,
     draws::no_value_is_given_twice in |_| {},
     functions::the_reply_to_a_function_that_pays_is_lost in trio,
+    functions::a_procedure_that_pays_fails_and_is_dropped in trio,
+    functions::procedures_pay_in_a_storm in |_| {},
     notifications::listeners_miss_nothing_in_a_storm in |_| {},
     notifications::listeners_hear_nothing_of_an_abort in aborts::prepare,
     notifications::listeners_learn_that_an_owner_has_died in watched_trio,

@@ -382,7 +382,7 @@ impl Binder<'_> {
 
     fn access(&mut self, root: &Expr, chain: &[AccessExpr]) -> Result<Typed> {
         if let [before @ .., AccessExpr::Dot(Expr::Identifier(field))] = chain
-            && (matches!(root, Expr::Nested(_))
+            && (matches!(root, Expr::Nested(_) | Expr::Value(_))
                 || before.iter().any(|step| matches!(step, AccessExpr::Subscript(_))))
         {
             let find = |all: &[super::Field]| {
@@ -415,7 +415,12 @@ impl Binder<'_> {
                 let index = self.expression(index)?;
                 return self.builtin("pg_name_byte", vec![array, index]);
             }
-            Type::Name => return refuse(format_args!("subscripting {}", array.ty)),
+            Type::Hstore if let Subscript::Index { index } = subscript => {
+                let key =
+                    self.expression(index).and_then(|key| self.require(key, Type::Text, "a subscript"))?;
+                return self.operator(array, "->", key);
+            }
+            Type::Name | Type::Hstore => return refuse(format_args!("subscripting {}", array.ty)),
             ty => fail!(
                 DATATYPE_MISMATCH,
                 "cannot subscript type {ty} because it does not support subscripting"

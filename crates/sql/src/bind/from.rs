@@ -785,7 +785,9 @@ impl Binder<'_> {
             None => {
                 let is_installed = values::Extension::of_function(name)
                     .is_some_and(|it| self.catalog.extension(it.name).is_some());
-                let value = if is_installed {
+                let value = if let Some(row) = self.populated(name, &arguments)? {
+                    row
+                } else if is_installed {
                     self.function(name, arguments)?
                 } else {
                     self.named_call(name, arguments)?

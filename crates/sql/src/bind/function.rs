@@ -336,7 +336,10 @@ impl Binder<'_> {
     fn function_or_cast(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         match (values::function(name, &types(&arguments)), Type::from_name(name), &arguments[..]) {
             (Err(error), Some(ty), [value])
-                if (error.state == SqlState::UNDEFINED_FUNCTION || ty == Type::Citext)
+                if (error.state == SqlState::UNDEFINED_FUNCTION
+                    || ty.is_of_extension()
+                    || ty == value.ty
+                    || matches!(ty, Type::Uuid | Type::Inet | Type::Json | Type::Jsonb))
                     && values::can_cast(value.ty, ty, Coercion::Explicit) =>
             {
                 self.coerce(arguments.remove(0), ty, Coercion::Explicit)

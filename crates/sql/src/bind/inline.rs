@@ -155,17 +155,13 @@ impl<'a> Binder<'a> {
         self.conform(value, to, Coercion::Assignment)
     }
 
-    pub(super) fn must_interpret(
-        &mut self,
-        object: &Defined,
-        function: &Function,
-        arguments: &[Typed],
-    ) -> bool {
+    pub(super) fn must_interpret(&self, object: &Defined, function: &Function, arguments: &[Typed]) -> bool {
         // An index cannot call the interpreter.
-        if function.volatility == 'i' && self.is_stored_value() && !self.is_outline {
-            return only_query(function).is_none();
-        }
-        function.is_interpreted()
+        let may_be_indexed = function.volatility == 'i'
+            && self.stored.is_some()
+            && self.authority.is_none()
+            && !self.is_outline;
+        (function.is_interpreted() && !(may_be_indexed && only_query(function).is_some()))
             || self.calling.contains(&object.id)
             || most_volatile(arguments).is_volatile()
     }

@@ -476,6 +476,8 @@ fn take_operands(expr: &mut Expr, operands: &mut Vec<Expr>, stays: impl Fn(&Expr
     expr.edit(|part| match part {
         // These take their types from their places.
         Edit::Expr(Expr::Value(_) | Expr::Tuple(_) | Expr::Array(_)) => {}
+        Edit::Expr(Expr::Function(call))
+            if Call::of(call).is_ok_and(|it| it.is_keyword("row") && it.arguments().is_ok()) => {}
         Edit::Expr(expr) if !stays(expr) => {
             operands.push(std::mem::replace(
                 expr,

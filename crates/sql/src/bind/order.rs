@@ -101,7 +101,9 @@ impl Binder<'_> {
             |at: &usize| query.outputs[*at].value.volatility == Volatility::Effectful && !is_key(*at);
         let draws: Vec<_> = (0..query.outputs.len()).filter(draws_late).collect();
         if !distinct_on.is_empty() {
-            return if draws.is_empty() {
+            return if draws.is_empty()
+                || order.is_empty() && self.draws_from.is_empty() && !self.interpreted.is_empty()
+            {
                 self.first_of_each(query, distinct_on, order)
             } else {
                 Err(draws_out_of_order())

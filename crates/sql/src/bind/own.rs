@@ -143,3 +143,17 @@ fn signature(operator: &Defined) -> (Vec<Type>, Id) {
         _ => Default::default(),
     }
 }
+
+/// `status('new')` is a cast, if that names an enum or a domain and no function.
+pub fn call_as_cast(catalog: &catalog::Catalog, path: &[Id], expr: &Expr) -> Option<Expr> {
+    let Expr::Function(call) = expr else { return None };
+    let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(literal @ Expr::Value(value)))] =
+        super::interpreted::plain_list(call)?
+    else {
+        return None;
+    };
+    let name = syntax::object_name(&call.name).ok().filter(|it| !values::is_builtin(&it.name))?;
+    catalog.find_type(&name, path).filter(|_| catalog.callables(&name, path).is_empty())?;
+    matches!(value.value, ast::Value::SingleQuotedString(_))
+        .then(|| syntax::expression(&format!("{literal}::{}", call.name)).ok())?
+}

@@ -24,7 +24,9 @@ impl Binder<'_> {
             "populate_record" | "#=" if self.catalog.extension("hstore").is_some() => Type::Hstore,
             _ => return Ok(None),
         };
-        let [base @ Typed { ty: Type::Composite(_), .. }, source] = arguments else { return Ok(None) };
+        let [base @ Typed { ty: Type::Composite(_) | Type::Record, .. }, source] = arguments else {
+            return Ok(None);
+        };
         if most_volatile(arguments).is_volatile() {
             return Err(unrepeatable("in an argument of populate_record"));
         } else if !values::can_cast(source.ty, ty, Coercion::Implicit) {
@@ -45,9 +47,17 @@ impl Binder<'_> {
             };
             let is_given = self.operator(keyed.clone(), "?", key)?;
             let sql = format!("(CASE WHEN {} THEN {} ELSE {} END)", is_given.sql, new.sql, old.sql);
-            members.push(Typed::new(sql, old.ty));
+            members.push(Field::new(
+                name,
+                self.conform(Typed::new(sql, old.ty), old.declared(), Coercion::Assignment)?,
+            ));
         }
-        let row = self.composite(members, base.ty, Coercion::Assignment)?;
+        let row = match base.ty {
+            Type::Record => self.anonymous(members),
+            named => {
+                self.composite(members.into_iter().map(|it| it.value).collect(), named, Coercion::Assignment)
+            }
+        }?;
         let mut exceptions = format!("WHEN {} IS NULL AND {} IS NULL THEN NULL", base.sql, source.sql);
         if ty != Type::Hstore {
             let kind = self.function("jsonb_typeof", vec![keyed])?;

@@ -83,7 +83,8 @@ impl<'a> Binder<'a> {
                 (Command::Select, step, Some(fields))
             }
             Statement::Query(query) => {
-                let query = &Clauses::of(query)?;
+                let moved = self.own_set_in_from(query)?;
+                let query = &Clauses::of(moved.as_deref().unwrap_or(query))?;
                 if query.recursive && matches!(query.body, SetExpr::Merge(_)) {
                     fail!(SYNTAX_ERROR, "WITH RECURSIVE is not supported for MERGE statement");
                 }

@@ -38,13 +38,8 @@ impl Definer<'_> {
     }
 
     pub(super) fn role(&self, role: &RoleName) -> Result<Actor> {
-        if let RoleName::Named(name) = role
-            && [Actor::DROPPED, Actor::MONITOR].contains(&&**name)
-        {
-            return Ok(Actor::without_rights(name, crate::Principal::key_of(name, "")));
-        }
         syntax::refuse_any(&[(
-            matches!(role, RoleName::Named(name) if name.starts_with("pg_")),
+            matches!(role, RoleName::Named(name) if name.starts_with("pg_") && ![Actor::DROPPED, Actor::MONITOR].contains(&&**name)),
             "naming a predefined role here",
         )])?;
         self.find_role(role)?.ok_or_else(|| {
@@ -83,7 +78,7 @@ impl Definer<'_> {
         }
     }
 
-    fn granted_objects(&self, on: &GrantedOn) -> Result<Vec<(Id, Kind)>> {
+    fn granted_objects(&self, on: &GrantedOn, is_granted: bool) -> Result<Vec<(Id, Kind)>> {
         let mut all = Vec::new();
         match on {
             GrantedOn::Relations { names, are_sequences } => {
@@ -97,7 +92,8 @@ impl Definer<'_> {
                 }
             }
             GrantedOn::Routines { names, of_any_kind } => {
-                for name in names {
+                // Everybody may call PostgreSQL's own.
+                for name in names.iter().filter(|it| !(is_granted && values::is_builtin(&it.name.name))) {
                     let any = || self.function(&name.name, name.parameters.as_deref());
                     all.push((if *of_any_kind { any() } else { self.object(name) }?.id, Kind::Function));
                 }
@@ -124,7 +120,7 @@ impl Definer<'_> {
     }
 
     pub(super) fn grant(&mut self, grant: &Grant) -> Result<()> {
-        let objects = self.granted_objects(&grant.on)?;
+        let objects = self.granted_objects(&grant.on, grant.is_granted)?;
         let roles = self.grantees(&grant.roles, grant.is_granted)?;
         if let GrantedOn::Future { creators, schemas, kind } = &grant.on {
             return self.grant_by_default(grant, &roles, creators, schemas, *kind);

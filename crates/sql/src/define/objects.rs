@@ -337,6 +337,7 @@ impl Definer<'_> {
             || self
                 .catalog
                 .objects()
+                .filter(|object| !matches!(object.kind(), Object::Aggregate | Object::Operator))
                 .any(|object| self.depends_on_any(object, functions) || in_checks(object))
     }
 

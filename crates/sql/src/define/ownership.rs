@@ -149,8 +149,13 @@ impl Definer<'_> {
 
     /// REASSIGN OWNED, or without an heir DROP OWNED.
     pub(super) fn disown(&mut self, roles: &[RoleName], heir: Option<&RoleName>) -> Result<()> {
-        let roles = self.grantees(roles, false)?;
-        if roles.iter().any(|&role| role <= crate::rights::ADMINISTRATOR) {
+        let mut roles = self.grantees(roles, false)?;
+        if roles.contains(&crate::Principal::key_of(Actor::DROPPED, "")) {
+            roles.extend(self.rights.roles().filter(|it| it.name() == Actor::DROPPED).map(Actor::key));
+        }
+        if roles.iter().any(|&role| {
+            role <= crate::rights::ADMINISTRATOR || role == crate::Principal::key_of(Actor::MONITOR, "")
+        }) {
             fail!(DEPENDENT_OBJECTS, "the objects of this role are required by the database system");
         }
         let owned =

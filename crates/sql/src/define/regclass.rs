@@ -167,10 +167,20 @@ impl Definer<'_> {
     /// A part of a definition, with its names such that they mean the same without the session's search path.
     pub(super) fn qualified<'t, T: Clone + Walk>(&self, tree: &'t T) -> Result<Cow<'t, T>> {
         let is_at_home = self.runner.connection.context().naming.is_at_home();
-        if *self.path == *STORED_PATH && is_at_home && self.reads_moments_as_stored() {
+        let as_cast = |expr: &Expr| crate::bind::call_as_cast(&self.catalog, &self.path, expr);
+        let has_cast =
+            || tree.has(|part| matches!(part, syntax::walk::Met::Expr(it) if as_cast(it).is_some()));
+        if *self.path == *STORED_PATH && is_at_home && self.reads_moments_as_stored() && !has_cast() {
             return Ok(Cow::Borrowed(tree));
         }
         let mut tree = tree.clone();
+        tree.edit(|part| {
+            if let Edit::Expr(expr) = part
+                && let Some(cast) = as_cast(expr)
+            {
+                *expr = cast;
+            }
+        });
         self.respell_moments(&mut tree, None);
         self.localize(&mut tree)?;
         self.check_found(&mut tree)?;

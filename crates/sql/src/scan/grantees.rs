@@ -27,7 +27,8 @@ pub fn names_roles(text: &str, tokens: &[Token], is_data: bool) -> bool {
         let says =
             |word: &str| is_any(word, &["grant", "revoke", "owner", "owned", "policy", "authorization"]);
         return tokens.iter().any(|token| says(token.text(text)))
-            || is_any(tokens[0].text(text), &["do"]) && words(whole).any(says);
+            || is_any(tokens[0].text(text), &["do"])
+                && words(whole).any(|word| says(word) || is_any(word, &["role", "user", "group"]));
     }
     let asks_of_role = |at: usize| {
         let (name, mut depth) = (tokens[at].text(text).to_ascii_lowercase(), 0);

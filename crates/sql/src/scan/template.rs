@@ -279,9 +279,9 @@ fn may_be_stranger(text: &str, token: &Token) -> bool {
 
 /// Whether it may call a function that is not PostgreSQL's own.
 fn calls_stranger(text: &str, tokens: &[Token]) -> bool {
-    tokens.array_windows().any(|[name, next]| {
+    tokens.array_windows().any(|[before, name, next]| {
         next.kind == Kind::Open
-            && may_be_stranger(text, name)
+            && (may_be_stranger(text, name) || before.kind == Kind::Dot)
             && !values::is_builtin(&cursor::name(text, name))
             && !["in", "any", "all", "coalesce", "over", "filter"]
                 .iter()

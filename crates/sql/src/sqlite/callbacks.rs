@@ -109,8 +109,11 @@ impl Shared {
         let done = heap::may_refuse(false, || {
             let (routine, catalog) = (Routine::from_symbol(text(call, 0)), self.0.lock().catalog.clone());
             let (_, function) = routine.find(&catalog)?;
-            let arguments =
-                arguments(call, 1, &Vec::from_iter(function.parameters.iter().map(|it| it.declared.ty)))?;
+            let types = match function.guise {
+                catalog::routine::Guise::Aggregate(_) => vec![values::Type::Bytea],
+                _ => function.parameters.iter().map(|it| it.declared.ty).collect(),
+            };
+            let arguments = arguments(call, 1, &types)?;
             Ok((
                 stored::from_sqlite(|connection| run(connection, routine, arguments))?,
                 Datum::null_result(&catalog, &function),

@@ -295,7 +295,11 @@ fn domain_default(describer: Describer, domain: &Domain) -> Option<String> {
 }
 
 fn parameter_default(context: &Context, parameter: &Parameter) -> Option<String> {
-    Some(Describer::plain(context).value_for(parameter.declared, parameter.default.as_ref()?))
+    let text = parameter.default.as_ref()?;
+    Some(match super::alias_name(parameter.declared) {
+        Some(name) if text == "NULL" || text.ends_with('\'') => format!("{text}::{name}"),
+        _ => Describer::plain(context).value_for(parameter.declared, text),
+    })
 }
 
 /// `None` for a row.

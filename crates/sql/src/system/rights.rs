@@ -110,7 +110,9 @@ pub const BUILTINS: &[Builtin] = &[
 impl Context {
     /// Its session has looked up the roles that the statement's own words name.
     pub fn find_role(&self, name: &str) -> Result<Option<Actor>> {
-        if self.running.iter().flat_map(|it| &it.changed_roles).any(|role| role == name) {
+        if [Actor::DROPPED, Actor::MONITOR].contains(&name) {
+            return Ok(Some(Actor::without_rights(name, crate::Principal::key_of(name, ""))));
+        } else if self.running.iter().flat_map(|it| &it.changed_roles).any(|role| role == name) {
             let what = format!("naming the role \"{name}\" in the DO that creates or drops it");
             return Err(SqlError::unsupported(what, "Name it in a later statement."));
         }

@@ -101,9 +101,9 @@ SELECT act_as('ed', false), 1 / count(*) FROM t WHERE false
 SELECT who(), array_agg(who ORDER BY who) FROM t
 DO $$ BEGIN BEGIN SET app.who = 'fay'; SET TIME ZONE 'Asia/Tokyo'; RAISE 'no'; EXCEPTION WHEN OTHERS THEN RAISE NOTICE '% %', who(), '2027-01-01 00:00+00'::timestamptz; END; END $$
 CREATE SCHEMA s
-DO $$ BEGIN SET LOCAL search_path = s; SET LOCAL lock_timeout = '5s'; CREATE TABLE a (); END $$; CREATE TABLE b ()
-CREATE TABLE c ()
-DO $$ BEGIN EXECUTE 'SET search_path = s, public'; COMMIT; CREATE TABLE d (); END $$
+DO $$ BEGIN SET LOCAL search_path = s; SET LOCAL lock_timeout = '5s'; CREATE TABLE a (n int); END $$; CREATE TABLE b (n int)
+CREATE TABLE c (n int)
+DO $$ BEGIN EXECUTE 'SET search_path = s, public'; COMMIT; CREATE TABLE d (n int); END $$
 SHOW search_path
 RESET search_path
 SELECT schemaname, tablename FROM pg_tables WHERE length(tablename) = 1 ORDER BY 2
@@ -175,7 +175,7 @@ CREATE OPERATOR - (leftarg = jsonb, rightarg = jsonb, procedure = changed)
 CREATE OPERATOR public.- (leftarg = jsonb, rightarg = jsonb, function = public.changed)
 COMMENT ON OPERATOR - (jsonb, jsonb) IS 'what differs'
 SELECT '{"a": 1, "b": {"c": 2, "d": 3}, "e": 4}'::jsonb - '{"a": 1, "b": {"c": 2}}'::jsonb - ARRAY['e'], '{"a": 1}'::jsonb - 'a'::text, 3 - 1
-SELECT '{"a": 1}'::jsonb - 'a'
+SELECT '{"a": 1}'::jsonb - 'a' FROM pg_class
 SELECT oprname, oprleft::regtype, oprcode FROM pg_operator WHERE oprnamespace = 'public'::regnamespace
 DROP FUNCTION changed
 DROP FUNCTION changed CASCADE
@@ -200,3 +200,9 @@ CREATE UNIQUE INDEX ON streams (kin(name))
 INSERT INTO streams VALUES ('a-1'), ('b-1')
 INSERT INTO streams VALUES ('a-2')
 SELECT * FROM streams WHERE kin(name) = 'b'
+CREATE TYPE "State" AS ENUM ('new')
+ALTER TABLE streams ADD state "State" NOT NULL DEFAULT "State"('new')
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+DO $$ BEGIN EXECUTE E'INSERT INTO streams VALUES (\'c\'\n  \'-1\')'; END $$
+CREATE FUNCTION fresh() RETURNS uuid LANGUAGE plpgsql AS 'BEGIN RETURN gen_random_uuid(); END'
+SELECT count(DISTINCT id), max(name) FROM (SELECT DISTINCT ON (name) fresh() AS id, name FROM streams, generate_series(1, 3)) firsts
