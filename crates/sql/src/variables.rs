@@ -37,6 +37,10 @@ impl Shape {
 
     pub fn position(&self, variable: &str, field: &str) -> Result<usize> {
         let Some(at) = self.fields.iter().position(|(own, _)| own == field) else {
+            syntax::refuse_any(&[(
+                catalog::SYSTEM_COLUMNS.contains(&field),
+                "a system column of a row variable",
+            )])?;
             fail!(UNDEFINED_COLUMN, "record \"{variable}\" has no field \"{field}\"");
         };
         Ok(at)

@@ -63,7 +63,8 @@ pub async fn the_reply_to_a_function_that_pays_is_lost(cluster: &Cluster) -> Ste
 const ENTRIES: &str =
     "CREATE TABLE entries (id int PRIMARY KEY, cents int); CREATE TABLE purse AS SELECT 0 AS cents";
 /// It overwrites the payer's total with what it has read, if it is told to.
-const PAY: &str = "CREATE OR REPLACE PROCEDURE postgres.pay(id int, payer text, payee text, reads boolean) LANGUAGE plpgsql AS $$
+const PAY: &str =
+    "CREATE OR REPLACE PROCEDURE pay(id int, payer text, payee text, reads boolean) LANGUAGE plpgsql AS $$
     DECLARE before int; BEGIN
     IF reads THEN EXECUTE format('SELECT cents FROM %I.purse', payer) INTO before; END IF;
     EXECUTE format('INSERT INTO %I.entries VALUES ($1, -1)', payer) USING id;
@@ -72,16 +73,20 @@ const PAY: &str = "CREATE OR REPLACE PROCEDURE postgres.pay(id int, payer text, 
     EXECUTE format('INSERT INTO %I.entries VALUES ($1, 1)', payee) USING id;
     EXECUTE format('UPDATE %I.purse SET cents = coalesce($1, cents) + 1', payee) USING before; END $$";
 
+async fn as_platform(cluster: &Cluster, node: usize) -> Step<lab::client::Connection<Box<dyn host::Stream>>> {
+    cluster.log_in(node).await.map_err(|_| Halt::Astray)
+}
+
 async fn open_books(cluster: &Cluster, node: usize) -> Step {
     for database in [0, 1] {
         ask(&mut log_in(cluster, node, database).await?, ENTRIES).await?;
     }
-    ask(&mut log_in(cluster, node, 0).await?, PAY).await.map(drop)
+    ask(&mut as_platform(cluster, node).await?, PAY).await.map(drop)
 }
 
 fn call(id: usize, reads: bool) -> String {
     let [payer, payee] = [id, id + 1].map(|it| database_name(it as u32 % 2));
-    format!("CALL postgres.pay({id}, '{payer}', '{payee}', {reads})")
+    format!("CALL pay({id}, '{payer}', '{payee}', {reads})")
 }
 
 /// Each call is in both databases or in neither, as its client was told, and no total has lost an update.
@@ -114,7 +119,7 @@ pub async fn procedures_pay_in_a_storm(cluster: &Cluster) -> Step {
     // A payer whose node has vanished may never hear.
     let payers = join_all((0..3).map(payer)).then(|_| std::future::pending());
     select(pin!(weather), pin!(payers)).await.factor_first().0?;
-    let mut auditor = log_in(cluster, cluster.dice.pick(&cluster.alive()), 0).await?;
+    let mut auditor = as_platform(cluster, cluster.dice.pick(&cluster.alive())).await?;
     let [yes, no] = [true, false].map(|was| {
         let ids = told
             .borrow()
@@ -147,13 +152,14 @@ pub async fn procedures_pay_in_a_storm(cluster: &Cluster) -> Step {
 pub async fn a_procedure_that_pays_fails_and_is_dropped(cluster: &Cluster) -> Step {
     let [one, other, _] = cluster.cast()?;
     open_books(cluster, one).await?;
-    let (mut payer, mut administrator) = (log_in(cluster, other, 0).await?, log_in(cluster, one, 1).await?);
+    let (mut payer, mut administrator) =
+        (as_platform(cluster, other).await?, as_platform(cluster, one).await?);
     ask(&mut payer, &call(0, false)).await?;
-    ask(&mut administrator, "INSERT INTO entries VALUES (2, 0)").await?;
+    ask(&mut administrator, &format!("INSERT INTO {}.entries VALUES (2, 0)", database_name(1))).await?;
     let half_way = payer.query(&call(2, true)).await;
-    ask(&mut administrator, "DROP PROCEDURE postgres.pay").await?;
+    ask(&mut administrator, "DROP PROCEDURE pay").await?;
     let dropped = payer.query(&call(4, false)).await;
-    match ask(&mut payer, "SELECT count(*) FROM entries").await? {
+    match ask(&mut payer, &format!("SELECT count(*) FROM {}.entries", database_name(0))).await? {
         Some(1) if half_way.is_err() && dropped.is_err() => Ok(()),
         paid => Err(Halt::Wrong(format!("{paid:?} calls paid, and only one should have"))),
     }

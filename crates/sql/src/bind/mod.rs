@@ -69,6 +69,7 @@ use constants::Constants;
 pub use expression::{column_name, written_name};
 pub use function::special_name;
 pub use meaning::{Meanings, Reach};
+pub use own::call_as_cast;
 use scope::{Clause, Scope};
 pub use scope::{Field, Place, STORED};
 pub use system::calls_by_oid;

@@ -205,7 +205,7 @@ impl Binder<'_> {
                 (format!("{} {operator} {}", anchor.sql(), step.sql()), false)
             }
             None => {
-                let mut query = self.query_of(&member.query).and_then(|query| self.resolve_outputs(query))?;
+                let mut query = self.query(member.whole).and_then(|query| self.resolve_outputs(query))?;
                 self.declare(member, query.outputs.clone(), Rows::None, first)?;
                 self.common_tables.last_mut().expect("it was just declared").is_sorted =
                     query.is_sorted && !query.at_most_one_row;

@@ -106,10 +106,11 @@ fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
         }
         if let Guise::Aggregate(aggregate) = &function.guise {
-            let [Value::Bytes(rows)] = &arguments[..] else {
-                return syntax::refuse("calling an aggregate in this way");
+            return match &arguments[..] {
+                [Value::Bytes(rows)] => frame.fold(function, aggregate, rows),
+                [Value::Null] => frame.fold(function, aggregate, &[]),
+                _ => syntax::refuse("calling an aggregate in this way"),
             };
-            return frame.fold(function, aggregate, rows);
         }
         frame.take_arguments(function, arguments)?;
         frame.run_steered(function, steering)

@@ -10,7 +10,7 @@ use super::frame::{Frame, Outcome};
 use crate::{
     Arguments,
     asking::{Attention, Wants},
-    scan::{Control, Scanned, Scanner, split_names},
+    scan::{Control, RoleAction, Scanned, Scanner, split_names},
     sqlite::context::Context,
     steering::{Errand, Setting},
 };
@@ -195,9 +195,13 @@ impl Frame<'_> {
             }
             Control::Reset(Some(name)) => drop(context.set(name, None, false)?),
             // The session does it with its client's rights, so it must be that client's own code.
-            Control::Role { tag, changes, .. } if context.running().is_in_clients_block() => {
-                for change in changes.iter().filter(|_| ["CREATE ROLE", "DROP ROLE"].contains(tag)) {
-                    if context.find_role(&change.role)?.is_some() && *tag == "CREATE ROLE" {
+            Control::Role { changes, .. } if context.running().is_in_clients_block() => {
+                for change in
+                    changes.iter().filter(|it| matches!(it.action, RoleAction::Create | RoleAction::Drop))
+                {
+                    if context.find_role(&change.role)?.is_some()
+                        && matches!(change.action, RoleAction::Create)
+                    {
                         fail!(DUPLICATE_OBJECT, "role \"{}\" already exists", change.role);
                     }
                     context.running().changed_roles.push(change.role.clone());
