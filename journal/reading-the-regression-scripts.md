@@ -58,8 +58,9 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 15 | Likewise: the order among ties, owners, statistics, and the old row that 15.18 misreads | merge 1037 1060; privileges 1272; rowsecurity 388 404 409 421 425 432 438 444 450; rowtypes_alter 40; vacuum 92 95 |
 | 35 | We take what PostgreSQL will not do to a partitioned table, such as `CONCURRENTLY`, `USING INDEX` or some uses of `ONLY`, and later lines see the result. A failed build leaves no invalid index to attach | alter_table 3060; cluster 228; create_index 4102 4497 4550; foreign_key 1454 1464 1853; generated 516; indexing 35 95 96 97 101 264 267 270 274 276 277 292 295 296 297 301 303 304 682 684 685 882 883; tablespace 237 238 246 |
 | 5 | An index that is made `ON ONLY` a middle level is completed by a later index on the top one. |  indexing 174 178 179 184 188 |
-| 12 | Details of partitions in the catalogs: locks of definitions, comments after a change of type, `connoinherit`, an index's ancestors, the table that a result column comes from | alter_table 480 488 496 1742 1755; indexing 668; partition_info 95 96; privileges 718 728; triggers 1902; update 259 |
-| 13 | Definitions of partitions that fail with another SQLSTATE, and one `OR REPLACE` that fails over a partition's own trigger | alter_table 2960 2961 2971; create_table 118; generated 515; indexing 70 759; triggers 2140 2141 2205 2212 2216 2808 |
+| 11 | Details of partitions in the catalogs: locks of definitions, comments after a change of type, `connoinherit`, an index's ancestors, the table that a result column comes from | alter_table 480 488 496 1742 1755; indexing 668; partition_info 95 96; privileges 718 728; update 259 |
+| 8 | Reached once `regclass` parameters and `txid_current` came: `relfilenode` does not change when a table is rewritten, and a transaction's number is not PostgreSQL's | alter_table 1921 1926 1943 1949; txid 62 68 72 76 |
+| 7 | Definitions of partitions that fail with another SQLSTATE | alter_table 2960 2961 2971; create_table 118; generated 515; indexing 70 759 |
 | 16 | We change a published table that has no key, since we send its old rows whole, or whose row filter we had refused. Two later lines see the result | publication 138 145 613 631 635 639 650 653 656 659 1111 1114 1117 1120 1136 1140 |
 | 7 | Changing a publication needs `CREATE` on the database, which we check before its name. One bad name gets another SQLSTATE | publication 83 792 793 798 800 801 813 |
 | 4 | Each server numbers its own transactions | xid 116 122 126 130 |

@@ -94,16 +94,6 @@ pub const VARIADIC: &str = "VARIADIC...";
 /// The same statement in words that the parser reads rightly.
 pub fn respell(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     quote_conflict_keys(&mut tokens)?;
-    // Strings that only the end of a line parts are one.
-    tokens.dedup_by(|next, first| match (&mut first.token, &next.token) {
-        (Token::SingleQuotedString(whole), Token::SingleQuotedString(more))
-            if next.span.start.line > first.span.end.line =>
-        {
-            (*whole, first.span.end) = (std::mem::take(whole) + more, next.span.end);
-            true
-        }
-        _ => false,
-    });
     let mut tokens = part_subscripted_targets(tokens);
     let (mut edits, mut select_lists) = (Vec::new(), SelectLists::default());
     let may_list_parameters =
@@ -453,4 +443,17 @@ fn ends_with_loose_prefix(mut expr: &Expr) -> bool {
             other => return matches!(other, Expr::UnaryOp { op: _, expr: _ }),
         }
     }
+}
+
+/// Strings that only the end of a line parts are one.
+pub fn join_strings(tokens: &mut Vec<TokenWithSpan>) {
+    tokens.dedup_by(|next, first| match (&mut first.token, &next.token) {
+        (Token::SingleQuotedString(whole), Token::SingleQuotedString(more))
+            if next.span.start.line > first.span.end.line =>
+        {
+            (*whole, first.span.end) = (std::mem::take(whole) + more, next.span.end);
+            true
+        }
+        _ => false,
+    });
 }

@@ -69,6 +69,9 @@ pub fn read<T>(text: &str, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Resul
             return Err(too_long());
         }
     }
+    if !text.contains("/*") {
+        grammar::join_strings(&mut tokens);
+    }
     account::reserve(tokens.len() * TREE_BYTES_PER_TOKEN)?;
     if longest_chain(&tokens) > MAX_CHAIN_TOKENS {
         return Err(too_deep());

@@ -128,7 +128,7 @@ async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Ans
             .map(|role| Actor { role: role.as_principal(), privileges: role.privileges(database) });
         match now.filter(|now| now.key() == key) {
             None if *name == *Actor::MONITOR => lends.then(|| Actor::without_rights(&name, key)),
-            None => Some(Actor::without_rights(Actor::DROPPED, key)),
+            None => Some(Actor::dropped(&name, key)),
             now => now.filter(|_| lends),
         }
     };

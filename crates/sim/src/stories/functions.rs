@@ -60,17 +60,17 @@ pub async fn the_reply_to_a_function_that_pays_is_lost(cluster: &Cluster) -> Ste
     }
 }
 
-const ENTRIES: &str =
-    "CREATE TABLE entries (id int PRIMARY KEY, cents int); CREATE TABLE purse AS SELECT 0 AS cents";
+const LEGS: &str =
+    "CREATE TABLE legs (id int PRIMARY KEY, cents int); CREATE TABLE purse AS SELECT 0 AS cents";
 /// It overwrites the payer's total with what it has read, if it is told to.
 const PAY: &str =
     "CREATE OR REPLACE PROCEDURE pay(id int, payer text, payee text, reads boolean) LANGUAGE plpgsql AS $$
     DECLARE before int; BEGIN
     IF reads THEN EXECUTE format('SELECT cents FROM %I.purse', payer) INTO before; END IF;
-    EXECUTE format('INSERT INTO %I.entries VALUES ($1, -1)', payer) USING id;
+    EXECUTE format('INSERT INTO %I.legs VALUES ($1, -1)', payer) USING id;
     EXECUTE format('UPDATE %I.purse SET cents = coalesce($1, cents) - 1', payer) USING before;
     IF reads THEN EXECUTE format('SELECT cents FROM %I.purse', payee) INTO before; END IF;
-    EXECUTE format('INSERT INTO %I.entries VALUES ($1, 1)', payee) USING id;
+    EXECUTE format('INSERT INTO %I.legs VALUES ($1, 1)', payee) USING id;
     EXECUTE format('UPDATE %I.purse SET cents = coalesce($1, cents) + 1', payee) USING before; END $$";
 
 async fn as_platform(cluster: &Cluster, node: usize) -> Step<lab::client::Connection<Box<dyn host::Stream>>> {
@@ -79,7 +79,7 @@ async fn as_platform(cluster: &Cluster, node: usize) -> Step<lab::client::Connec
 
 async fn open_books(cluster: &Cluster, node: usize) -> Step {
     for database in [0, 1] {
-        ask(&mut log_in(cluster, node, database).await?, ENTRIES).await?;
+        ask(&mut log_in(cluster, node, database).await?, LEGS).await?;
     }
     ask(&mut as_platform(cluster, node).await?, PAY).await.map(drop)
 }
@@ -133,17 +133,15 @@ pub async fn procedures_pay_in_a_storm(cluster: &Cluster) -> Step {
     let mut sums = Vec::new();
     for database in [0, 1].map(database_name) {
         let wrong = format!(
-            "SELECT (SELECT count(*) FROM unnest({yes}) id WHERE id NOT IN (SELECT id FROM {database}.entries))
-                + count(*) FILTER (WHERE id = ANY ({no})) + abs(coalesce(sum(cents), 0) - (SELECT cents FROM {database}.purse)) FROM {database}.entries"
+            "SELECT (SELECT count(*) FROM unnest({yes}) id WHERE id NOT IN (SELECT id FROM {database}.legs))
+                + count(*) FILTER (WHERE id = ANY ({no})) + abs(coalesce(sum(cents), 0) - (SELECT cents FROM {database}.purse)) FROM {database}.legs"
         );
         if ask(&mut auditor, &wrong).await? != Some(0) {
             return Err(Halt::Wrong(format!(
                 "{database} disagrees with its total, or with what the clients heard"
             )));
         }
-        sums.push(
-            ask(&mut auditor, &format!("SELECT sum(hashtext(id::text)) FROM {database}.entries")).await?,
-        );
+        sums.push(ask(&mut auditor, &format!("SELECT sum(hashtext(id::text)) FROM {database}.legs")).await?);
     }
     if sums[0] == sums[1] { Ok(()) } else { Err(Halt::Wrong("a procedure made half of a payment".into())) }
 }
@@ -155,11 +153,11 @@ pub async fn a_procedure_that_pays_fails_and_is_dropped(cluster: &Cluster) -> St
     let (mut payer, mut administrator) =
         (as_platform(cluster, other).await?, as_platform(cluster, one).await?);
     ask(&mut payer, &call(0, false)).await?;
-    ask(&mut administrator, &format!("INSERT INTO {}.entries VALUES (2, 0)", database_name(1))).await?;
+    ask(&mut administrator, &format!("INSERT INTO {}.legs VALUES (2, 0)", database_name(1))).await?;
     let half_way = payer.query(&call(2, true)).await;
     ask(&mut administrator, "DROP PROCEDURE pay").await?;
     let dropped = payer.query(&call(4, false)).await;
-    match ask(&mut payer, &format!("SELECT count(*) FROM {}.entries", database_name(0))).await? {
+    match ask(&mut payer, &format!("SELECT count(*) FROM {}.legs", database_name(0))).await? {
         Some(1) if half_way.is_err() && dropped.is_err() => Ok(()),
         paid => Err(Halt::Wrong(format!("{paid:?} calls paid, and only one should have"))),
     }

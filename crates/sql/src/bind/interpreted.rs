@@ -319,7 +319,9 @@ impl<'a> Binder<'a> {
         let is_row = |function: &Function| matches!(Datum::null_result(catalog, function), Datum::Row(..));
         let fits =
             |it: &Function| label.is_none() || if is_row(it) { takes_row } else { it.returns.is_set() };
-        if !self.may_mean(name, fits) {
+        let needs_spelling =
+            |it: &Function| self.variables.is_none() && it.result_types().any(|it| Alias::of(it).is_some());
+        if !self.may_mean(name, fits) || self.may_mean(name, needs_spelling) {
             return Ok(None);
         }
         let Some((step, routine, function)) = self.call_step(name, list, false)?.filter(|(.., it)| fits(it))

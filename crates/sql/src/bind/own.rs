@@ -1,6 +1,10 @@
 //! The other ways to call a database's own function: as an aggregate, as an operator, and for a set in a select list.
 
-use catalog::{Id, Name, objects::Defined, routine::Guise};
+use catalog::{
+    Id, Name,
+    objects::Defined,
+    routine::{Function, Guise, Returns},
+};
 use sqlparser::ast::{self, Expr, Ident, SelectItem, SetExpr};
 use values::{Result, Type, fail};
 
@@ -120,14 +124,31 @@ impl<'a> Binder<'a> {
         {
             return Ok(None);
         }
+        // In FROM, its rows lose the name of their type.
+        let cast_for = |function: &Function| {
+            let (schema, name) = match function.returns {
+                Returns::RowsOf(id) => self.catalog.find_id(id).map(|it| (it.schema(), it.name()))?,
+                Returns::SetOf(result) if result.ty.holds_composites() => {
+                    self.catalog.definer_of(result).map(|it| (it.schema, &*it.name))?
+                }
+                _ => return None,
+            };
+            Some(format!(
+                "::{}",
+                Name { schema: self.catalog.schema_name(schema).map(String::from), name: name.into() }
+                    .quoted()
+            ))
+        };
+        let mut casts = self.functions_named(&call.name).map(|it| cast_for(it).unwrap_or_default());
+        let Some(cast) = casts.next().filter(|first| casts.all(|it| it == *first)) else { return Ok(None) };
         let (mut moved, mut model) =
             (Box::new(query.clone()), syntax::query("SELECT \"the set\" FROM f() AS \"the set\"")?);
         if let (SetExpr::Select(select), SetExpr::Select(model)) = (&mut *moved.body, &mut *model.body)
             && let ast::TableFactor::Table { name, args: Some(arguments), .. } = &mut model.from[0].relation
         {
             (*name, arguments.args) = (call.name.clone(), list.into());
-            let [set, alias] = ["the set", &label].map(|it| Ident::with_quote('"', it));
-            select.projection[at] = SelectItem::ExprWithAlias { expr: Expr::Identifier(set), alias };
+            let expr = syntax::expression(&format!("\"the set\"{cast}"))?;
+            select.projection[at] = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', label) };
             select.from.append(&mut model.from);
         }
         Ok(Some(moved))

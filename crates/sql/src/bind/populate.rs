@@ -24,7 +24,8 @@ impl Binder<'_> {
             "populate_record" | "#=" if self.catalog.extension("hstore").is_some() => Type::Hstore,
             _ => return Ok(None),
         };
-        let [base @ Typed { ty: Type::Composite(_) | Type::Record, .. }, source] = arguments else {
+        let [base @ Typed { ty: Type::Composite(_) | Type::Record, domain: None, .. }, source] = arguments
+        else {
             return Ok(None);
         };
         if most_volatile(arguments).is_volatile() {

@@ -437,6 +437,13 @@ impl Binder<'_> {
             let schema = if let [schema, _, _] = parts { Some(syntax::name(schema)) } else { None };
             let (level, entry) = self.relation_in(schema.as_deref(), &qualifier)?;
             let Some(field) = only(&entry.fields, &name)?.or(only(&entry.hidden, &name)?).cloned() else {
+                let takes_row = |it: &&crate::objects::Defined| {
+                    it.as_function()
+                        .and_then(|it| it.parameters.first())
+                        .is_some_and(|it| it.declared.ty.holds_composites())
+                };
+                let is_function = self.callables(&crate::catalog::Name::plain(&name)).iter().any(takes_row);
+                syntax::refuse_any(&[(is_function, "calling a function as if it were a field")])?;
                 let field = self
                     .system_column(entry, &name)
                     .ok_or_else(|| no_column(&name, &format!("{qualifier}.{name}")))?;

@@ -54,8 +54,10 @@ impl Definer<'_> {
     pub(super) fn grantees(&mut self, roles: &[RoleName], is_granted: bool) -> Result<Vec<RoleKey>> {
         let mut keys = Vec::new();
         for role in roles {
-            let is_namesake =
-                |it: &&Actor| !is_granted && matches!(role, RoleName::Named(name) if name == it.name());
+            let is_namesake = |it: &&Actor| {
+                !is_granted
+                    && matches!(role, RoleName::Named(name) if [it.name(), it.last_name()].contains(&&**name))
+            };
             let earlier = Vec::from_iter(self.rights.roles().filter(is_namesake).map(Actor::key));
             if matches!(role, RoleName::Named(name) if name == PUBLIC) {
                 keys.push(EVERYONE);
@@ -92,8 +94,8 @@ impl Definer<'_> {
                 }
             }
             GrantedOn::Routines { names, of_any_kind } => {
-                // Everybody may call PostgreSQL's own.
-                for name in names.iter().filter(|it| !(is_granted && values::is_builtin(&it.name.name))) {
+                let is_for_everyone = |name: &str| values::is_builtin(name) && !name.starts_with("pg_");
+                for name in names.iter().filter(|it| !(is_granted && is_for_everyone(&it.name.name))) {
                     let any = || self.function(&name.name, name.parameters.as_deref());
                     all.push((if *of_any_kind { any() } else { self.object(name) }?.id, Kind::Function));
                 }

@@ -150,7 +150,7 @@ impl Definer<'_> {
             Some(old) if old.as_function().is_some_and(|it| it.returns != function.returns) => {
                 fail!(INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function")
             }
-            Some(&&Defined { id, .. }) => {
+            Some(&&Defined { id, schema: _, name: _, comment: _, body: _ }) => {
                 self.check_owns(id).map(|()| self.object_mut(id).body = Body::Function(function))
             }
         }

@@ -149,10 +149,7 @@ impl Definer<'_> {
 
     /// REASSIGN OWNED, or without an heir DROP OWNED.
     pub(super) fn disown(&mut self, roles: &[RoleName], heir: Option<&RoleName>) -> Result<()> {
-        let mut roles = self.grantees(roles, false)?;
-        if roles.contains(&crate::Principal::key_of(Actor::DROPPED, "")) {
-            roles.extend(self.rights.roles().filter(|it| it.name() == Actor::DROPPED).map(Actor::key));
-        }
+        let roles = self.grantees(roles, false)?;
         if roles.iter().any(|&role| {
             role <= crate::rights::ADMINISTRATOR || role == crate::Principal::key_of(Actor::MONITOR, "")
         }) {

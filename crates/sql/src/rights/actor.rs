@@ -69,7 +69,20 @@ impl Actor {
     }
 
     pub fn name(&self) -> &str {
-        self.role.as_ref().map_or("postgres", |role| &role.name)
+        let name = self.role.as_ref().map_or("postgres", |role| &role.name);
+        if name.starts_with(Self::DROPPED) { Self::DROPPED } else { name }
+    }
+
+    pub fn dropped(name: &str, key: RoleKey) -> Self {
+        Self::without_rights(&format!("{} {name}", Self::DROPPED), key)
+    }
+
+    /// The name that it has, or had before it was dropped.
+    pub(crate) fn last_name(&self) -> &str {
+        self.role
+            .as_ref()
+            .and_then(|it| it.name.strip_prefix(Self::DROPPED)?.strip_prefix(' '))
+            .unwrap_or(self.name())
     }
 
     pub fn key(&self) -> RoleKey {

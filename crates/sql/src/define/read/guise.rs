@@ -69,6 +69,7 @@ impl Reader<'_, '_> {
         while !self.sees("(") && !self.at_end() && name.len() <= values::MAX_NAME_BYTES {
             name += &self.0.next_token().token.to_string();
         }
+        syntax::refuse_any(&[(self.sees("( none"), "a prefix operator of your own")])?;
         // IN, CASE, joins and the like would have to find these too.
         let is_implied =
             ["=", "<>", "!=", "<", "<=", ">", ">=", "=>", "~~", "~~*", "!~~", "!~~*"].contains(&&*name);
