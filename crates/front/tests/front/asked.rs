@@ -14,6 +14,9 @@ async fn a_merchants_code_can_neither_change_nor_overhear_the_platforms_session(
         CREATE FUNCTION heard() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_query(); END'";
     merchant.batch_execute(set_up).await.unwrap();
     for (query, expected) in [
+        ("CREATE FUNCTION mine.pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'", ""),
+        ("CREATE TRIGGER pass BEFORE UPDATE ON mine.t FOR EACH ROW EXECUTE FUNCTION mine.pass()", ""),
+        ("DROP TRIGGER pass ON mine.t", ""),
         ("SET app.who = 'platform'", ""),
         ("SELECT mine.run('SET app.who = 1')", "0A000"),
         ("SELECT mine.run('SET LOCAL app.who = 1'); SHOW app.who", "0A000"),

@@ -301,6 +301,17 @@ impl Walk {
         }
         let parts = length.div_ceil(2);
         let follows = |word| index > 0 && tokens[index - 1].text(text).eq_ignore_ascii_case(word);
+        let is_of_trigger =
+            || tokens[..index].iter().take(5).any(|it| it.text(text).eq_ignore_ascii_case("trigger"));
+        if parts > 1
+            && !self.is_data
+            && !self.is_granting
+            && !self.frame.is_query
+            && follows("on")
+            && is_of_trigger()
+        {
+            wanted = Wanted::Table;
+        }
         let qualifiers = match wanted {
             Wanted::Nothing => {
                 self.function(tokens[index + length - 1].kind);
