@@ -37,7 +37,7 @@ is sent again. The first try may leave gaps in sequences. A `DO` with a word suc
 
 | Script | Statements | Same | Refused | Different |
 |---|---|---|---|---|
-| `plpgsql` | 930 | 881 | 49 | 0 |
+| `plpgsql` | 930 | 882 | 48 | 0 |
 | `triggers` | 1,104 | 1,044 | 60 | 0 |
 
 "Same" includes statements that fail alike on both sides because an earlier one was refused. The commonest refusal in the first is an array of arrays. In the second, most are of partitions or inheritance.

@@ -28,7 +28,7 @@ The new read for lenders comes 20 s before the part that it times, and shifts th
 After any change of the roles, and once a minute, a node asks a database who owns its views and definer functions, and reads those roles. Statements carry the result, so a replay gives the same answer.
 That is one leased read for each node and database in use, and one read of the roles if there are such owners. We did not time it.
 
-A role with `CREATE` on the database pays none of this, except in `REFRESH`, since it can borrow nothing that it lacks. So it still runs a demoted owner's functions with the noted rights, a trigger's too. That is in `docs/limits.md`.
+A role with `CREATE` on the database pays none of this, except in `REFRESH`, since it can borrow nothing that it lacks. So it still ran a demoted owner's functions with the noted rights, a trigger's too. [That was closed later](stored-code-asks-its-session.md#two-leaks-of-rights).
 
 Two other designs were not built. If the engine asked for a lender when it met one, an open transaction would fail with 40001 at its first view. If every statement carried every demotion, it would grow without end.
 
@@ -56,4 +56,4 @@ Outside the simulator, each is as strict as before, or follows a behaviour that 
 - The test of row security lost its view and its `COPY TO`. We tried both beside PostgreSQL.
 
 We judged the new lines of `known_differences.txt` by [their listed reasons](reading-the-regression-scripts.md), and did not run those scripts. None is a wrong row of an application's table.
-Twenty-two come from a `DROP ROLE` that PostgreSQL refuses. A namesake inherits nothing, but catalogs and dumps still give the name, so **a dump that is restored hands those grants to the namesake**.
+Twenty-two come from a `DROP ROLE` that PostgreSQL refuses. A namesake inherits nothing, but catalogs and dumps still give the name, so **a dump that is restored hands those grants to the namesake**. That too was closed later.
