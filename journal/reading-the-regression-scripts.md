@@ -40,7 +40,8 @@ None gives other rows of an application's tables, beyond what PostgreSQL leaves 
 | 40 | The catalogs describe machinery that we lack: TOAST tables, statistics, the triggers behind foreign keys, `attmissingval`. Two of these copy the rows about TOAST into a table | alter_table 795 799 1775 1783 2449 2461 2475 2488; cluster 80; create_index 4625 4643 4717 4721 4730; fast_default 253 264 272 301 309; json 126; jsonb 1112; polymorphism 647 652; rowsecurity 1747 1754; rowtypes_alter 1313; rules 899; stats 310 315; stats_ext 131 303 344 370 405 429 714 850; strings 577 587; tablespace 77 |
 | 43 | The catalogs list few of the built-in functions, operators, casts, views, indexes and settings, and give a column of a type that we lack as text | btree_index 40123 40134; collate.icu.utf8 1; create_aggregate 202 229 240; create_am 100; indexing 72; misc_functions 111; misc_sanity 47 60; opr_sanity (all 21); privileges 1362 1612; rules 778 782; sequence 15; sysviews 56; type_sanity (all 5) |
 | 5 | `OWNER TO` and `AUTHORIZATION` take a role that does not exist, as a dump from elsewhere needs, or a role is dropped though it owns something | create_role 79; dependency 40 45; publication 819; security_label 22 |
-| 22 | `DROP ROLE` cannot look into every database, so nothing stops it, and later lines miss the role | dependency 16 17 21 25 29 109 111 113 115 116; event_trigger 163 177 283; matview 232; merge 1567; privileges 1750 1751 1753; publication 1158; rowsecurity 1791 1796 1805 |
+| 1 | A string goes on after a block comment at the end of its line | strings 14 |
+| 25 | `DROP ROLE` cannot look into every database, so nothing stops it, and later lines miss the role | dependency 16 17 21 24 25 28 29 109 111 113 115 116; event_trigger 163 177 280 283; matview 232; merge 1567; privileges 1750 1751 1753; publication 1158; rowsecurity 1791 1796 1805 |
 | 16 | We ask for more. Temporary tables, `DROP OWNED` and `REASSIGN OWNED` need `CREATE` on the database. A write through two views needs its privilege on every column that the outer one uses. An upsert fails on a hidden row before its `WHERE`, and a grant before its columns are found | cluster 194; database 23 27; dependency 58; maintain_every 10 11; privileges 1121; rowsecurity 821 2154; updatable_views 692 709 723 729 745 1799 1801 |
 | 12 | Types, languages, tablespaces and catalogs have no privileges, and `pg_toast` and most predefined roles do not exist | create_index 4750 4757; privileges 757 844 845 1402 1422 1858 1859 1863 1864; tablespace 404 |
 | 7 | `pg_shdepend` is empty, a policy may be spelt as it was written, and what a superuser creates is shown as `postgres`'s | privileges 1542 1547 1672; rowsecurity 112 359 1766 1785 |

@@ -11,7 +11,10 @@ use crate::{
     Arguments, Notifications, Statement,
     asking::{Attention, Sender, Wants},
     feed::Captured,
+    steering::Setting,
 };
+
+const FIRING: &str = "SET CONSTRAINTS ALL IMMEDIATE -- by COMMIT";
 
 #[derive(Clone, Default)]
 pub struct Owed {
@@ -20,6 +23,8 @@ pub struct Owed {
     pub rows: Option<Captured>,
     /// The last statement that has deferred a trigger. COMMIT brings no rights, settings or time for one to run with.
     pub(crate) deferred_by: Option<Arc<Statement>>,
+    /// What stored code has set since that statement began.
+    pub(crate) set_since: Vec<Setting>,
 }
 
 impl Owed {
@@ -28,23 +33,35 @@ impl Owed {
     }
 
     pub fn size_in_bytes(image: &Image) -> usize {
-        let Some(Self { notifications, rows, deferred_by: _ }) = Self::of(image) else { return 0 };
+        let Some(Self { notifications, rows, .. }) = Self::of(image) else { return 0 };
         notifications.as_ref().map_or(0, Notifications::size_in_bytes)
             + rows.as_ref().map_or(0, Captured::size_in_bytes)
     }
 
     pub(crate) fn put_on(self, image: Image) -> Image {
         match self {
-            Self { notifications: None, rows: None, deferred_by: None } => image,
+            Self { notifications: None, rows: None, deferred_by: None, .. } => image,
             owed => image.with_note(Some(Arc::new(owed))),
         }
+    }
+
+    pub(crate) fn note_settings(&mut self, settings: &[Setting]) {
+        if self.deferred_by.is_some() {
+            self.set_since.retain(|old| settings.iter().all(|new| new.name != old.name));
+            self.set_since.extend_from_slice(settings);
+        }
+    }
+
+    /// What a statement lacks of the settings. Only one that no session has sent lacks any.
+    pub(crate) fn missed_by(&self, statement: &Statement) -> Vec<Setting> {
+        if *statement.template == *FIRING { self.set_since.clone() } else { Vec::new() }
     }
 
     /// The statement that fires the triggers which are still deferred.
     pub(crate) fn last_statement(&self) -> Option<Statement> {
         let deferring = self.deferred_by.as_deref()?;
         Some(Statement {
-            template: "SET CONSTRAINTS ALL IMMEDIATE".into(),
+            template: FIRING.into(),
             arguments: Arguments::default(),
             seed: !deferring.seed,
             sender: Sender {

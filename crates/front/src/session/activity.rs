@@ -181,7 +181,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// For a statement that reads `pg_locks` or takes a lock together with its database, and takes what it needs to that one's owner.
-    pub(super) async fn supply_sessions(&mut self, query: &Query, statement: &mut Statement) -> Result<()> {
+    pub(super) async fn supply_sessions(
+        &mut self,
+        query: &Query,
+        statement: &mut Statement,
+        database: &str,
+    ) -> Result<()> {
         let leading = sql::advisory::leading_query(statement);
         let lists_sessions = query.names.lists_sessions && self.sees_schemas();
         if leading.is_none() && !query.names.lists_locks && !lists_sessions {
@@ -204,6 +209,10 @@ impl<B: Backend> Session<'_, B> {
             let role = self.access.role.clone();
             let _turn = self.await_turn_to_list(&role).await?;
             sessions.visible = self.list_sessions(query).await;
+        }
+        // That merchant's triggers and views can read the list too.
+        if *database != *self.own {
+            sessions.visible.iter_mut().for_each(|it| it.query = "<insufficient privilege>".into());
         }
         statement.sessions = Some(Arc::new(sessions));
         Ok(())

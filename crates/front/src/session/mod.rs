@@ -671,7 +671,7 @@ impl<'a, B: Backend> Session<'a, B> {
                     self.supply_roles(query, &mut statement, &database).boxed().await?;
                 }
                 if query.names.lists_locks || query.names.lists_sessions || query.names.asks_own_process {
-                    self.supply_sessions(query, &mut statement).boxed().await?;
+                    self.supply_sessions(query, &mut statement, &database).boxed().await?;
                 }
                 if query.names.lists_published && *database == *sql::ALWAYS_THERE {
                     self.supply_published(&mut statement).boxed().await?;

@@ -231,8 +231,10 @@ impl<B: Backend> Session<'_, B> {
         let (database, mut statement) =
             (batch.statements[0].database.clone(), batch.statements[0].statement.clone());
         self.check_access(|access| access.check_reading(&database))?;
-        let resumption =
-            answer.sequel.and_then(|it| it.pause).map(|(_, frame)| Resumption { frame, answer: None });
+        let Sequel { pause, settings, .. } = *answer.sequel.unwrap_or_default();
+        self.adopt(&database, Sequel { settings, ..Sequel::default() });
+        self.settings.end_transaction(true);
+        let resumption = pause.map(|(_, frame)| Resumption { frame, answer: None });
         (statement.steering, statement.is_unaudited) = (Steering::Alone(resumption.map(Arc::new)), true);
         statement.sender.may_be_asked &= sql::asking::Wants::LENDERS;
         let (now, received) = (self.now(), statement.now + statement.elapsed);

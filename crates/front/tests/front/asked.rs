@@ -16,7 +16,11 @@ async fn a_merchants_code_can_neither_change_nor_overhear_the_platforms_session(
     for (query, expected) in [
         ("CREATE FUNCTION mine.pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'", ""),
         ("CREATE TRIGGER pass BEFORE UPDATE ON mine.t FOR EACH ROW EXECUTE FUNCTION mine.pass()", ""),
-        ("DROP TRIGGER pass ON mine.t", ""),
+        ("DROP TRIGGER pass ON mine.t; INSERT INTO mine.t VALUES (1)", ""),
+        (
+            "SELECT DISTINCT query FROM mine.t, pg_stat_activity LEFT JOIN pg_locks ON false",
+            "<insufficient privilege>",
+        ),
         ("SET app.who = 'platform'", ""),
         ("SELECT mine.run('SET app.who = 1')", "0A000"),
         ("SELECT mine.run('SET LOCAL app.who = 1'); SHOW app.who", "0A000"),
@@ -70,4 +74,31 @@ async fn a_transaction_that_cannot_run_again_is_served_when_it_is_retried() {
         assert_eq!(ask(&merchant, "COMMIT").await, "");
     }
     assert_eq!(ask(&merchant, "SELECT count(*) FROM keyed WHERE a = 77").await, "1");
+}
+
+#[tokio::test]
+async fn what_stored_code_has_set_holds_at_its_commit() {
+    let (server, _platform) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up = "CREATE TABLE paid (n int); CREATE TABLE log (who text); SET app.who = 'nobody';
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN INSERT INTO log VALUES (current_setting('app.who')); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER note AFTER INSERT ON paid INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE FUNCTION pay(who text) RETURNS void LANGUAGE plpgsql AS
+            $$ BEGIN PERFORM set_config('app.who', who, true); INSERT INTO paid DEFAULT VALUES; END $$;
+        CREATE FUNCTION own_path() RETURNS text LANGUAGE plpgsql SET search_path = public AS
+            $$ BEGIN RETURN current_setting('search_path'); END $$";
+    merchant.batch_execute(set_up).await.unwrap();
+    for (query, expected) in [
+        ("SELECT pay('ann')", ""),
+        ("BEGIN; SELECT pay('bob')", ""),
+        ("COMMIT", ""),
+        ("DO $$ BEGIN PERFORM pay('cyd'); COMMIT; INSERT INTO paid DEFAULT VALUES; END $$", ""),
+        ("SELECT string_agg(who, ',' ORDER BY who) FROM log", "ann,bob,cyd,nobody"),
+        ("DO $$ BEGIN SET app.who = 'dan'; COMMIT; SET app.who = 'eve'; RAISE 'no'; END $$", "P0001"),
+        ("SHOW app.who", "dan"),
+        ("SELECT own_path()", "public"),
+    ] {
+        assert_eq!(ask(&merchant, query).await, expected, "{query}");
+    }
 }

@@ -785,7 +785,7 @@ impl Binder<'_> {
             None => {
                 let is_installed = values::Extension::of_function(name)
                     .is_some_and(|it| self.catalog.extension(it.name).is_some());
-                let value = if let Some(row) = self.populated(name, &arguments)? {
+                let value = if let Some(row) = self.overlaid(name, &arguments)? {
                     row
                 } else if is_installed {
                     self.function(name, arguments)?

@@ -139,7 +139,7 @@ impl Binder<'_> {
                     Some(Callee::Own(object, function, arguments)) => {
                         self.own_call(object, function, arguments, earlier_constants)?
                     }
-                    _ if let Some(row) = self.populated(name, &arguments)? => row,
+                    _ if let Some(row) = self.overlaid(name, &arguments)? => row,
                     Some(Callee::Builtin) if is_set_function(name) => {
                         self.generator_in_outputs(name, arguments)?
                     }

@@ -49,7 +49,7 @@ impl<'a> Binder<'a> {
         let (arguments, types) = (|| operands.map(Typed::clone), operands.map(|it| it.ty));
         let found = self.catalog.callables(&Name::plain(name), self.path);
         if found.first().is_none_or(|it| it.kind() != Object::Operator) {
-            return if name == "#=" { self.populated(name, &arguments()) } else { Ok(None) };
+            return if name == "#=" { self.overlaid(name, &arguments()) } else { Ok(None) };
         }
         // An operand of unknown type is first taken to be like the other.
         let assumed = [0, 1].map(|at| if types[at] == Type::Unknown { types[1 - at] } else { types[at] });

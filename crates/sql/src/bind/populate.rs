@@ -1,7 +1,7 @@
 //! Replacing some of a row's fields, by their names, from JSON or an `hstore`. A trigger that serves many tables changes NEW so.
 
 use sqlparser::ast::{self, Expr};
-use values::{Coercion, Result, SqlError, SqlState, Type};
+use values::{Coercion, Result, Type};
 
 use super::{
     Binder, Field, Typed,
@@ -17,7 +17,7 @@ pub fn has_base(name: &str, arguments: &[&Expr]) -> bool {
 
 impl Binder<'_> {
     /// `None` unless it is such a function or operator, on a row.
-    pub(super) fn populated(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+    pub(super) fn overlaid(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
         let ty = match name {
             "json_populate_record" => Type::Json,
             "jsonb_populate_record" => Type::Jsonb,
@@ -28,25 +28,20 @@ impl Binder<'_> {
         else {
             return Ok(None);
         };
-        if most_volatile(arguments).is_volatile() {
+        if ty != Type::Hstore {
+            return self.populated(base, source, ty).map(Some);
+        } else if most_volatile(arguments).is_volatile() {
             return Err(unrepeatable("in an argument of populate_record"));
         } else if !values::can_cast(source.ty, ty, Coercion::Implicit) {
             return Ok(None);
         }
         let source = self.coerce(source.clone(), ty, Coercion::Implicit)?;
-        let keyed =
-            self.coerce(source.clone(), if ty == Type::Json { Type::Jsonb } else { ty }, Coercion::Explicit)?;
         let mut members = Vec::new();
         for Field { name, value: old, .. } in self.spread(base)? {
             let key = Typed::constant(name.as_str().into(), Type::Text);
-            let new = match ty {
-                Type::Hstore => {
-                    let text = self.operator(source.clone(), "->", key.clone())?;
-                    self.coerce(text, old.ty, Coercion::Explicit)?
-                }
-                _ => self.member_as(source.clone(), &name, old.declared())?,
-            };
-            let is_given = self.operator(keyed.clone(), "?", key)?;
+            let text = self.operator(source.clone(), "->", key.clone())?;
+            let new = self.coerce(text, old.ty, Coercion::Explicit)?;
+            let is_given = self.operator(source.clone(), "?", key)?;
             let sql = format!("(CASE WHEN {} THEN {} ELSE {} END)", is_given.sql, new.sql, old.sql);
             members.push(Field::new(
                 name,
@@ -59,15 +54,7 @@ impl Binder<'_> {
                 self.composite(members.into_iter().map(|it| it.value).collect(), named, Coercion::Assignment)
             }
         }?;
-        let mut exceptions = format!("WHEN {} IS NULL AND {} IS NULL THEN NULL", base.sql, source.sql);
-        if ty != Type::Hstore {
-            let kind = self.function("jsonb_typeof", vec![keyed])?;
-            let error = SqlError::new(
-                SqlState::INVALID_PARAMETER,
-                "cannot call populate_composite on anything but an object",
-            );
-            exceptions += &format!(" WHEN {} <> 'object' THEN {}", kind.sql, self.failure(&error)?);
-        }
+        let exceptions = format!("WHEN {} IS NULL AND {} IS NULL THEN NULL", base.sql, source.sql);
         Ok(Some(Typed {
             nullable: true,
             ..row.moved_to(format!("(CASE {exceptions} ELSE {} END)", row.sql))

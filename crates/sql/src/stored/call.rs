@@ -56,11 +56,14 @@ pub fn within(
         context.running = Some(Box::new(running));
         context.env.zone.clone()
     };
-    let mut done = CONNECTION.set(connection, work).and_then(|answer| {
+    let missed = connection.context().owed.missed_by(statement);
+    let resumed = connection.context().resume_settings(missed);
+    let mut done = resumed.and_then(|()| CONNECTION.set(connection, work)).and_then(|answer| {
         let cursors = std::mem::take(&mut connection.context().running().cursors);
         let cursors = cursors.leave_to_session(connection)?;
         let mut context = connection.context();
         let settings = std::mem::take(&mut context.running().settings);
+        context.owed.note_settings(&settings);
         let sequel = Sequel { cursors, settings, ..std::mem::take(&mut context.running().sequel) };
         Ok(Answer { sequel: (sequel != Sequel::default()).then(|| sequel.into()), ..answer })
     });

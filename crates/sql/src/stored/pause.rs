@@ -133,8 +133,7 @@ impl<'a> Frame<'a> {
             };
             (pausing.trail, self.data, self.row_count) = (saved.trail, saved.data, saved.row_count);
             connection.context().running().cursors = saved.cursors;
-            saved.settings.iter().try_for_each(|it| connection.context().follow(it))?;
-            connection.context().running().settings = saved.settings;
+            connection.context().resume_settings(saved.settings)?;
             pausing.given.set(answer.as_ref().map(|answer| self.outcome_of(answer)).transpose()?);
         }
         self.pausing = Some(Box::new(pausing));
@@ -152,7 +151,10 @@ impl<'a> Frame<'a> {
         let (trail, data) =
             (self.pausing.take().map(|it| it.trail).unwrap_or_default(), std::mem::take(&mut self.data));
         let mut settings = std::mem::take(&mut connection.context().running().settings);
+        connection.context().owed.note_settings(&settings);
         settings.retain(|it| !it.is_local);
+        // The session takes these on now, so that they outlast an error after the COMMIT.
+        connection.context().running().settings.clone_from(&settings);
         let saved = Saved {
             definition: fingerprint(function),
             settings,

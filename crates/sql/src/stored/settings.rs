@@ -79,6 +79,10 @@ impl Context {
         let changed = self.running.iter().flat_map(|it| it.settings.iter().chain(&it.clauses));
         let is = |own: &str| own.eq_ignore_ascii_case(name);
         Ok(match changed.rev().find(|it| is(&it.name)) {
+            _ if is("search_path") && self.running.as_ref().is_some_and(|it| it.own_paths > 0) => {
+                let names = self.path.iter().filter_map(|&id| self.catalog.schema_name(id));
+                Some(names.map(quote_identifier).collect::<Vec<_>>().join(", "))
+            }
             Some(Setting { value: None, .. }) => {
                 return syntax::refuse("reading a setting that stored code has reset");
             }
@@ -136,6 +140,12 @@ impl Context {
             "changing the session from this stored code",
             "Connect to its database, or give the function a SET clause of that name.",
         ))
+    }
+
+    pub(super) fn resume_settings(&mut self, settings: Vec<Setting>) -> Result<()> {
+        settings.iter().try_for_each(|it| self.follow(it))?;
+        self.running().settings = settings;
+        Ok(())
     }
 
     /// Gives it its effect on the rest of the statement.
