@@ -26,6 +26,8 @@ impl Binder<'_> {
             );
         } else if !matches!(row.ty, Type::Composite(_) | Type::Record) {
             fail!(DATATYPE_MISMATCH, "first argument of {json}_populate_record must be a row type");
+        } else if row.domain.is_some() {
+            return syntax::refuse("filling a domain over a row from JSON");
         } else if most_volatile([row, object]).is_volatile() {
             return Err(unrepeatable("in a row that is filled from JSON"));
         }
