@@ -1,8 +1,9 @@
 //! What a transaction costs when its pages cannot stay in memory until others have changed them too.
 
-use std::time::Duration;
+use std::{convert::Infallible, fs::File, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
+use rustix::fs::{Advice, fadvise};
 
 use super::{
     Findings, Site,
@@ -28,6 +29,9 @@ pub struct Uploads {
     /// How long to measure. The load runs for as long before that, so that compaction has begun
     #[arg(long, env = "BUCKETBOUND_DURATION", default_value = "150s", value_parser = duration)]
     duration: Duration,
+    /// Let the kernel keep the node's disk cache in its own memory. Otherwise each miss goes to the device
+    #[arg(long, env = "BUCKETBOUND_PAGE_CACHE")]
+    page_cache: bool,
 }
 
 impl Uploads {
@@ -53,7 +57,10 @@ impl Uploads {
         let cluster = bench.cluster().context("it started one")?;
         bench.stage(Some(self.rate), |_| {}).await?;
         let before = census(cluster).await?;
-        let stage = bench.stage(Some(self.rate), |_| {}).await?;
+        let stage = tokio::select! {
+            stage = bench.stage(Some(self.rate), |_| {}) => stage?,
+            Err(error) = keep_evicting(cluster.node(0).cache_dir.join("frames")), if !self.page_cache => return Err(error),
+        };
         let requests = census_since(cluster, &before).await?;
 
         let name = |figure: &str| format!("{} MiB: {figure}", memory >> 20);
@@ -74,5 +81,13 @@ impl Uploads {
         let time = stage.machine.server_cpu_us;
         time.inspect(|&time| findings.note(name("processor time for a transaction"), time, "us"));
         audit(&bench).await.map(|()| time)
+    }
+}
+
+async fn keep_evicting(path: PathBuf) -> Result<Infallible> {
+    loop {
+        let file = File::open(&path)?;
+        tokio::task::spawn_blocking(move || fadvise(file, 0, None, Advice::DontNeed)).await??;
+        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
