@@ -415,6 +415,15 @@ impl Snapshot {
         let (frames, Run { object, pages, is_narrow }) = (run.frames(), run);
         let (first, last) = (pages[0].0, pages[pages.len() - 1].0);
         let is_on_disk = self.shelf.store.retain_on_disk(&object, frames.start);
+        if let [(span, number)] = pages[..]
+            && is_on_disk
+            && matches!(urgency, Urgency::Demand | Urgency::Again)
+            && let Some(bytes) = self.shelf.store.read_soon(object.nonce, &span.range()).await
+            && let Some(page) = frame::extract(object.nonce, bytes, number)
+        {
+            self.shelf.insert_page(Key(object.number, number), page.clone());
+            return Ok(vec![(Key(object.number, number), page)]);
+        }
         let is_miss = !is_on_disk && matches!(urgency, Urgency::Demand | Urgency::Again);
         let block = if is_miss { self.read_block(&object, &frames, urgency).await } else { None };
         let stored = match block {

@@ -49,6 +49,7 @@ const MOST_COMPACTING: usize = 1 << 30;
 const COPIED_OBJECTS: usize = 32;
 /// Several bucket round trips. A read may wait this long for its turn, and as long again for the disk.
 const DISK_PATIENCE: Duration = Duration::from_millis(300);
+const PROMPT_DISK: Duration = Duration::from_millis(1);
 /// Bytes waiting for the disk are an eighth of the cache, within these. Beyond that, it does without.
 const LEAST_DISK_BACKLOG: usize = 16 << 20;
 const MOST_DISK_BACKLOG: usize = 64 << 20;
@@ -347,6 +348,16 @@ impl PageStore {
         let bytes = self.disk.as_ref()?.read_at_once(nonce, range)?;
         self.count(|totals| totals.disk_reads += 1);
         Some(bytes)
+    }
+
+    /// A read that would have had to wait has set the kernel fetching those bytes. To come back for them costs far less than a
+    /// thread does, which would also read their whole frame.
+    pub(crate) async fn read_soon(&self, nonce: u64, range: &Range<u64>) -> Option<Bytes> {
+        if let found @ Some(_) = self.read_at_once(nonce, range) {
+            return found;
+        }
+        self.host.sleep(PROMPT_DISK).await;
+        self.read_at_once(nonce, range)
     }
 
     /// Reads the head of a manifest, which is `expected` to be no longer than this.
