@@ -44,6 +44,28 @@ That run led to five more changes:
 - Each CREATE listed the retention: 1,011,936 LISTs. Those that wait together now share one. Before that, 120,000 took 132 s on three nodes. That was not compared with the build before groups.
 - Placement goes through every open shard each second, and some 80,000 were open on each node. That is my guess for the p99, and the reason for the five minutes. **It was not measured again.**
 
+## With 40,000 in use
+
+`scale fleet --askers 4000 --node-flags "--memory 6GiB"`, with the `quick` profile on a machine of 32 cores. Each column is one run.
+
+| | `3140871a` | With the changes below |
+|---|---|---|
+| Worst p99 at 60,000 tx/s, alone and beside the idle ones | 179 and **1,880 ms** | 165 and 186 ms |
+| Processor time for a transaction, likewise | Not recorded | 255 and 267 us |
+| From a restart until every merchant has answered | **138 s** | 5.8 s |
+| PUTs and LISTs for that | 13,261 | 12,360 |
+| Listing: cold, again, beside creators | 3.9, 3.3, 4.2 s | 2.6, 2.9, 3.8 s |
+
+- **Each use keeps a database open for 15 s,** up to five minutes. Each node had 125,000 open, and went through them every second. By age alone, the merchants would have been closed before the new, empty ones.
+- **A group is filed after 32 snapshots** that each took a PUT. Every truncation point had named all 125,000 for ten minutes, and after a restart every node read all of those.
+
+**The columns cannot say what either change gains.** Two runs of `scale uploads` shared all the cores in the first, and one's audit may have met the second load. In the second they had eight cores of their own.
+The first also kept its caches on a disk, and counted the deleting of those in the restart, which may have been most of the 138 s. The second kept them in tmpfs, where that took 0.5 s.
+A run of 250,000 on two starved nodes of the earlier build, in tmpfs, restarted in 10 s, but its p99 went from 2 s to 30.
+
+In the second, the case of 40,000 and `scale successor` also ran while the million were being created and getting their snapshots. They had ended 90 s before the second load.
+The case allows a p99 a tenth higher, which is 182 ms, **so that is missed by 4 ms.** The merchants' pages are all in memory as changes in the first load, and come from snapshots in the second, which may be the difference.
+
 ## Tests that changed
 
 - The erasure tests send `VACUUM FULL`, and those that search the bucket also inflate its pages.

@@ -12,7 +12,7 @@ So the large databases, which began first, waited until each newcomer had had as
 | As it was | Over 60 s |
 | Finished runs count only until the others have had as much | Over 60 s. Runs took over 100 ms there, so newcomers stopped them, and that time still counted |
 | All time counts only so long, as in fair queueing | 50 s. The oldest tenant got its turns, but each was stopped for the next newcomer |
-| And a tenant whose runs finish may have twice as long as they took, up to a second | Chosen. See [the measurement](what-a-transaction-uploads.md) |
+| And a tenant whose runs finish may have twice as long as they took, up to a second | Not run there. On the quiet machine, [18 s](what-a-transaction-uploads.md#at-the-full-size) |
 
 Endless statements finish no run, so they still lose their thread after 100 ms.
 

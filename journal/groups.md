@@ -50,6 +50,11 @@ On one later build, on the simulator's clock:
 `one-point-first` went with its rule, since no snapshot is chosen by listing. `snapshot-before-point` and `stale-directory` drop what replaces it. `no-confirm` must now also drop the wait for a point, which stops a deposed
 owner by itself. `inherited-snapshot` is caught only by its test, because no successor picks a rival's snapshot. `missing-is-end` needs a lost segment, because a log can no longer be collected under a successor.
 
+## Killing the conversion
+
+Builds of formats 9, 10 and 11 each stored 300 databases, with a payment between each two neighbours, and were killed. Two new nodes were then started and killed six times, from early in the stops to late in the witnesses.
+Afterwards every row was there, also after another restart, and `verify` found nothing wrong.
+
 ## What is not built
 
 - **A database with entries in a sealed log** is opened to be listed, since an entry does not say whether it creates or drops.

@@ -11,6 +11,8 @@ Kind: decision. Area: ownership. Status: current.
 
 These are single runs of a development build. **The goal of 1 s for a cold list is not shown:** it took 10.5 s before and 7.2 s after, on five cores that others were using, at load averages of 37 and 56. The million were not listed again.
 
+Later, the list's own database came to be opened during the first census, and not after it. On a quiet machine, a cold list of 40,000 then took 0.76 s, where an earlier build had taken 1.19. Those are single runs.
+
 The second change has a price. While groups stay unclaimed, each list needs 512 LISTs, and a repeated one took 2.7 s of processor time where it had taken 0.9.
 
 **Not built: claiming every group as soon as a cluster starts.** No list would ever be cold. But a node that starts ten seconds before the others would take all the groups, and give them up only slowly once the load came.

@@ -39,6 +39,40 @@ With columns, and Zstandard for manifests' tails, the run above uploaded 8.51 KB
 But that is four pages for each transaction, which changes about two. Beyond memory nearly every snapshot is a small object, and those were merged eight at a time. Up to 256 that have a thirty-second of a full object's size are now left alone.
 In a test of 24 such snapshots, that took only 9% off the bytes. The next run of `scale uploads` timed out while loading, at a load average of 70. **So 7 KB is not shown,** and the processor time was not compared again.
 
+### Compaction
+
+The load had timed out because of [a bug in sharing threads](bug-a-long-load-waited-for-newcomers.md). Reading a small run's objects then showed that compaction moved 0.8 pages for each that had changed, and that padding was 6% of the bytes.
+About half the pages never change, and they were moved again and again. A toy model of 6,000 pages, of which 40% or 60% keep changing, gave these pages written for each changed:
+
+| Victims | 60% dead pages allowed | 80% | 100% |
+|---|---|---|---|
+| The emptiest, as before | 1.63, 1.75 | 1.23, 1.58 | 1.11, 1.44 |
+| Weighted by age | 1.63, 1.61 | **1.28, 1.41** | 1.11, 1.29 |
+| The same, with the survivors in an object of their own | 1.27, 1.36 | 1.23, 1.24 | 1.11, 1.22 |
+
+The last row takes a second PUT, which costs far more than a day of the bytes that it saves. Compacting less often, to share that PUT, lost most of the gain. So victims are weighted by age, and 80% are allowed where compression saves a quarter.
+Rows that do not compress take no more room than before. Others take up to an eighth more, in the disk cache too.
+
+With `--size 500MB --merchants 40 --rate 2500 --memories 256MiB --duration 60s --page-cache`, on a development build and a busy machine, pages fell from 4.44 KB to 3.70, and the whole from 7.21 to 6.62. The two changes were not run apart.
+
+### At the full size
+
+With its defaults and the `quick` profile, `scale uploads` gave **7.06 KB:** 4.23 of pages, 1.03 of log, 0.92 of manifests and 0.88 of segments. Its longest wait while loading was 18 s. The model says that 100% of dead pages would take off another 0.4 KB. That was not run.
+
+The case now empties the kernel's cache twice a second. Until then its misses had never reached a device.
+
+| Processor time for a transaction | In memory | Beyond it |
+|---|---|---|
+| The smaller run above, from the kernel's cache | 358 us | 560 us, or 1.56 times. The p99 was 190 ms in both |
+| The full size, from a virtual disk | 278 us | **1,068 us, or 3.8 times.** The p99 was 10 s |
+
+**The goal of 1.5 times is missed.** We have no profile of that last run, and do not know why it fell behind. It made 130 PUTs a second for snapshots, where the one in memory made 21.
+In a small run from the device, switching threads and notifying the device led the profile with 14%, and nothing else had over 3%. A write that misses also runs more than once.
+
+A miss used to read the device twice: its page, by the attempt that would not wait, and then its whole frame on another thread. It now comes back for the page after a millisecond.
+In one pair of small runs, side by side, that took the time from 1,032 us to 917, and the bytes read from 42 KB to 32.
+To wait for the page in place would save the further runs. It was not built, since a database's lock would be held meanwhile.
+
 ## Warm successors
 
 The owner of a database of over 64 MiB and 5 tx/s tells the next node in line of each snapshot, and that node's prefetcher fetches the objects. It does not choose hot pages: a database that does not fit is not followed.
