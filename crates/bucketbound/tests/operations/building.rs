@@ -48,3 +48,35 @@ async fn a_migration_that_holds_an_advisory_lock_builds_an_index_larger_than_mem
     assert_eq!(ask(client, "SELECT count(*) FROM t WHERE v || v || v = repeat(md5('7'), 84)").await, "2");
     Ok(())
 }
+
+/// The simulator's threads never wait for a page, so only here are the leaves for many changes fetched together.
+#[tokio::test]
+async fn a_concurrent_index_that_outgrows_the_caches_catches_up_with_its_writers() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let mut options = without_latency(dir.path(), 1);
+    options.nodes[0].args.extend(["--memory=96MiB".into(), "--cache-size=1MB".into()]);
+    let cluster = Cluster::start(options).await?;
+    let (builder, writer) = (&mut connect(&cluster, 0).await?, &mut connect(&cluster, 0).await?);
+    insist(builder, "CREATE TABLE t (n int PRIMARY KEY, v text)").await?;
+    insist(builder, "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 80000) n").await?;
+    let is_built = std::cell::Cell::new(false);
+    let build = async {
+        let built = builder.query("CREATE UNIQUE INDEX CONCURRENTLY wide ON t (repeat(v, 24))").await;
+        is_built.set(true);
+        anyhow::Ok(built?)
+    };
+    let write = async {
+        for turn in (0..).take_while(|_| !is_built.get()) {
+            insist(writer, &format!("UPDATE t SET v = md5(v) WHERE n % 4000 = {turn} % 4000")).await?;
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(build, write)?;
+    let through_index =
+        "SELECT sum(hashtext(n || repeat(v, 24))) FROM t WHERE repeat(v, 24) BETWEEN '0' AND 'g'";
+    assert!(ask(builder, &format!("EXPLAIN {through_index}")).await.contains("wide"));
+    let in_table = ask(builder, "SELECT sum(hashtext(n || repeat(v, 24))) FROM t").await;
+    assert_eq!(ask(builder, through_index).await.parse::<i64>()?, in_table.parse::<i64>()?);
+    Ok(())
+}
