@@ -3,6 +3,7 @@
 //! It holds no lock but those on rows and tables. Nothing here appends. COMMIT takes the shard's lock, and
 //! keeps the overlay if the tip is still what was pinned. Otherwise it runs the statements again and compares.
 
+mod arrival;
 mod locks;
 mod windows;
 
@@ -11,10 +12,10 @@ use std::{pin::pin, sync::Arc};
 use front::{Cancel, Reads, Terms};
 use host::Host;
 use pages::Image;
-use protocol::{Cut, Log, Ticket};
+use protocol::{Cut, Log};
 use sql::{Drawn, Statement, schema_fingerprint};
 
-use self::locks::Taken;
+use self::{arrival::Arrival, locks::Taken};
 use super::joint_snapshot::JointSnapshots;
 use crate::{
     health::Health,
@@ -102,12 +103,11 @@ impl Overlays {
         let needs_tip = footing == Footing::Newest || part.statements.iter().all(Statement::may_write);
         let (is_new, mut locks) =
             (matches!(footing, Footing::Tip | Footing::Newest), shard.row_locks_of(part));
-        // Asked for now, the confirmation travels while we ask the sequencer, fetch pages and run.
-        let early = match is_new && !needs_tip && reveal.when_settled {
-            true => Some(shard.newest_durable(self.host.now())?),
-            false => None,
-        };
-        let early = early.map(|seen| (seen.version, self.prover.ticket(&seen, part.terms.reads).gate));
+        let mut arrival = Arrival { newest: shard.state.lock().history.newest(), durable: None };
+        if is_new && !needs_tip && reveal.when_settled {
+            let durable = shard.newest_durable(self.host.now())?;
+            arrival.durable = Some((durable.version, self.prover.ticket(&durable, part.terms.reads).gate));
+        }
         let (mut runs, mut newer, mut has_moved) = (0..MOST_RUNS, None, false);
         let (mut pin, image, mut ran) = loop {
             runs.next().ok_or(Cause::Conflict)?;
@@ -180,10 +180,8 @@ impl Overlays {
                         if has_locked {
                             self.log.hurry();
                         }
-                        let ticket = match early.filter(|(seen, _)| pin.base.version <= *seen) {
-                            Some((_, gate)) => Ticket { gate, depends_on: pin.base.depends_on.clone() },
-                            None => self.prover.ticket(&pin.base, part.terms.reads),
-                        };
+                        let ticket =
+                            arrival.hasten(&pin.base, self.prover.ticket(&pin.base, part.terms.reads));
                         self.health.unless_canceled(cancel, self.prover.settle(ticket, false)).await?
                     }
                 };

@@ -220,6 +220,7 @@ pub const STORIES: &[Story] = &stories![
     sealing::the_owner_dies_with_a_gap_in_its_log in carrying::without_room,
     sealing::a_duplicate_is_found_in_a_gap in carrying::without_room,
     sealing::a_deposed_owner_goes_on_serving in trio,
+    sealing::a_deposed_owner_is_asked_for_a_step in trio,
     sealing::a_deposed_owner_writes_past_a_slow_position in trio,
     sealing::writes_land_after_their_log_is_collected in trio,
     sealing::an_old_write_is_answered_after_the_seal in trio,

@@ -44,6 +44,18 @@ pub async fn a_deposed_owner_goes_on_serving(cluster: &Cluster) -> Step {
     Ok(())
 }
 
+pub async fn a_deposed_owner_is_asked_for_a_step(cluster: &Cluster) -> Step {
+    let [owner, other, _] = cluster.cast()?;
+    cluster.sleep(secs(2)).await;
+    let mut session = cluster.workload.session(owner).await.ok_or(Halt::Astray)?;
+    let _ignorance = cluster.make_zombie(owner);
+    cluster.commit(other).await?;
+    let mut plan = crate::cluster::whole(&[Action::Read(list(0))]);
+    plan.style = lab::client::Style::Stepwise;
+    session.run(&plan).await;
+    Ok(())
+}
+
 /// Its writes to the sealed positions hang, and any later position that it stored would confirm its reads.
 pub async fn a_deposed_owner_writes_past_a_slow_position(cluster: &Cluster) -> Step {
     let [owner, other, _] = cluster.cast()?;
