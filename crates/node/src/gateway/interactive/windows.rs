@@ -5,8 +5,6 @@
 //!
 //! A client cannot ask for a window again, as it can for a transaction. So we do, for as long as a takeover may last.
 
-use std::time::Duration;
-
 use front::{Cancel, Routed, Terms};
 use host::Instant;
 use protocol::{ShardId, Timestamp};
@@ -21,8 +19,6 @@ use crate::{
         refusal::{Cause, Refusal},
     },
 };
-
-const LONGEST_TAKEOVER: Duration = Duration::from_secs(30);
 
 impl Interactive {
     /// The indexes of a query's shard, and of its step there.
@@ -150,7 +146,7 @@ impl Client {
         let host = &self.node.shared.host;
         let may_pass =
             matches!(refusal, Refusal::Retry(Unreachable | Silent | Lost | Fenced | Moving | BucketSlow, _));
-        if !may_pass || host.now() - began > LONGEST_TAKEOVER {
+        if !may_pass || host.now() - began > crate::times::LONGEST_OUTAGE {
             return Err(refusal);
         }
         host.timeout(host::TICK, cancel.wait()).await.map_or(Ok(()), |_| Err(why_canceled(cancel)))
