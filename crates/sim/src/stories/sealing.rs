@@ -47,9 +47,9 @@ pub async fn a_deposed_owner_goes_on_serving(cluster: &Cluster) -> Step {
 pub async fn a_deposed_owner_is_asked_for_a_step(cluster: &Cluster) -> Step {
     let [owner, other, _] = cluster.cast()?;
     cluster.sleep(secs(2)).await;
-    let mut session = cluster.workload.session(owner).await.ok_or(Halt::Astray)?;
     let _ignorance = cluster.make_zombie(owner);
     cluster.commit(other).await?;
+    let mut session = cluster.workload.session(owner).await.ok_or(Halt::Astray)?;
     let mut plan = crate::cluster::whole(&[Action::Read(list(0))]);
     plan.style = lab::client::Style::Stepwise;
     session.run(&plan).await;
