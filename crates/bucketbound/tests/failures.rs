@@ -254,10 +254,12 @@ async fn bucket_implies(
     payee: &str,
     decision: Decision,
 ) -> Result<IncarnationId> {
-    /// How a log object begins, unless it is a seal.
+    /// How a log object begins.
     #[derive(Deserialize)]
     enum Logged {
         Batch { writer: IncarnationId, _position: Position, entries: Vec<Entry> },
+        Seal,
+        Parcel { own: Vec<u8> },
     }
     let (host, store) = (Host::real(), Arc::new(rig.cluster.store()?));
     let bucket = Bucket::new(host.clone(), store.clone());
@@ -266,7 +268,11 @@ async fn bucket_implies(
         let mut unread = bucket.list("", None).await;
         unread.retain(|object| object.key.contains("/log/") && read.insert(object.key.clone()));
         for object in join_all(unread.iter().map(|object| bucket.get(&object.key))).await.iter().flatten() {
-            let Ok(Logged::Batch { writer, entries, .. }) = envelope::unwrap("", object) else { continue };
+            let logged = match envelope::unwrap("", object) {
+                Ok(Logged::Parcel { own }) => envelope::unwrap("", &own),
+                logged => logged,
+            };
+            let Ok(Logged::Batch { writer, entries, .. }) = logged else { continue };
             let (database, prepared) =
                 if writer == coordinator { ("d0", &mut paying) } else { (payee, &mut paid) };
             prepared.extend(entries.iter().filter(|it| *it.shard.0 == *database).filter_map(|it| it.prepare));
