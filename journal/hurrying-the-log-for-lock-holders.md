@@ -2,7 +2,7 @@
 
 Kind: decision. Area: speed. Status: current.
 
-The gap is now [6 ms](the-waits-of-an-interactive-payment.md).
+The gap is now [3.5 to 6 ms](shorter-waits-for-interactive-steps.md).
 
 ## The problem
 

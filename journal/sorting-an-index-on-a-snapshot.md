@@ -39,6 +39,8 @@ A note now says whether its entry came or went, and a slice also takes as many n
 
 ## What is left
 
+The first two were [taken up later](an-index-beyond-the-caches.md).
+
 - **The p99 misses 250 ms.** A slice holds the lock on a thread of low priority, which a busy machine starves, and the writes behind a load wait for its upload. Smaller loads, and a pace that follows their latency, are untried. So is a quiet machine, and 20 GB.
 - Notes are applied in the order of time, so a tree that has left the disk cache would be fetched a page at a time.
 - Without `--cache-dir`, the sort must fit in memory. The old way needed no disk.

@@ -18,7 +18,7 @@ The first two were known from the code. The others were seen on nodes. Each now 
 ## Still open
 
 A `COPY TO` that asked for its next window just after its owner was killed failed with 40001, "a node cannot be reached". The manual says that streams go on.
-`read_window` in `gateway/interactive/windows.rs` asks again only for a lost pin. Asking is harmless, so it should go on asking through a takeover. That needs a story of its own.
+`read_window` in `gateway/interactive/windows.rs` asks again only for a lost pin. Asking is harmless, so it should go on asking through a takeover. That [has been fixed](bug-a-stream-failed-during-a-takeover.md).
 
 With these fixes on 3802cfd9, `readers_that_run_step_by_step_cost_a_writer_no_more_than_others` failed on seed 3: a write took 250.5 ms, and it allows 250.
 The new read for lenders comes 20 s before the part that it times, and shifts the random draws. So we infer that the system can miss that limit anyway. Its bar [was then loosened](four-tests-after-the-feed-and-the-waves.md).
