@@ -102,3 +102,14 @@ async fn what_stored_code_has_set_holds_at_its_commit() {
         assert_eq!(ask(&merchant, query).await, expected, "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_view_that_a_second_superuser_made_loses_its_rights_with_that_role() {
+    let (server, platform) = shop().await;
+    platform.batch_execute("CREATE USER deputy SUPERUSER PASSWORD 'x'").await.unwrap();
+    let deputy = log_in(&server, "deputy", "x", "mine").await.unwrap();
+    deputy.batch_execute("CREATE VIEW lent AS TABLE t").await.unwrap();
+    assert_eq!(ask(&platform, "TABLE mine.lent").await, "");
+    platform.batch_execute("ALTER ROLE deputy NOSUPERUSER").await.unwrap();
+    assert_eq!(ask(&platform, "TABLE mine.lent").await, "42501");
+}

@@ -214,7 +214,7 @@ impl Definer<'_> {
 
     /// For a view or a function that is new, or has just come to lend its owner's rights.
     pub(super) fn lend_own_rights(&mut self, object: Id) {
-        if !self.actor.is_superuser() && !self.rights.owners.contains_key(&object) {
+        if self.actor.role.is_some() && !self.rights.owners.contains_key(&object) {
             self.rights.set_owner(object, &self.actor);
         }
     }
