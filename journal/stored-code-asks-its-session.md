@@ -23,3 +23,15 @@ A database may ask little of a session that is connected to another, since that 
 | A restored dump gave a dropped role's grants to a later role of its name | Catalogs showed the name that the database had noted | They leave such grants out, and show such an owner as `pg_dropped_role` |
 
 The tests are in `front/tests/front/privileges.rs` and `asked.rs`. We did not run them without the fixes.
+
+## What a reviewer found
+
+| Finding | Now |
+|---|---|
+| A deferred trigger missed what stored code had set, and could log the previous actor | `Owed` keeps those settings |
+| A setting that a procedure had committed was lost if an error came later | The session takes it on at each `COMMIT` |
+| `current_setting('search_path')` passed over a function's own clause | Fixed |
+| A second superuser's views and definer functions were recorded as `postgres`'s, and outlived its demotion | They are its own |
+| A merchant's trigger could read all sessions' statements, if the platform's statement read `pg_locks` | From `postgres` the texts are hidden. [The rest is open](../docs/limits.md#security) |
+| A statement's own `current_setting` misses a change by one of its functions | Open, and in the manual |
+| A released advisory lock can still refuse the same key in stored code | Open, and in the limits |

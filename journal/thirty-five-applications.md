@@ -9,6 +9,7 @@ We want 31 of 35 real applications to run. **23 do, and three more nearly do.** 
 Four have programs in `./test applications`. For the others we took the schema or the migrations from the project's repository, and sent each statement to one node and to PostgreSQL 15.
 Then came the project's SQL tests, examples or prepared queries where it has them, or a few calls of ours. Last, a row was inserted, updated, read and deleted in each table that would take one.
 We compared error codes and rows, apart from times, random identifiers and process numbers. **Those 31 applications' own programs were not run.** Extensions that are written in SQL were loaded as scripts.
+Each was run when its fixes were in, and not all together on the last build.
 
 | Kind | Same as PostgreSQL |
 |---|---|
