@@ -54,6 +54,8 @@ const LONGEST_ROUND: Duration = Duration::from_micros(1500);
 const ROUNDS_GROW: Range<f64> = 0.5..0.7;
 /// Interactive traffic alone has several times this share of steps among its tasks.
 const MANY_STEPS: f64 = 0.03;
+/// A payment takes a dozen turns, some of them with locks held, so it joins no queue that is further behind than this.
+const FAR_BEHIND: Duration = Duration::from_millis(8);
 const LOOK_OUT_EVERY: Duration = Duration::from_millis(10);
 
 thread_local! {
@@ -133,6 +135,16 @@ impl State {
     /// It then has no rounds, leaves no kind of work to one thread, and puts payments first.
     fn hurries(&self) -> bool {
         self.share_of_steps > MANY_STEPS
+    }
+
+    fn queue_for(&self, work: Work, now: Instant) -> Work {
+        let mut firsts = self.queues.iter().filter_map(VecDeque::front);
+        match work {
+            Work::Payments if self.hurries() || firsts.any(|(since, _)| now - *since > FAR_BEHIND) => {
+                Work::Node
+            }
+            _ => work,
+        }
     }
 
     fn note_task(&mut self, work: Work) {
@@ -224,7 +236,7 @@ impl Scheduler {
     fn push(&self, work: Work, runnable: Runnable) {
         let (now, mut state) = (Instant::now(), self.state.lock());
         state.note_task(work);
-        let work = if work == Work::Payments && state.hurries() { Work::Node } else { work };
+        let work = state.queue_for(work, now);
         state.queues[work as usize].push_back((now, runnable));
         // A thread that a socket has just woken may as well do the work.
         if !IS_RUNNING.get() && state.running < state.needed {
@@ -405,6 +417,15 @@ mod tests {
             (0..60).for_each(|_| state.count_time(state.counted_at + 2 * PERIOD));
             assert!((state.round.div_duration_f64(LONGEST_ROUND) - share).abs() < 0.01);
         }
+    }
+
+    #[test]
+    fn payments_go_first_on_a_node_that_is_far_behind() {
+        let began = Instant::now();
+        let mut state = State::new(1, began);
+        state.queues[Work::Sessions as usize].push_back((began, async_task::spawn(async {}, drop).0));
+        assert!(state.queue_for(Work::Payments, began) == Work::Payments);
+        assert!(state.queue_for(Work::Payments, began + 2 * FAR_BEHIND) == Work::Node);
     }
 
     #[test]
