@@ -60,6 +60,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |
+| failover | [One failure is over in three seconds](over-in-three-seconds.md) | current |
 | failover | [Reading while the judge waits](reading-while-judging.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
@@ -89,6 +90,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | history | [Copies that share pages, and backups of one moment](copies-and-backups.md) | current |
 | history | [Reading the past: timestamps, retention, copies and backups](reading-the-past.md) | current |
 | history | [The change feed is read from history](the-change-feed.md) | current |
+| sql | [A concurrent index catches up though it has left the caches](an-index-beyond-the-caches.md) | current |
 | sql | [Clauses that were ignored, and checks that PostgreSQL makes](checks-that-postgres-makes.md) | current |
 | sql | [Definitions, catalogs and names, held to PostgreSQL's](definitions-and-names.md) | current |
 | sql | [Which refusals to remove first](fewer-refusals.md) | current |
@@ -99,6 +101,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [Planning without statistics](planning-without-statistics.md) | current |
 | sql | [Plans and connections belong to a schema, and each thread has its own](plans-by-schema.md) | current |
 | sql | [Procedures pause, and their session does the rest](procedures.md) | current |
+| sql | [Reports of shapes that we had not tried](reports-of-other-shapes.md) | current |
 | sql | [Reports that were quadratic](reports-that-were-quadratic.md) | current |
 | sql | [A row is a value that carries its own fields](rows-as-values.md) | current |
 | sql | [The client's node scans, and only the owner parses](scanning-without-parsing.md) | current |
@@ -109,6 +112,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A statement carries the types that it was given, and the owner checks them](statements-keep-their-types.md) | current |
 | sql | [Statistics that gather themselves, and 75 reports](statistics-that-gather-themselves.md) | current |
 | sql | [How a value is held in SQLite](storage-cells.md) | current |
+| sql | [Stored code asks its session](stored-code-asks-its-session.md) | current |
 | sql | [Stored code](stored-code.md) | current |
 | sql | [How often a volatile call is evaluated](volatile-calls.md) | current |
 | sql | [SQLite scans, joins, sorts and compares, and everything else calls back](what-sqlite-is-trusted-with.md) | current |
@@ -151,10 +155,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Hiding cache misses saved no processor time](hiding-cache-misses.md) | current |
 | speed | [A log does not keep the holder of a row lock waiting for company](hurrying-the-log-for-lock-holders.md) | current |
 | speed | [Lanes: keeping little while a transaction waits](lanes.md) | current |
+| speed | [Each kind of work is left to one thread, and a busy node works in rounds](one-thread-for-each-kind-of-work.md) | current |
 | speed | [Other statements against PostgreSQL, and reads that are always long](other-statements-against-postgres.md) | current |
 | speed | [Under overload, new work waits at the door and not in the scheduler](overload.md) | current |
 | speed | [PostgreSQL as a rival](postgres-as-a-rival.md) | current |
+| speed | [One SQLite transaction for a run of writes would not pay](runs-of-writes.md) | current |
 | speed | [What changed when the nodes left one machine](separate-machines.md) | current |
+| speed | [An interactive step takes the earliest write that can confirm it](shorter-waits-for-interactive-steps.md) | current |
 | speed | [The ceiling was set by stalls, not by CPU](stalls.md) | current |
 | speed | [The ceiling on one machine is processor time, and it is spread thin](the-ceiling.md) | current |
 | speed | [An interactive payment waits four times for the bucket](the-waits-of-an-interactive-payment.md) | current |
@@ -186,7 +193,6 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A prompt node would not wait for slow voters that nobody would replace](bug-a-prompt-node-would-not-wait-for-slow-voters.md) | open |
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
-| failover | [The busiest database's owner is replaced for being busy](bug-the-busiest-databases-owner-is-replaced-for-being-busy.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
@@ -195,10 +201,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [From `postgres`, a catalog query was refused for joining a schema's name to a table's](bug-a-joined-name-of-a-schema-was-refused.md) | open |
 | sql | [A statement failed on a value that no row needs](bug-values-that-no-row-needs-failed.md) | open |
 | sessions | [Transactions that arrived whole got 40001 from a conflict](bug-whole-transactions-conflicted.md) | open |
-| security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | open |
 | security | [One role's flood of brief transactions, or of logins, slowed the others](bug-one-roles-flood-slowed-the-others.md) | open |
 | security | [The audit log lost lines if a node died, or nobody read it](bug-the-audit-log-lost-lines.md) | open |
-| speed | [Some writes of a saturated database wait for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | open |
 
 ## Fixed bugs
 
@@ -247,6 +251,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [When one of two nodes could not dial the other, often neither gave way](bug-one-way-cut-of-two-nodes.md) | fixed |
 | failover | [One overloaded server of the bucket cost healthy nodes their leases](bug-overloaded-bucket-costs-leases.md) | fixed |
 | failover | [A node that ran for a moment now and then kept its databases](bug-stuttering-node-keeps-its-databases.md) | fixed |
+| failover | [The busiest database's owner is replaced for being busy](bug-the-busiest-databases-owner-is-replaced-for-being-busy.md) | fixed |
 | bucket | [A failed renewal of credentials failed requests](bug-a-failed-renewal-of-credentials-failed-requests.md) | fixed |
 | bucket | [On a narrow link, a load outran its segments and snapshots](bug-a-load-outran-its-segments-and-snapshots.md) | fixed |
 | bucket | [A lost upload was not repeated for 19 s, though the link had become wide again](bug-a-lost-upload-waited-on-a-wide-link.md) | fixed |
@@ -274,6 +279,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | storage | [One wrong bit in an object's format went unnoticed](bug-the-format-was-outside-the-checksum.md) | fixed |
 | history | [A backup that had lost an object was served wrongly, or spoiled by the next](bug-a-backup-missed-its-own-losses.md) | fixed |
 | history | [A backup replaced its last good copy of a damaged database with an empty stand-in](bug-a-backup-took-a-stand-in-for-a-database.md) | fixed |
+| history | [A pack whose table was damaged was never deleted](bug-a-damaged-pack-was-never-deleted.md) | fixed |
 | history | [A drop that could never commit gave up a damaged database, and its objects went at once](bug-a-failed-drop-gives-up-a-damaged-database.md) | fixed |
 | history | [Dropping a damaged template destroyed its sound copies](bug-a-lost-manifest-unpins-its-pages.md) | fixed |
 | history | [An erased merchant's rows stayed in the bucket, and in exports](bug-an-erased-merchant-stays.md) | fixed |
@@ -352,10 +358,12 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A deadlock was found where there was none](bug-a-deadlock-was-found-where-there-was-none.md) | fixed |
 | sessions | [A rerun on a node that could not hear stalled a healthy database for 3 s](bug-a-deaf-rerun-held-up-a-database.md) | fixed |
 | sessions | [A job that was given back cost its worker the next one](bug-a-job-that-was-given-back-cost-the-next.md) | fixed |
+| sessions | [A long load waited for newcomers to catch up](bug-a-long-load-waited-for-newcomers.md) | fixed |
 | sessions | [A transaction that ran again waited behind the writers that were waiting for it](bug-a-rerun-waited-behind-its-own-waiters.md) | fixed |
 | sessions | [A revised answer disagreed with a list of databases](bug-a-revised-answer-disagreed-with-a-list.md) | fixed |
 | sessions | [Setting the search path to NULL succeeded, and kept the last merchant](bug-a-search-path-of-null-kept-the-last-merchant.md) | fixed |
 | sessions | [A session could set a sequence after it had lost its advisory lock](bug-a-setval-outlived-its-lock.md) | fixed |
+| sessions | [A stream failed if it read on during a takeover](bug-a-stream-failed-during-a-takeover.md) | fixed |
 | sessions | [A query committed its first part, and then reported a syntax error](bug-a-syntax-error-came-after-a-commit.md) | fixed |
 | sessions | [COPY reported success and stored other rows than its file held](bug-copy-drops-rows.md) | fixed |
 | sessions | [COPY passed over a header without reading it](bug-copy-passed-over-a-header-unread.md) | fixed |
@@ -371,17 +379,20 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sessions | [A read outlasted its timeout while the bucket was silent](bug-timeout-waited-for-the-bucket.md) | fixed |
 | security | [A tenant that had given its memory back could still lose its sessions](bug-a-debtor-paid-twice.md) | fixed |
 | security | [A dozen tenants could take a whole pool of memory](bug-a-dozen-tenants-took-a-pool.md) | fixed |
+| security | [A drop that is sent whole can conflict with a cluster's first role](bug-a-drop-conflicts-with-the-first-role.md) | fixed |
 | security | [A merchant could search for a schema with another's fingerprint](bug-a-fingerprint-could-be-forged.md) | fixed |
 | security | [A forged number from a peer overflowed](bug-a-forged-number-overflowed.md) | fixed |
 | security | [A grant of SELECT, INSERT, UPDATE and DELETE let a role drop tables](bug-a-grant-gave-more-than-it-named.md) | fixed |
 | security | [A role that may read a database could not dump it](bug-a-reader-could-not-dump.md) | fixed |
 | security | [A role that may only read took the turns of a merchant's writers](bug-a-reader-took-the-writers-turns.md) | fixed |
 | security | [A role paid for the platform's work on a database of its name](bug-a-role-paid-for-a-database-of-its-name.md) | fixed |
+| security | [An imported trigger lent the importer's rights](bug-an-imported-trigger-lent-the-importers-rights.md) | fixed |
 | security | [One session could take gigabytes that nothing counted](bug-memory-that-nothing-counts.md) | fixed |
 | security | [An open transaction paid too little for its pages](bug-open-transactions-paid-too-little.md) | fixed |
 | security | [Any session could read and change another's temporary tables](bug-others-temporary-tables.md) | fixed |
 | security | [The platform's prepared statements were counted nowhere](bug-the-platforms-prepared-statements-were-unbounded.md) | fixed |
 | security | [Two roles could take every seat, the platform's too](bug-two-roles-took-every-seat.md) | fixed |
+| operations | [A backlog was too large to follow](bug-a-backlog-was-too-large-to-follow.md) | fixed |
 | operations | [A command could crash as it ended](bug-a-command-crashed-as-it-ended.md) | fixed |
 | operations | [A hung cache disk kept a node from starting](bug-a-hung-disk-kept-a-node-from-starting.md) | fixed |
 | operations | [`migrate` could build a large index and leave no line in the ledger](bug-a-large-migration-left-no-line.md) | fixed |
@@ -394,6 +405,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
+| speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
 | testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
@@ -415,11 +427,13 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [A second reading of the quicker seals](second-reading-the-quicker-seals.md) | done |
 | failover | [Looking for the half-speed restart in the simulator](the-slow-restart-in-the-simulator.md) | done |
 | sql | [A second look at SQL answers](a-second-look-at-answers.md) | done |
+| sql | [Thirty-five applications](thirty-five-applications.md) | done |
 | sessions | [A second look at connections, sequences and types](a-second-look-at-the-edges.md) | done |
 | security | [The check of rights, streams and sorted loads](the-check-of-rights-and-streams.md) | done |
 | speed | [Benchmarks of earlier builds](earlier-benchmarks.md) | done |
 | speed | [What lanes, plans and carried batches gain together](lanes-plans-and-carrying-together.md) | done |
 | speed | [Month-end on 200 nodes, and where a restart of them all waits](month-end-on-200-nodes.md) | done |
+| speed | [Month-end on 200 nodes over 4 TB](month-end-over-4-tb.md) | done |
 | speed | [Runs with large data, overload and restarts](runs-at-scale.md) | done |
 | speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
 | speed | [Runs on separate machines](runs-on-separate-machines.md) | done |
