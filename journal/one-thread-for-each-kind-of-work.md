@@ -67,6 +67,18 @@ The rule that joins these was not itself timed in that way. Three smaller things
 - The generator frees its statements and buffers before it waits. That was not timed by itself. Its nap saves it 2 to 8 µs, and it now takes about 31, over half of it in the kernel.
 - It used at most 16,000 connections, which by themselves bound the rate near 180,000.
 
+## Under a surge
+
+`bench --nodes 2 --node-flags=--threads=2 --merchants 500 --rate 3000 --surge 40000 --connections 16000 --warm-up 2s --duration 12s --patience 2s` ran on dev builds and six shared cores. The books were right each time.
+
+| | tx/s | Payments' p99 (s) | Unknown outcomes | Refusals' p99 (s) |
+|---|---|---|---|---|
+| 3140871a, on a busy host | 6,100 | 4.1 | 0 | Not kept |
+| With these changes, likewise | 8,800, 9,100 | **6.2, 6.3** | **1,510, 1,048** | Not kept, **4.3** |
+| The same binary, as the host grew quieter | 13,800, 13,400 | 4.4, 4.3 | 0, 0 | 0.16, 0.30 |
+
+Our guess is that each turn of a payment waited behind all other work, where it used to go first. So payments go first again once any queue is 8 ms behind. **We have not run the surge, or timed anything, since that change.**
+
 ## Not taken
 
 | | |
