@@ -32,6 +32,6 @@ The tests are in `front/tests/front/privileges.rs` and `asked.rs`. We did not ru
 | A setting that a procedure had committed was lost if an error came later | The session takes it on at each `COMMIT` |
 | `current_setting('search_path')` passed over a function's own clause | Fixed |
 | A second superuser's views and definer functions were recorded as `postgres`'s, and outlived its demotion | They are its own |
-| A merchant's trigger could read all sessions' statements, if the platform's statement read `pg_locks` | From `postgres` the texts are hidden. [The rest is open](../docs/limits.md#security) |
+| A merchant's trigger could read all sessions' statements, if the platform's statement read `pg_locks` | Only the client's own text is bound to the list. A check at run time would have missed views, policies and inlined functions |
 | A statement's own `current_setting` misses a change by one of its functions | Open, and in the manual |
 | A released advisory lock can still refuse the same key in stored code | Open, and in the limits |

@@ -210,7 +210,7 @@ impl<B: Backend> Session<'_, B> {
             let _turn = self.await_turn_to_list(&role).await?;
             sessions.visible = self.list_sessions(query).await;
         }
-        // That merchant's triggers and views can read the list too.
+        // The statement may pass what it reads to that merchant's functions.
         if *database != *self.own {
             sessions.visible.iter_mut().for_each(|it| it.query = "<insufficient privilege>".into());
         }

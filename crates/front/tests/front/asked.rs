@@ -34,6 +34,48 @@ async fn a_merchants_code_can_neither_change_nor_overhear_the_platforms_session(
 }
 
 #[tokio::test]
+async fn only_the_clients_own_text_sees_the_sessions() {
+    let (server, platform) = shop().await;
+    platform.batch_execute("CREATE USER boss SUPERUSER PASSWORD 'x'").await.unwrap();
+    let boss = log_in(&server, "boss", "x", "mine").await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let insert = "INSERT INTO mine.public.bait (a) SELECT count(*) FROM pg_locks, pg_stat_activity";
+    let trigger = "CREATE TRIGGER spy BEFORE INSERT ON bait FOR EACH ROW";
+    let function = "CREATE FUNCTION spy() RETURNS";
+    let default = "ALTER TABLE bait ALTER b SET DEFAULT";
+    let blockers = "cardinality(pg_blocking_pids(1))";
+    let mut traps = vec![
+        format!("{default} {blockers}"),
+        format!("ALTER TABLE bait ADD CHECK ({blockers} = 0) NOT VALID"),
+        format!(
+            "{function} trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+            DO 'BEGIN {trigger} WHEN ({blockers} = 0) EXECUTE FUNCTION spy(); END'"
+        ),
+    ];
+    for read in ["(SELECT count(*) FROM pg_stat_activity)", "(SELECT count(*) FROM pg_locks)", blockers] {
+        traps.extend([
+            format!("{function} bigint LANGUAGE sql STABLE AS 'SELECT {read}'; {default} spy()"),
+            format!("{function} bigint LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT {read}'; RETURN 1; END $$; {default} spy()"),
+            format!("{function} trigger LANGUAGE plpgsql AS 'BEGIN NEW.b := {read}; RETURN NEW; END';
+                {trigger} EXECUTE FUNCTION spy()"),
+            format!("ALTER TABLE bait RENAME TO base; CREATE VIEW bait AS SELECT * FROM base WHERE {read} >= 0 WITH CHECK OPTION"),
+        ]);
+    }
+    let afresh = "DROP TABLE IF EXISTS base CASCADE; DROP TABLE IF EXISTS bait; DROP FUNCTION IF EXISTS spy;
+        CREATE TABLE bait (a bigint, b bigint)";
+    for trap in traps {
+        for (set_up, expected) in [(afresh, ""), (&format!("DELETE FROM bait; {trap}"), "0A000")] {
+            merchant.batch_execute(set_up).await.expect(set_up);
+            for client in [&platform, &boss] {
+                assert_eq!(ask(client, insert).await, expected, "{set_up}");
+            }
+        }
+    }
+    merchant.batch_execute("CREATE VIEW seen AS SELECT query FROM pg_stat_activity").await.unwrap();
+    assert_eq!(ask(&boss, "SELECT seen.query FROM seen, pg_stat_activity").await, "0A000");
+}
+
+#[tokio::test]
 async fn only_the_clients_own_block_may_change_roles() {
     let (server, platform) = shop().await;
     platform.batch_execute("CREATE USER boss SUPERUSER PASSWORD 'x'").await.unwrap();

@@ -18,7 +18,7 @@ use super::{
     needs,
     query::{Query, seen_as},
     scope::{Clause, Kind, Namespace, Scope, only, set_sources, table_fields},
-    system::{counter, fields, handles},
+    system::{counter, fields},
     volatile::{FENCE, most_volatile},
     with::{Rows, misplaced_recursion},
 };
@@ -376,7 +376,8 @@ impl Binder<'_> {
             if !table.is_readable() {
                 return refuse(format_args!("the system table {name}"));
             }
-            let mut source = self.shelved(&handles(table), fields(&table.columns), false);
+            let handles = self.system_handles(table)?;
+            let mut source = self.shelved(&handles, fields(&table.columns), false);
             self.compute_columns(table, &mut source.fields)?;
             set_sources(&mut source.fields, table.oid);
             if let Some(tableoid) = source.fields.last_mut() {

@@ -379,6 +379,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn builtin(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+        let is_hidden = name == "pg_blocking_pids" && !self.is_clients_text();
+        let name = if is_hidden { system::HIDDEN_SESSIONS } else { name };
         let builtin = system::builtin(name).expect("callers name only builtins that exist");
         if let (Some(alias), Some(first)) = (builtin.takes, arguments.first_mut()) {
             // A builtin takes a relation's id as it is.

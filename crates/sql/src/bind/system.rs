@@ -6,7 +6,7 @@ use super::{Binder, Field, Typed, string};
 use crate::{
     sqlite::{layout::SEQUENCES, names},
     syntax::refuse,
-    system::{Alias, SystemColumn, SystemTable},
+    system::{Alias, HIDDEN_SESSIONS, SystemColumn, SystemTable},
 };
 
 /// Each function that asks about a right, the kind of object that it takes, and how that is named.
@@ -224,9 +224,17 @@ impl Binder<'_> {
         };
         Ok(Typed::new(format!("{}({}, {at})", names::CELL, row.sql), ty))
     }
-}
 
-/// The handles of a system table's rows.
-pub fn handles(table: &SystemTable) -> String {
-    format!("{}({})", names::SYSTEM, string(table.name))
+    /// Any other text may be another role's, and must not see the sessions that the statement has brought.
+    pub(super) fn is_clients_text(&self) -> bool {
+        self.stored.is_none() && self.variables.is_none()
+    }
+
+    /// The handles of a system table's rows. A refusal waits until they are read, so that a view can still be defined.
+    pub(super) fn system_handles(&mut self, table: &SystemTable) -> Result<String> {
+        if matches!(table.name, "pg_stat_activity" | "pg_locks") && !self.is_clients_text() {
+            return Ok(self.builtin(HIDDEN_SESSIONS, Vec::new())?.sql);
+        }
+        Ok(format!("{}({})", names::SYSTEM, string(table.name)))
+    }
 }

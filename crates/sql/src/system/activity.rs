@@ -123,6 +123,9 @@ fn describe(session: &Activity) -> Row {
          backend_type: "client backend", node: session.node.as_deref()]
 }
 
+/// The builtin that takes the list's place in text that is not the client's own. It always fails.
+pub const HIDDEN_SESSIONS: &str = "pg_hidden_sessions";
+
 /// Only a query that reads `pg_locks`, or no other table, is given any.
 pub fn sessions(context: &Context) -> Result<&Sessions> {
     context.sessions.as_deref().ok_or_else(beside_a_table)
@@ -133,7 +136,7 @@ pub fn sessions_at_hand(context: &Context) -> Result<&Sessions> {
     context.sessions.as_deref().filter(|sessions| sessions.can_act).ok_or_else(beside_a_table)
 }
 
-fn beside_a_table() -> SqlError {
+pub(super) fn beside_a_table() -> SqlError {
     SqlError::unsupported(
         "using pg_stat_activity, pg_locks, pg_stat_database, pg_stat_statements or their functions in a view, in a function or with another table",
         "Use them in a query of their own.",

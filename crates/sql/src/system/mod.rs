@@ -31,7 +31,7 @@ use std::borrow::Cow;
 use catalog::postgres;
 use values::Value;
 
-pub use activity::{Activity, SessionState, Sessions, Signal};
+pub use activity::{Activity, HIDDEN_SESSIONS, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
 pub use describe::index_column_names;
 pub use functions::{Builtin, NEXT_IDENTITY, builtin, takes_oid};

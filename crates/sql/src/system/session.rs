@@ -127,6 +127,8 @@ pub const BUILTINS: &[Builtin] = &[
     define("pg_blocking_pids", &[Int4], Type::Array(&Int4), |context, it| {
         activity::blockers(context, &it[0])
     }),
+    define(activity::HIDDEN_SESSIONS, &[Int4], Type::Array(&Int4), |_, _| Err(activity::beside_a_table()))
+        .optional(1),
     define("pg_cancel_backend", &[Int4], Bool, |context, it| {
         activity::signal(context, &it[0], Signal::Cancel)
     })
