@@ -33,5 +33,5 @@ The tests are in `front/tests/front/privileges.rs` and `asked.rs`. We did not ru
 | `current_setting('search_path')` passed over a function's own clause | Fixed |
 | A second superuser's views and definer functions were recorded as `postgres`'s, and outlived its demotion | They are its own |
 | A merchant's trigger could read all sessions' statements, if the platform's statement read `pg_locks` | Only the client's own text is bound to the list. A check at run time would have missed views, policies and inlined functions |
-| A statement's own `current_setting` misses a change by one of its functions | Open, and in the manual |
+| A statement's own `current_setting` misses a change by one of its functions | Refused at run time (`stored/steady.rs`). We do not imitate PostgreSQL, whose answer can depend on where its plan sorts |
 | A released advisory lock can still refuse the same key in stored code | Open, and in the limits |

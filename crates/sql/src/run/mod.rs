@@ -225,7 +225,7 @@ impl<'a> Runner<'a> {
                     let moved_from = self.connection.context().moved_from(sequence as u32);
                     Counters::load(self.connection, Some(moved_from.unwrap_or(sequence as u32)))?;
                 }
-                builtin.call(&mut self.connection.context(), &arguments)
+                builtin.call(&mut self.connection.context(), &arguments, true)
             }
         }
     }

@@ -18,6 +18,7 @@ use rusqlite::{
 };
 use values::{
     Accumulator, Aggregate, Arithmetic, Function, Result, SetFunction, SqlError, SqlState, Type, Value,
+    Volatility,
 };
 
 use super::{
@@ -231,7 +232,7 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
     for (name, flags) in [(names::BUILTIN, steady), (names::BUILTIN_VOLATILE, volatile)] {
         scalar!(name, flags, |call, context| {
             let builtin = system::builtin(text(call, 0)).ok_or_else(|| unknown(text(call, 0)))?;
-            Ok(Bound(builtin.result, builtin.call(context, &arguments(call, 1, builtin.args)?)?))
+            Ok(Bound(builtin.result, builtin.call(context, &arguments(call, 1, builtin.args)?, false)?))
         });
     }
     for (name, flags) in [(names::STORED, steady), (names::STORED_VOLATILE, volatile)] {
@@ -303,18 +304,34 @@ struct Callee {
     function: Function,
     arithmetic: Option<Arithmetic>,
     keeps_parsed: bool,
+    reads_zone: bool,
+}
+
+/// Whether its result may depend on the time zone. That of `now()` does not.
+fn reads_zone<Body>(values::Routine { volatility, args, result, .. }: &values::Routine<Body>) -> bool {
+    (*volatility == Volatility::Stable || matches!(result, Type::Json | Type::Jsonb))
+        && !(args.is_empty() && *result == Type::Timestamptz)
+        && args.iter().chain([result]).any(|ty| ty.holds_moments() || ty.opened() == Type::Record)
 }
 
 impl Callee {
     fn from_symbol(symbol: &str) -> Option<Self> {
         let function = Function::from_symbol(symbol)?;
         let keeps_parsed = function.args.len() == 2 && function.args.iter().copied().any(Parsed::is_for);
-        Some(Self { arithmetic: Arithmetic::of(&function), keeps_parsed, function })
+        Some(Self {
+            arithmetic: Arithmetic::of(&function),
+            keeps_parsed,
+            reads_zone: reads_zone(&function),
+            function,
+        })
     }
 
     #[inline(always)]
-    fn apply(&self, call: &Call, Context { env, shelf, .. }: &mut Context) -> Result<Bound<Value>> {
-        let function = &self.function;
+    fn apply(&self, call: &Call, context: &mut Context) -> Result<Bound<Value>> {
+        if self.reads_zone {
+            context.note_zone_read()?;
+        }
+        let (function, Context { env, shelf, .. }) = (&self.function, context);
         let cell = |at: usize| (function.args[at], call.get_raw(at + 1));
         if self.keeps_parsed {
             let value = shelf.parsed.with_pair([cell(0), cell(1)], |both| function.call(both, env))?;
@@ -336,6 +353,9 @@ impl Callee {
 }
 
 fn quantify(operator: &Function, call: &Call, context: &mut Context) -> Result<Bound<Value>> {
+    if reads_zone(operator) {
+        context.note_zone_read()?;
+    }
     let array_type = Type::try_from(call.get_raw(2).as_i64().unwrap_or_default() as u32)?;
     let cells = [(operator.args[0], call.get_raw(1)), (array_type, call.get_raw(3))];
     let decisive = call.get_raw(4) == ValueRef::Integer(1);
@@ -348,6 +368,9 @@ fn generate(generators: &Resolved<SetFunction>, call: &Call, context: &mut Conte
     let (mut at, mut types, mut columns) = (0, Vec::new(), Vec::new());
     while at < call.len() {
         let function = generators.get(call.get_raw(at))?;
+        if reads_zone(&function) {
+            context.note_zone_read()?;
+        }
         columns.push(function.call(&arguments(call, at + 1, &function.args)?, &context.env)?.fuse());
         types.push(function.result);
         at += 1 + function.args.len();
@@ -381,6 +404,9 @@ type Folding = AssertUnwindSafe<Group>;
 impl functions::Aggregate<Folding, Bound<Value>> for Fold {
     fn init(&self, call: &mut Call) -> rusqlite::Result<Folding> {
         let aggregate = self.shared.with(|_| self.aggregates.get(call.get_raw(0)))?.clone();
+        if reads_zone(&aggregate) {
+            self.shared.with(Context::note_zone_read)?;
+        }
         let accumulator = if self.moving { aggregate.start_moving() } else { aggregate.start() };
         Ok(AssertUnwindSafe(Group { aggregate, accumulator, previous: None }))
     }

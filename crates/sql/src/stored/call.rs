@@ -69,8 +69,11 @@ pub fn within(
     });
     let mut context = connection.context();
     context.env.zone = zone;
-    let Running { schema, has_defined, notices, .. } =
+    let Running { schema, has_defined, notices, mut overlap, .. } =
         *context.running.take().expect("it was put there above");
+    if let Err(error) = &mut done {
+        overlap.innermost().doubt(context.error.as_mut().unwrap_or(error));
+    }
     match done.as_mut().map_err(|error| context.error.as_mut().unwrap_or(error)) {
         _ if notices.is_empty() => {}
         Ok(answer) => answer.notices = [notices, std::mem::take(&mut answer.notices).into()].concat().into(),
@@ -104,7 +107,10 @@ pub fn rows(connection: &Connection, function: Routine, arguments: Row) -> Resul
 fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
     connection.context().running().overlap.innermost().calls += 1;
     let steering = std::mem::take(&mut connection.context().running().steering);
-    enter(connection, routine, |function, frame| {
+    let result = enter(connection, routine, |function, frame| {
+        if function.volatility == 's' {
+            connection.context().note_zone_read()?;
+        }
         if function.is_strict && arguments.iter().any(Value::is_null) {
             return Ok(Vec::from_iter((!frame.compiled.returns_set).then(|| frame.compiled.result.clone())));
         }
@@ -117,7 +123,9 @@ fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec
         }
         frame.take_arguments(function, arguments)?;
         frame.run_steered(function, steering)
-    })
+    })?;
+    connection.context().note_settings_left()?;
+    Ok(result)
 }
 
 /// Hands `run` a new frame for a function, under that function's search path.

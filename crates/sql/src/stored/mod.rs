@@ -29,6 +29,7 @@ mod pause;
 mod prepare;
 mod running;
 mod settings;
+mod steady;
 mod trigger;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};

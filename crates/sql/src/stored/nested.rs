@@ -44,7 +44,9 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
                 Calls::IfReadToTheEnd | Calls::FirstRowOnly => Some(plan.call_sites),
                 Calls::Uncertain => Some(0),
             };
-            Open { reading: plan.reads_among_calls.clone(), is_writing, sure_calls, ..Open::default() }
+            let (reading, calls_volatile) =
+                (plan.reads_among_calls.clone(), plan.call_sites > 0 && plan.reads_afresh);
+            Open { reading, is_writing, sure_calls, calls_volatile, ..Open::default() }
         }
         _ => Open::default(),
     }
@@ -74,7 +76,7 @@ pub fn run(
     if plan.writes {
         running.overlap.check_calls()?;
     }
-    let own = open(plan, &schema, !rows.stops_early());
+    let own = Open { depth: running.calls, ..open(plan, &schema, !rows.stops_early()) };
     if matches!(plan.work, Work::Define(_)) && (!running.overlap.is_clear() || connection.sqlite().is_busy())
     {
         let hint = "Call the function alone, as in SELECT f(), or from DO.";

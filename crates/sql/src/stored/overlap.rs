@@ -41,6 +41,10 @@ pub struct Open {
     pub sure_calls: Option<usize>,
     /// The tables in which it must know the very rows that stored code changes, each with the number of that watch.
     pub watches: Vec<(Id, usize)>,
+    /// How many calls were under way when it began. A simple expression deeper down is no part of it.
+    pub depth: usize,
+    pub calls_volatile: bool,
+    pub settings: Vec<super::steady::Seen>,
 }
 
 fn add(tables: &mut Vec<Id>, table: Id) {
@@ -71,6 +75,11 @@ impl Overlap {
 
     pub fn innermost(&mut self) -> &mut Open {
         self.open.last_mut().expect("the client's statement is under way")
+    }
+
+    /// The statement that has called the function at hand, if that is not VOLATILE.
+    pub fn stable_caller(&mut self) -> Option<&mut Open> {
+        self.open.get_mut(self.snapshot?)
     }
 
     /// For a call. Returns the snapshot to go back to.

@@ -7,7 +7,7 @@ use catalog::{
     objects::Declared,
     polymorphic::Routine,
     routine::{Function, Language, Returns},
-    trigger::{Event, Trigger},
+    trigger::{Event, Moment, Trigger},
 };
 use values::{Result, Typmod, Value};
 
@@ -89,6 +89,9 @@ impl Firing<'_> {
             frame.run_body()
         });
         connection.context().running().trigger_depth -= 1;
+        if returned.is_ok() && trigger.moment == Moment::BEFORE_ROW {
+            connection.context().note_settings_left()?;
+        }
         let Some(Datum::Row(Some(shape), Some(row))) = returned?.pop() else { return Ok(None) };
         if !Arc::ptr_eq(&shape, self.shape) && trigger.moment.is_per_row {
             // NEW and OLD lose their columns' modifiers on their way through an expression, but not their names.

@@ -196,8 +196,10 @@ pub const BUILTINS: &[Builtin] = &[
 
 fn each(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let builtin = super::builtin(arguments[0].text()).expect("the binder names one that exists");
-    let results =
-        arguments[1].array().iter().map(|element| builtin.call(context, std::slice::from_ref(element)));
+    let results = arguments[1]
+        .array()
+        .iter()
+        .map(|element| builtin.call(context, std::slice::from_ref(element), false));
     results.collect::<Result<_>>().map(Value::Array)
 }
 

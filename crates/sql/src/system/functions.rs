@@ -85,13 +85,18 @@ impl Builtin {
         Self { columns: Some(columns), ..self }
     }
 
-    pub fn call(&self, context: &mut Context, arguments: &[Value]) -> Result<Value> {
+    /// It `is_in_order` unless SQLite makes the call, which may be once for all rows.
+    pub fn call(&self, context: &mut Context, arguments: &[Value], is_in_order: bool) -> Result<Value> {
         account::spend(STEPS_PER_CALL + arguments.iter().map(Value::size).sum::<usize>() / 16)?;
         if self.strict && arguments.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
         let arguments = context.with_own_ids(self.args, arguments)?;
-        let mut result = (self.body)(context, &arguments)?;
+        let result = (self.body)(context, &arguments);
+        if self.name == "current_setting" {
+            context.note_setting_read(&arguments[0], &result, is_in_order)?;
+        }
+        let mut result = result?;
         if self.result == Oid {
             context.show_oids(&mut result);
         }

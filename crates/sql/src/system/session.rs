@@ -186,7 +186,8 @@ pub const BUILTINS: &[Builtin] = &[
     define("set_config", &[Text, Text, Bool], Text, |context, arguments| {
         if let (true, [Value::Text(name), value, is_local]) = (context.is_in_stored_code(), arguments) {
             let value = (!value.is_null()).then(|| value.text());
-            return context.set(name, value, *is_local == Value::Bool(true)).map(Value::from);
+            let shown = context.set(name, value, *is_local == Value::Bool(true))?;
+            return context.note_settings_left().map(|()| shown.into());
         }
         Err(SqlError::unsupported(
             "set_config with NULL or an expression, or beside anything else,",

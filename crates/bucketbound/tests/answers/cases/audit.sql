@@ -114,6 +114,39 @@ SELECT proconfig, pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'in_tokyo
 DO $$ BEGIN RAISE NOTICE '% % %', current_setting('server_version_num')::int / 10000, current_setting('session_replication_role'), current_setting('search_path'); END $$
 ? DO $$ BEGIN SET ROLE postgres; END $$
 
+## A statement reads a setting that its own calls change (connected to it)
+CREATE TABLE t (id int, moment timestamptz DEFAULT '2027-01-01 00:00+00', who text)
+INSERT INTO t VALUES (1), (2), (3)
+CREATE FUNCTION set_actor(id int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('app.actor', id::text, true); END $$
+CREATE FUNCTION set_zone(id int) RETURNS text LANGUAGE sql AS $$ SELECT set_config('TimeZone', 'Etc/GMT+' || id, true) $$
+CREATE FUNCTION actor() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('app.actor'); END $$
+CREATE FUNCTION borrow(id int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE old int := current_setting('app.actor'); seen text; BEGIN
+  PERFORM set_actor(id); seen := actor(); PERFORM set_actor(old); RETURN seen; END $$
+? SELECT set_actor(id), current_setting('app.actor') FROM t
+SET app.actor = ''
+? SELECT set_actor(id), current_setting('app.actor')::int FROM t
+SET app.actor = 0
+? SELECT set_actor(id), current_setting('app.actor') FROM t
+? SELECT current_setting('app.actor'), set_actor(id) FROM t
+? SELECT set_actor(id), actor() FROM t
+? SELECT own, current_setting('app.actor') FROM (SELECT set_actor(id) AS own FROM t) acted
+? SELECT set_zone(id), current_setting('TimeZone') FROM t
+? SELECT set_zone(id), moment::text, extract(hour FROM moment) FROM t
+? SELECT set_zone(id), moment FROM t
+? SELECT set_zone(id), (SELECT json_agg(moment) FROM t own WHERE own.id = t.id) FROM t
+? UPDATE t SET who = set_actor(id) RETURNING current_setting('app.actor')
+? DO $$ DECLARE r record; BEGIN FOR r IN SELECT set_config('app.actor', id::text, true), current_setting('app.actor') FROM t LOOP RAISE NOTICE '%', r; END LOOP; END $$
+? SELECT current_setting('app.actor'), set_actor(7), current_setting('app.actor')
+SELECT borrow(id), current_setting('app.actor'), actor() FROM t
+SELECT set_actor(id), moment::text, current_setting('app.other', true) FROM t
+DO $$ BEGIN FOR n IN 1..2 LOOP PERFORM set_config('app.actor', current_setting('app.actor') || n, true); END LOOP; RAISE NOTICE '%', actor(); END $$
+CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_actor(NEW.id); RETURN NEW; END $$
+CREATE TABLE u (id int, who text)
+CREATE TRIGGER late AFTER INSERT ON u FOR EACH ROW EXECUTE FUNCTION act()
+INSERT INTO u SELECT id, current_setting('app.actor') FROM t RETURNING who
+CREATE TRIGGER early BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION act()
+? INSERT INTO u SELECT id, current_setting('app.actor') FROM t RETURNING who
+
 ## Stored code uses sequences, locks and temporary tables (connected to it)
 CREATE TABLE t (id serial, n int)
 CREATE FUNCTION add() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
