@@ -1,4 +1,4 @@
-# One failure is over in three seconds
+# Ending one failure in three seconds
 
 Kind: decision. Area: failover. Status: current.
 
@@ -28,6 +28,22 @@ A kill needs no verdict, so its row shows the second by itself. Only the third a
 **The quicker verdict hid a deliberate mistake,** `endless-trust`. It has a new story, `a_sequencer_stores_no_decision`, beside its old one.
 
 **Not built:** limiting the calls on any link whose pings are late. In a small cluster, or with one busy database, a healthy link carries most sessions, so a busy host would have caused refusals.
+
+## At full size
+
+[The manual](../docs/performance.md#one-failure) has each run of fbc0840f. They were not alternated with an older build, and the machine's processors waited for its host in the third round, and in the second run of 200 nodes.
+We drew the plot from the reports' timelines, rounded to 1% of the rate and to 10 ms.
+
+**We expected 2.5 s for a paused sequencer, and got 2.7, 3.0 and 3.2.** Refusals fell to under 5 ms, which is still far more than one hop should take. We suspect the generator, which handles them all, but did not measure it.
+A kill takes 1.3 to 1.6 s at this size with no verdict to wait for, against 0.8 in the small simulation. So the rest is the takeover of 5,000 databases, the backlog's way through the pool, and clients' pauses. No logs were kept to divide it further.
+The next things to try are reading ahead more than 48 databases at a time, since a suspect now lasts only 0.7 s, and a release build.
+
+**Among 200 nodes the others waited 1.1 s.** We infer that this is the thin logs, which wait up to 60 ms for each write of a payment that runs again.
+
+Two runs of 8 processes on five crowded cores committed a third of their 4,000 tx/s before any fault. They timed nothing, but the limping node was not replaced in its 10 s. We infer that the others limped too.
+With little load on the busy machine, a paused node held up a login for 2.0 s, `SELECT now()` for 2.1 and an advisory lock for 2.4, in one run. Throttling `nodes/` stopped nothing, and a handover ended no open transaction.
+
+**Not run:** half an hour of full load on a busy machine.
 
 ## The stall after an overload
 
@@ -72,3 +88,5 @@ No value changed, except that the pause between moves for load went.
 
 Before these changes it happened in 1 of 2,500 seeds of `storm`, and 4 of 700 of `storm_of_lasting_faults`. Each of those four had two faults at once. In 1510 and 1649, and we infer in 1589, only two nodes were left serving, and the link between them was slow.
 Neither can tell whose fault that is, and either would do better alone, so the higher id stays. In 1561 the bucket was failing a large share of everyone's requests.
+
+These changes did not mend that. In fbc0840f it happens in 5 of 1,920 seeds of `storm_of_lasting_faults`, and 3 of 320 of `storm_of_sick_nodes`. One case could be mended: a node with slow links convicted its last peer just before it heard that it had been replaced itself.

@@ -84,6 +84,8 @@ It happened in 6 of 3,000 seeds of `storm`, 9 of 1,400 of `storm_of_lasting_faul
 
 ## Not done
 
+[Later work](over-in-three-seconds.md) took these up.
+
 - A limping node fills a shared pool until it is replaced. The others waited up to 1.7 s, with a p99 over 250 ms for 9 s. On five real nodes and a busy host they waited 0.6 s in one run, and 5.5 s in another, in which it was replaced after 7.6 s.
 - `node`, `protocol` and `bucket` had 115 named time constants after this work. They had 120 before it, and 109 in 83518944.
 - A step of an open transaction, the census and the admission queues still have limits of their own, beside the request's deadline.
