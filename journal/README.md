@@ -60,7 +60,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | failover | [Open transactions follow their databases](following-a-database.md) | current |
 | failover | [A node is judged by its work, and by its peers](judged-by-its-work.md) | current |
 | failover | [One judge of a node's health](one-judge.md) | current |
-| failover | [One failure is over in three seconds](over-in-three-seconds.md) | current |
+| failover | [Ending one failure in three seconds](over-in-three-seconds.md) | current |
 | failover | [Reading while the judge waits](reading-while-judging.md) | current |
 | failover | [A slow recovery must not make more work](recovering-on-a-weak-bucket.md) | current |
 | failover | [Refusals on account of a silent node: neither sooner nor paced](refusing-promptly.md) | current |
@@ -405,6 +405,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | operations | [`query` read another table than the statement meant in its database](bug-query-reads-another-table.md) | fixed |
 | operations | [pg_stat_statements dropped most calls](bug-statement-counts-were-short.md) | fixed |
 | operations | [`export` left out acknowledged commits or never ended, and `verify` refused a copy](bug-tools-mistake-a-running-cluster.md) | fixed |
+| speed | [A late alarm woke a sleeping thread](bug-a-late-alarm-woke-a-sleeping-thread.md) | fixed |
 | speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |

@@ -189,6 +189,12 @@ fn wake_thread(mut state: MutexGuard<State>, now: Instant) {
     }
 }
 
+/// Sleeps until it is counted as running again. An alarm that was meant for a nap may ring after that has ended by itself.
+fn sleep(state: &mut MutexGuard<State>, alarm: &Arc<Condvar>) {
+    state.sleepers.push(alarm.clone());
+    alarm.wait_while(state, |state| state.sleepers.iter().any(|sleeper| Arc::ptr_eq(sleeper, alarm)));
+}
+
 /// Sleeps through the rest of the round, as the next to drive and the last to be woken. Returns whether it was left to.
 fn nap(state: &mut MutexGuard<State>, alarm: &Arc<Condvar>, rest: Duration) -> bool {
     state.is_driven = true;
@@ -263,8 +269,7 @@ impl Scheduler {
                     self.drive(state, true);
                 }
             } else if state.is_driven || state.running >= state.needed {
-                state.sleepers.push(alarm.clone());
-                alarm.wait(&mut state);
+                sleep(&mut state, &alarm);
             } else if rest.is_zero() || nap(&mut state, &alarm, rest) {
                 self.drive(state, false);
             }
@@ -441,5 +446,25 @@ mod tests {
             scheduler.spawn(work, Box::pin(blocker));
             assert!(ends.recv_timeout(PATIENCE).is_ok());
         }
+    }
+
+    #[test]
+    fn a_late_alarm_does_not_wake_a_thread_that_is_counted_as_asleep() {
+        let (state, alarm) = (Mutex::new(State::new(1, Instant::now())), Arc::new(Condvar::new()));
+        state.lock().running = 0;
+        thread::scope(|scope| {
+            let sleeper = scope.spawn(|| {
+                let mut state = state.lock();
+                sleep(&mut state, &alarm);
+                state.running
+            });
+            for _ in 0..2 {
+                while !alarm.notify_one() && !sleeper.is_finished() {
+                    thread::yield_now();
+                }
+            }
+            wake_thread(state.lock(), Instant::now());
+            assert_eq!(sleeper.join().unwrap(), 1);
+        });
     }
 }
