@@ -172,7 +172,9 @@ fn ln(x: &Decimal, scale: i32) -> Decimal {
         let z = (&near_one - &1.into()).divide(&(&near_one + &1.into()), scale);
         let square = (&z * &z).round(scale);
         let powers = std::iter::successors(Some(z), |power| Some((power * &square).round(scale)));
-        let terms = powers.take_while(|power| !power.is_zero()).zip((1..).step_by(2));
+        // Once the statement has been stopped, the roots are zeros, and the series would not converge.
+        let goes_on = |power: &Decimal| !power.is_zero() && account::spend(0).is_ok();
+        let terms = powers.take_while(goes_on).zip((1..).step_by(2));
         let atanh =
             terms.fold(Decimal::default(), |sum, (power, odd)| &sum + &power.divide(&odd.into(), scale));
         &atanh * &(2 << ROOTS).into()
