@@ -16,7 +16,7 @@ Each had passed beside its own change. The others dealt it new draws.
 We blamed carrying, which rests when it sees a queue. A trace showed that it never rested. The same seed gives a p99 of 134, 372, 308, 213 and 145 ms over 3, 6, 12, 30 and 60 s, so one stall decided it.
 
 We infer that the stall is a PUT of over a second. A log runs only 64 positions past one, or 640 ms, and this bucket refuses a hedge for a second. Payments' p99.9 stays near 400 ms.
-Spacing the positions out as they near that limit should remove it.
+Spacing the positions out as they near that limit should remove it. [That was done later](sending-prepares-early.md#one-slow-put).
 
 ## The sweeps
 

@@ -27,7 +27,7 @@ There were 256 virtual machines: 50 of 8 cores with four nodes each, 190 for the
 | 1 | First | 60,000 to 250,000 tx/s | 23 million, likewise |
 | 2 | Second | Those of run 0 | **A server of the bucket filled its disk,** 90 s into the ten minutes. Another machine was then taken away with its data, so there was no audit |
 
-So the fifth question was not answered, and the second build's ten minutes were not measured.
+So the fifth question was not answered, and the second build's ten minutes were not measured. The sixth has [its own entry](restarts-on-a-narrow-bucket.md).
 
 ### Loading
 
