@@ -37,6 +37,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | committing | [A log that acknowledges out of order, and reads that do not wait for the tip](out-of-order-log.md) | current |
 | committing | [Fewer PUTs for thin logs, and more for the sequencer](paying-for-the-right-puts.md) | current |
 | committing | [Answers need a proof, and `pg_database` joins the order](proven-answers.md) | current |
+| committing | [A prepare leaves a thin log early, and a log spaces out behind a slow PUT](sending-prepares-early.md) | current |
 | committing | [A joint snapshot asks the sequencer, and takes no lock](snapshots-without-locks.md) | current |
 | committing | [Splitting the node into parts](splitting-the-node.md) | current |
 | committing | [An answer waits for two things, and shards keep no lists of waiters](tickets.md) | current |
@@ -194,6 +195,8 @@ Entries keep the words of their day. The code has since taken the ones that data
 | ownership | [A damaged batch or segment of a dead node kept all its databases out](bug-a-damaged-batch-stopped-every-database.md) | open |
 | ownership | [After a restart of every node, refused transactions waited twice](bug-a-restart-waited-twice.md) | open |
 | failover | [Waits that miss their bars on a busy host](bug-waits-on-a-busy-host.md) | open |
+| failover | [Restarts on a narrow bucket, and on one partition](restarts-on-a-narrow-bucket.md) | open |
+| bucket | [Copies of uploads keep one server of the bucket overloaded](bug-copies-of-uploads-keep-a-server-overloaded.md) | open |
 | storage | [A COPY of scattered keys outgrows its node](bug-a-spilling-copy-kept-unchanged-pages.md) | open |
 | storage | [A tiny node outgrows its memory](bug-a-tiny-node-outgrows-its-memory.md) | open |
 | history | [Time marks pile up while nothing can be deleted](bug-time-marks-pile-up.md) | open |
@@ -319,6 +322,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | sql | [A sequence that was read as a table missed what others had drawn](bug-a-sequence-was-read-as-of-the-snapshot.md) | fixed |
 | sql | [A `setval` could take effect after its 40001](bug-a-setval-landed-after-its-refusal.md) | fixed |
 | sql | [A panic in one statement stopped the node, and then each next owner](bug-a-statement-stops-the-node.md) | fixed |
+| sql | [A stopped logarithm never ended](bug-a-stopped-logarithm-never-ended.md) | fixed |
 | sql | [A stored definition changed its meaning, by the search path or after a rename](bug-a-stored-definition-changed-its-meaning.md) | fixed |
 | sql | [A syntax error that only the binder found came after a commit](bug-a-syntax-error-of-the-binder-followed-a-commit.md) | fixed |
 | sql | [A session's temporary schema was taken for a database](bug-a-temporary-schema-was-taken-for-a-database.md) | fixed |
@@ -472,4 +476,5 @@ Entries keep the words of their day. The code has since taken the ones that data
 | testing | [A check of groups, the judge, row locks and stored code](the-check-of-groups-the-judge-and-locks.md) | done |
 | testing | [A check of import, partitions, procedures and the scheduler](the-check-of-import-partitions-and-the-scheduler.md) | done |
 | testing | [The check of packs, the change feed and upgrades](the-check-of-packs-the-feed-and-upgrades.md) | done |
+| testing | [The check of stored code's session, damaged packs and the one deadline](the-check-of-stored-code-and-damaged-packs.md) | done |
 | testing | [The last check](the-last-check.md) | done |
