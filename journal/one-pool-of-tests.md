@@ -23,4 +23,4 @@ Optimising the simulator at level 2, without debug assertions, made a seed 25% c
 A sweep stopped at its first failing story, which hid the rest until the next run. It now goes on. The test of a hanging cache disk fails if `target` is in memory, where reads reach no device.
 
 **A second look found no shortcut.** No function has over 6% of a storm's time. Reusing freed blocks, as a node's threads do, showed no gain, though we timed it only together with a new thread for each seed.
-`impatient-heirs` takes about two minutes of processor time for each seed, since the mistake makes recovery five times as long. At idle priority that looks like a hang, and we once ended it for one. It is caught in 8 seeds of 8.
+`impatient-heirs` takes a minute or two of processor time for each seed, since the mistake makes its story five times as long. At idle priority that looks like a hang, and we once ended it for one. It is caught in 8 seeds of 8.
