@@ -5,7 +5,7 @@
 //! whom it [harms](Harms), and a client's wait counts only while its own node is healthy and the
 //! fault is one that the healthy nodes can get round.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use host::Instant;
@@ -39,6 +39,8 @@ pub struct Harms {
     /// A new fault may strike the successor in mid-takeover, so every wait is counted again from it.
     last_began_at: Mutex<Instant>,
     relapsed_at: Mutex<Instant>,
+    /// When each database last committed for a client of any node.
+    served_at: Mutex<BTreeMap<u32, Instant>>,
 }
 
 /// The harm ends when this is dropped.
@@ -88,12 +90,17 @@ impl Cluster {
         failed + usize::from(is_split) > 1
     }
 
-    fn should_serve(&self, node: usize) -> bool {
+    /// One fault may start a machine whose port another has made refuse. That is a split, though neither declares one.
+    fn is_split_by_chance(&self) -> bool {
+        self.machines().any(|node| self.is_running(node) && self.wires.has_always_refused(node))
+    }
+
+    fn should_serve(&self, node: usize, is_split: bool) -> bool {
         let harms = self.harms.current.lock();
         let is_healthy = |&node: &usize| {
             self.is_running(node) && !harms.contains(&Harm::Node(node)) && !harms.contains(&Harm::Links(node))
         };
-        let is_split = harms.iter().any(|harm| matches!(harm, Harm::Links(_)));
+        let is_split = is_split || harms.iter().any(|harm| matches!(harm, Harm::Links(_)));
         let has_majority = || 2 * self.machines().filter(is_healthy).count() > self.alive().len();
         is_healthy(&node) && !harms.contains(&Harm::Everyone) && (!is_split || has_majority())
     }
@@ -158,18 +165,26 @@ impl Client<'_> {
             last_refusal.set(failure.to_string());
             self.cluster.sleep(RETRY_AFTER).await;
         }
+        self.cluster.harms.served_at.lock().insert(self.database, self.cluster.world.now());
     }
 
     /// A fault that ends must not make a wait too long that was not. The one that is left has its time from then.
     async fn lose_patience(&self) -> Duration {
-        let Self { cluster, node, .. } = *self;
+        let Self { cluster, node, database } = *self;
         let mut since = cluster.world.now();
         let mut alone_since = since;
         loop {
             cluster.sleep(millis(250)).await;
             let now = cluster.world.now();
-            since =
-                if cluster.should_serve(node) { since.max(*cluster.harms.last_began_at.lock()) } else { now };
+            since = if cluster.should_serve(node, false) {
+                since.max(*cluster.harms.last_began_at.lock())
+            } else {
+                now
+            };
+            // Without a majority either side may stay, but one must.
+            if cluster.is_split_by_chance() && !cluster.should_serve(node, true) {
+                since = since.max(cluster.harms.served_at.lock().get(&database).copied().unwrap_or_default());
+            }
             alone_since = if cluster.has_several_faults() { now } else { alone_since.max(since) };
             alone_since = alone_since.max(*cluster.harms.relapsed_at.lock());
             if now - since >= UNDER_SEVERAL_FAULTS || now - alone_since >= ANSWERED_WITHIN {

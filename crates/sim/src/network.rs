@@ -52,6 +52,8 @@ struct State {
     pipes: Vec<(usize, usize, Weak<Mutex<Pipe>>)>,
     cuts: Set<(usize, usize)>,
     refusing: Set<usize>,
+    /// Those of them that have been started since.
+    started_refusing: Set<usize>,
     rejected: Set<(usize, usize)>,
     filtered: Set<usize>,
     lags: Map<usize, Duration>,
@@ -74,6 +76,7 @@ impl Wires {
 
     /// The port is open until the result is dropped.
     pub fn listen(self: &Arc<Self>, node: usize, process: &Process, address: &str) -> Arc<dyn Network> {
+        self.note_start(node);
         let (backlog, accepted) = mpsc::unbounded_channel();
         self.state.lock().listeners.insert(address.to_owned(), Listener { node, backlog });
         Arc::new(Port { wires: self.clone(), node, process: process.clone(), accepted: accepted.into() })
@@ -108,8 +111,25 @@ impl Wires {
 
     /// Makes a living node's port refuse, as a firewall can, so that its peers take it for dead.
     pub fn set_refusing(&self, node: usize, refuses: bool) {
-        let refusing = &mut self.state.lock().refusing;
-        let _ = if refuses { refusing.insert(node) } else { refusing.remove(&node) };
+        let mut state = self.state.lock();
+        if refuses {
+            state.refusing.insert(node);
+        } else {
+            state.refusing.remove(&node);
+            state.started_refusing.remove(&node);
+        }
+    }
+
+    /// Whether its port has refused ever since its process was started. It reaches its peers, but they have never reached it.
+    pub fn has_always_refused(&self, node: usize) -> bool {
+        self.state.lock().started_refusing.contains(&node)
+    }
+
+    fn note_start(&self, node: usize) {
+        let mut state = self.state.lock();
+        if state.refusing.contains(&node) {
+            state.started_refusing.insert(node);
+        }
     }
 
     /// Refuses one machine's attempts to connect to another, as a firewall that answers does.
