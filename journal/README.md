@@ -413,6 +413,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Some writes of a saturated database waited for five seconds](bug-some-writes-of-a-saturated-database-wait.md) | fixed |
 | speed | [A node with more than two threads left a request unanswered for 30 s or more](bug-standby-strands-a-request.md) | fixed |
 | testing | [The storms' limit fell from 30 s to 20 when one of two faults ended](bug-a-fault-that-ended-shortened-the-limit.md) | fixed |
+| testing | [A storm made a split that it did not declare](bug-a-storm-made-a-split-that-it-did-not-declare.md) | fixed |
 | testing | [A storm split the cluster without telling its checker](bug-a-storm-split-the-cluster-without-saying-so.md) | fixed |
 | testing | [A story took the wait behind a rerun for a lock that a panic had kept](bug-a-story-timed-writes-behind-a-rerun.md) | fixed |
 | testing | [A watch channel kept seeds from replaying](bug-a-watch-channel-broke-replay.md) | fixed |
@@ -443,6 +444,7 @@ Entries keep the words of their day. The code has since taken the ones that data
 | speed | [Month-end on one machine: the highest rate, latency and cost](runs-on-one-machine.md) | done |
 | speed | [Runs on separate machines](runs-on-separate-machines.md) | done |
 | speed | [Every run of `suite`: hard cases, and PostgreSQL](suite.md) | done |
+| speed | [Format 12's figures beside 0.1.0](the-figures-of-format-12.md) | done |
 | speed | [What the fixes at the edges cost the month-end run](what-the-edge-fixes-cost.md) | done |
 | testing | [Bugs found by the fault tests](bugs-found.md) | done |
 | testing | [Other instances of the losses and wrong answers that were fixed](check-other-instances-of-the-losses-and-wrong-answers.md) | done |

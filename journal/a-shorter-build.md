@@ -12,7 +12,7 @@ These times are from a machine at a load of about 50, so compare them only with 
 | The parser's visitor compiled once, and `syntax` and `catalog` split off | 110 s | 433 s | The binary's, 9.4 MB of code |
 | Sessions compiled in `server`, and the binary in 16 units | 110 s | 186 s | `sql`, 4.7 MB |
 
-On a quiet machine of 32 cores, one clean build of each took 667 s for 83518944, with its downloads, and **326 s** for 5f3cbdc8. At 9c24e1f0 it took 368 s. The goal of 300 s is missed.
+On a quiet machine of 32 cores, one clean build of each took 667 s for 83518944, with its downloads, and **326 s** for 5f3cbdc8. At 9c24e1f0 it took 368 s. On a busier host, cfc97ab0 took 435 s and 83518944 took 758. The goal of 300 s is missed.
 
 **We first blamed the link,** and looked for what made it slow in `sql`. Adding up the symbols of each unit showed that the binary's own was the largest, though it has only 4,000 lines. An async function is compiled in the crate that polls it.
 So every session, the node's start, `verify`, `backup` and all of the lab's commands were compiled there, on one core, after all else was done.
