@@ -21,13 +21,13 @@ use crate::{
 /// Holds nothing but its envelope, whose header means the same in every format.
 pub const FORMAT_KEY: &str = "cluster/format";
 /// Raised by each release that changes what is stored, or what peers send each other.
-const NEWEST: u8 = 12;
+const NEWEST: u8 = 13;
 /// Builds of earlier formats cannot run beside others. A cluster in one of those is converted when a node starts.
 pub const OLDEST_WRITTEN: u8 = 12;
 pub const OLDEST_READ: u8 = 9;
 
 static KNOWN: AtomicU8 = AtomicU8::new(NEWEST);
-static ACTIVE: AtomicU8 = AtomicU8::new(OLDEST_WRITTEN);
+static ACTIVE: AtomicU8 = AtomicU8::new(NEWEST);
 static STOP: OnceLock<fn(&str) -> !> = OnceLock::new();
 
 /// The newest format that this process reads.
@@ -38,6 +38,12 @@ pub fn newest() -> u8 {
 /// The format that this process writes. It may rise at any time, so ask once for each object.
 pub fn active() -> u8 {
     ACTIVE.load(Relaxed)
+}
+
+/// Writes our oldest format until a cluster's own is known. A program that meets stored clusters begins with this.
+/// Tests and the simulator make new ones, so they write the newest.
+pub fn begin_with_the_oldest() {
+    ACTIVE.store(OLDEST_WRITTEN, Relaxed);
 }
 
 /// Makes this process stand in for the next release, whose format differs from ours only in its number.

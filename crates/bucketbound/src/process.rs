@@ -61,6 +61,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         logging::start().context("cannot start the log")?;
         self.subscribe(rehearses)?;
+        bucket::format::begin_with_the_oldest();
         bucket::format::stop_with(|why| {
             logging::say(&format!("error: {why}"));
             logging::finish();

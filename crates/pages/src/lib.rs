@@ -62,6 +62,7 @@ mod warm;
 
 pub use archive::{Archive, Head, Published, newest_manifest};
 use bucket::envelope::Corrupt;
+pub use bucket::format::active as active_format;
 pub use changes::Stamp;
 pub use delta::Difference;
 pub use expiry::{Base, Expiry, Garbage};
