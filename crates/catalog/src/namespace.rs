@@ -68,6 +68,22 @@ impl Catalog {
         self.all_schemas().inspect(|_| account::charge(1)).find(|(own, _)| *own == id).map(|(_, name)| name)
     }
 
+    /// What the entries of a `search_path` mean to `user`, whose session has that `temporary` schema.
+    pub fn path_of(&self, names: &[impl AsRef<str>], user: &str, temporary: Option<Id>) -> Path {
+        let names = || names.iter().map(AsRef::as_ref);
+        let mut path = Vec::from_iter(temporary.filter(|_| names().all(|name| name != PG_TEMP)));
+        let find = |name| match name {
+            PG_TEMP => temporary,
+            name => self
+                .find_schema(if name == "$user" { user } else { name })
+                .filter(|&id| !self.is_temporary(id)),
+        };
+        for id in names().filter_map(find) {
+            path.extend((!path.contains(&id)).then_some(id));
+        }
+        path.into()
+    }
+
     /// The schemas to look for a name in, in order.
     pub fn schemas_for<'p>(&self, name: &Name, path: &'p [Id]) -> Cow<'p, [Id]> {
         match &name.schema {

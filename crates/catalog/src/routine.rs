@@ -15,8 +15,8 @@ pub struct Function {
     /// `i`, `s` or `v`, as it was declared.
     pub volatility: char,
     pub is_strict: bool,
-    /// Its own `search_path`.
-    pub path: Option<Vec<Id>>,
+    /// Its own `search_path`, if it was defined in format 12 or before. A later one has that among its settings.
+    pub path_ids: Option<Vec<Id>>,
     pub is_security_definer: bool,
     /// These three are only shown.
     pub parallel: char,
@@ -32,7 +32,7 @@ pub struct Function {
     pub modes: String,
     #[serde(deserialize_with = "since::<6, _, _>")]
     pub is_procedure: bool,
-    /// Its SET clauses, but for `search_path`.
+    /// Its SET clauses.
     #[serde(deserialize_with = "since::<7, _, _>")]
     pub settings: Vec<(String, String)>,
     #[serde(deserialize_with = "since::<7, _, _>")]
@@ -132,7 +132,7 @@ impl Returns {
 impl Function {
     /// With no parameters, and PostgreSQL's defaults.
     pub fn new(language: Language, query: String, returns: Returns) -> Self {
-        let (parameters, is_strict, path, is_security_definer, cost, rows, outputs, modes, is_procedure) =
+        let (parameters, is_strict, path_ids, is_security_definer, cost, rows, outputs, modes, is_procedure) =
             Default::default();
         Self {
             parameters,
@@ -140,7 +140,7 @@ impl Function {
             query,
             volatility: 'v',
             is_strict,
-            path,
+            path_ids,
             is_security_definer,
             parallel: 'u',
             cost,

@@ -94,6 +94,11 @@ impl Naming {
         self.reached == Reached::Directly || (self.sees_schemas && self.leads.here())
     }
 
+    /// The entries of a `search_path` that nobody has set, as they are seen inside the database.
+    pub(crate) fn default_path(&self) -> &'static [&'static str] {
+        if self.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] }
+    }
+
     /// For whatever is about to answer that an unqualified name finds nothing.
     pub(crate) fn check_absent(&self) -> Result<()> {
         match self.leads {

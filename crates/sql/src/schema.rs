@@ -106,7 +106,7 @@ impl Schema {
             return Ok(writer.clone());
         }
         let mut binder = Binder::for_definition(&self.catalog, true);
-        binder.path = path;
+        binder.path = path.into();
         let (mut writer, weight) = self.weighed(move || binder.writer(self.catalog.table(table)))?;
         writer.weight = weight;
         let writer = Arc::new(writer);

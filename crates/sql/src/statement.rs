@@ -25,7 +25,7 @@ use bytes::{BufMut, BytesMut};
 use catalog::{
     Catalog, Namespace, PUBLIC_ID, STORED_PATH,
     namespace::{PUBLIC, Path},
-    temporary::{Hold, PG_TEMP},
+    temporary::Hold,
 };
 use serde::{Deserialize, Serialize};
 use values::{Env, Phase, Type, Value};
@@ -312,35 +312,22 @@ impl Statement {
 
     /// Where its unqualified names are looked for.
     pub fn path(&self, catalog: &Catalog) -> Path {
-        self.path_of(self.settings.as_ref().and_then(|settings| settings.search_path.as_deref()), catalog)
-    }
-
-    /// The same, if this were its `search_path`.
-    pub(crate) fn path_of(&self, given: Option<&[String]>, catalog: &Catalog) -> Path {
         if !self.naming.leads.here() {
             return Path::default();
         }
         let settings = self.settings.as_deref();
+        let given = settings.and_then(|it| it.search_path.as_deref());
         if let (None, [Namespace { id: PUBLIC_ID, name, .. }]) = (given, &catalog.schemas[..])
             && name == PUBLIC
         {
             return Cow::Borrowed(STORED_PATH);
         }
-        let default: &[_] = if self.naming.sees_schemas { &["$user", PUBLIC] } else { &[PUBLIC] };
-        let names = given.map_or(default.to_vec(), |given| given.iter().map(String::as_str).collect());
         let user = self.role.as_ref().map_or("postgres", |role| &role.name);
         let temporary = catalog.temporary_schema(settings.and_then(|it| it.temporary));
-        let mut path = Vec::from_iter(temporary.filter(|_| !names.contains(&PG_TEMP)));
-        let find = |name| match name {
-            PG_TEMP => temporary,
-            name => catalog
-                .find_schema(if name == "$user" { user } else { name })
-                .filter(|&id| !catalog.is_temporary(id)),
-        };
-        for id in names.into_iter().filter_map(find) {
-            path.extend((!path.contains(&id)).then_some(id));
+        match given {
+            Some(names) => catalog.path_of(names, user, temporary),
+            None => catalog.path_of(self.naming.default_path(), user, temporary),
         }
-        path.into()
     }
 
     pub(crate) fn actor(&self) -> crate::Actor {

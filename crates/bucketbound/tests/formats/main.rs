@@ -272,6 +272,37 @@ async fn a_conversion_that_is_killed_is_finished_by_the_next() -> Result<()> {
     carry_on(&sample, &sample.record.present).await
 }
 
+/// Format 12 keeps a function's path as the ids of lasting schemas.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_function_of_format_12_never_guesses_at_its_path() -> Result<()> {
+    const DEFINE: &str =
+        "CREATE OR REPLACE FUNCTION mark() RETURNS int LANGUAGE plpgsql SET search_path = live
+        AS 'BEGIN RETURN (SELECT n FROM marks); END'";
+    const CREATE: &str = "CREATE SCHEMA live; CREATE TABLE live.marks AS SELECT 1 AS n";
+    const SHADOW: &str = "CREATE TEMP TABLE marks AS SELECT 9 AS n";
+    const CALL: &str = "SELECT mark()";
+    let sample = Sample::unpack(12, "live").await?;
+    sample.start().await?;
+    let ask = async |queries: &[&str]| sample.ask("keeper", "shop", queries).await;
+    assert_eq!(ask(&[CREATE, DEFINE, CALL]).await, "1");
+    assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");
+
+    let finishes = async || Ok(command(&sample.cluster, &["upgrade", "--finish"]).await?.status.success());
+    eventually("the sample's own nodes are sealed", finishes).await?;
+    let all_write_it = async || {
+        let shown: serde_json::Value =
+            serde_json::from_str(&printed(&sample.cluster, &["upgrade", "--json"]).await?)?;
+        let writes = shown["nodes"].as_array().context("no nodes")?.iter().map(|node| &node["writes"]);
+        Ok(writes.filter(|&format| *format == shown["newest"]).count() == 2)
+    };
+    eventually("both nodes write the new format", all_write_it).await?;
+    let swap = ["ALTER SCHEMA live RENAME TO retired", CREATE, "UPDATE live.marks SET n = 2", CALL];
+    assert_eq!(ask(&swap).await, "2");
+    assert_eq!(ask(&[SHADOW, CALL]).await, "ERROR 0A000");
+    assert_eq!(ask(&[DEFINE, SHADOW, CALL]).await, "9");
+    Ok(())
+}
+
 macro_rules! samples {
     ($($name:ident: $format:literal),*) => {$(
         mod $name {

@@ -79,7 +79,7 @@ impl Binder<'_> {
             return refuse("filling any row but NULL::type from JSON, or doing so in a definition,");
         };
         let relation = syntax::own_type(data_type).filter(|(_, is_array)| !is_array);
-        let columns = match relation.and_then(|(name, _)| self.catalog.find(&name, self.path)) {
+        let columns = match relation.and_then(|(name, _)| self.catalog.find(&name, &self.path)) {
             Some(relation) => relation.columns().into(),
             None => self.catalog.fields(self.data_type(data_type)?.ty),
         };

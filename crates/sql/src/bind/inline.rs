@@ -20,6 +20,7 @@ use crate::{
     catalog::{Column, Id, Part},
     objects::{Declared, Defined, Function, Returns},
     sqlite::names,
+    stored::search_path,
     syntax::{self, refuse},
 };
 
@@ -38,7 +39,7 @@ fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
 
 /// PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
 fn is_opaque(function: &Function, query: &ast::Query) -> bool {
-    only_expression(query).is_none() || function.is_security_definer || function.path.is_some()
+    only_expression(query).is_none() || function.is_security_definer || search_path::has_own_path(function)
 }
 
 /// Its body as one query, if it is that or only returns an expression.
@@ -52,7 +53,7 @@ fn only_query(function: &Function) -> Option<Cow<'_, str>> {
     let is_return =
         has_two && syntax::cursor::Cursor::new(text, &first).eat("begin return") && second.len() == 1;
     let is_plain = matches!(function.returns, Returns::One(_))
-        && function.settings.is_empty()
+        && function.settings.iter().all(|(name, _)| name == search_path::SEARCH_PATH)
         && !function.is_polymorphic();
     let expression = &text[first.get(2)?.start..first.last()?.end];
     (is_return && is_plain && !function.is_security_definer).then(|| format!("SELECT {expression}").into())
@@ -106,8 +107,10 @@ impl<'a> Binder<'a> {
             Clause::Plain("a function"),
         );
         let (used, named, reads) = (self.used.len(), self.named.len(), self.reads.len());
-        let (path, view_sources) = (self.path, std::mem::take(&mut self.view_sources));
-        self.path = function.path.as_deref().unwrap_or(path);
+        let own_path =
+            search_path::own_path(self.catalog, function, "", self.catalog.temporary_in(&self.path))?;
+        let path = own_path.map(|own| std::mem::replace(&mut self.path, own));
+        let view_sources = std::mem::take(&mut self.view_sources);
         self.calling.push(object.id);
         let through = self.through.take();
         let (joins, catalog_reads) = (std::mem::take(&mut self.joins), self.catalog_reads);
@@ -121,7 +124,10 @@ impl<'a> Binder<'a> {
         self.calling.pop();
         self.through = through;
         self.need_function(object);
-        (self.path, self.view_sources, self.joins) = (path, view_sources, joins);
+        (self.view_sources, self.joins) = (view_sources, joins);
+        if let Some(path) = path {
+            self.path = path;
+        }
         self.note_stored_query(&function.query, catalog_reads)?;
         self.named.truncate(named);
         self.used.truncate(used);
@@ -162,6 +168,8 @@ impl<'a> Binder<'a> {
             && self.authority.is_none()
             && !self.is_outline;
         (function.is_interpreted() && !(may_be_indexed && only_query(function).is_some()))
+            // Roles share their plans.
+            || (function.volatility != 'i' && search_path::has_users_schema(self.catalog, function))
             || self.calling.contains(&object.id)
             || most_volatile(arguments).is_volatile()
     }

@@ -174,7 +174,7 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn functions_named(&self, name: &ast::ObjectName) -> impl Iterator<Item = &'a Function> {
-        let found = syntax::object_name(name).map(|name| self.catalog.callables(&name, self.path));
+        let found = syntax::object_name(name).map(|name| self.catalog.callables(&name, &self.path));
         found.unwrap_or_default().into_iter().flat_map(|it| it.as_function())
     }
 

@@ -236,7 +236,7 @@ impl Binder<'_> {
         };
         let (mut binder, place) =
             (Binder::for_definition(self.catalog, true), Place::Source(alias(&entry.sql)));
-        binder.path = self.path;
+        binder.path = self.path.clone();
         let built = table.indexes.iter().filter(|index| index.method.is_built());
         built.filter_map(|index| Some((index, binder.index_keys(table, index, place).ok()?))).collect()
     }

@@ -139,7 +139,7 @@ impl Binder<'_> {
 
     pub(super) fn lock_tables(&mut self, upkeep: &Upkeep) {
         let Some((mode, if_locked)) = upkeep.lock else { return };
-        let found = upkeep.targets.iter().rev().filter_map(|(name, _)| self.catalog.find(name, self.path));
+        let found = upkeep.targets.iter().rev().filter_map(|(name, _)| self.catalog.find(name, &self.path));
         let mut relations = Vec::from_iter(found.map(|relation| relation.id()));
         while let Some(id) = relations.pop() {
             account::charge(self.table_locks.len());

@@ -38,7 +38,7 @@ impl<'a> Binder<'a> {
             fail!(SYNTAX_ERROR, "only a table can be changed");
         };
         check_reachable(clauses)?;
-        let relation = self.catalog.find(&syntax::object_name(name)?, self.path);
+        let relation = self.catalog.find(&syntax::object_name(name)?, &self.path);
         if relation.is_some_and(|it| !matches!(it, Relation::Table(table) if table.query.is_none())) {
             return refuse("MERGE into anything but a table");
         }

@@ -56,7 +56,7 @@ mod with;
 mod write;
 mod writer;
 
-use std::{fmt::Write, sync::Arc};
+use std::{borrow::Cow, fmt::Write, sync::Arc};
 
 use host::{Map, Set};
 use sqlparser::ast;
@@ -240,7 +240,7 @@ pub struct Binder<'a> {
     /// The one temporary schema whose relations the statement may name.
     pub temporary: Option<Id>,
     /// Where the statement's unqualified names are looked for. See also [`Binder::path_of_text`].
-    pub path: &'a [Id],
+    pub path: Cow<'a, [Id]>,
     arguments: &'a [Argument<'a>],
     /// The arguments' types, unknown until something decides them.
     parameters: Vec<Type>,
@@ -374,7 +374,7 @@ impl<'a> Binder<'a> {
         let constants = Constants::of_statement();
         Ok(Self {
             temporary: catalog.temporary_in(path),
-            path,
+            path: path.into(),
             arguments,
             parameters,
             constants,
@@ -388,7 +388,7 @@ impl<'a> Binder<'a> {
         Self {
             catalog,
             temporary: None,
-            path: STORED_PATH,
+            path: STORED_PATH.into(),
             arguments: &[],
             parameters: Vec::new(),
             untyped: None,
@@ -466,13 +466,13 @@ impl<'a> Binder<'a> {
     }
 
     /// The path for any name outside FROM. A definition has had those qualified before it is bound.
-    fn path_of_text(&self) -> &'a [Id] {
-        if self.stored.is_some() && !self.is_in_function { STORED_PATH } else { self.path }
+    fn path_of_text(&self) -> &[Id] {
+        if self.stored.is_some() && !self.is_in_function { STORED_PATH } else { &self.path }
     }
 
     /// The relation that the statement reads or writes by this name.
     fn find_relation(&self, name: &Name) -> Result<Option<Relation<'a>>> {
-        let found = self.catalog.find(name, self.path);
+        let found = self.catalog.find(name, &self.path);
         found.iter().try_for_each(|it| self.catalog.check_reachable(it.schema(), self.temporary))?;
         Ok(found)
     }
@@ -637,7 +637,7 @@ pub fn plan_inside<'a>(
 }
 
 fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(Plan, Vec<Labelled>)> {
-    let (arguments, path) = (binder.arguments, binder.path);
+    let (arguments, path) = (binder.arguments, &*binder.path.clone());
     let (command, work, fields) = match &**tree {
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => {

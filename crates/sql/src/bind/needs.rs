@@ -111,7 +111,7 @@ impl<'a> Binder<'a> {
         };
         let (mut pending, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
         for (name, _) in &upkeep.targets {
-            if let Some(relation) = self.catalog.find(name, self.path) {
+            if let Some(relation) = self.catalog.find(name, &self.path) {
                 self.need_schema(relation.schema());
                 pending.push((relation.id(), None));
             }

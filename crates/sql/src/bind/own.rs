@@ -47,7 +47,7 @@ impl<'a> Binder<'a> {
     #[inline(never)]
     pub(super) fn own_operator(&mut self, name: &str, operands: [&Typed; 2]) -> Result<Option<Typed>> {
         let (arguments, types) = (|| operands.map(Typed::clone), operands.map(|it| it.ty));
-        let found = self.catalog.callables(&Name::plain(name), self.path);
+        let found = self.catalog.callables(&Name::plain(name), &self.path);
         if found.first().is_none_or(|it| it.kind() != Object::Operator) {
             return if name == "#=" { self.overlaid(name, &arguments()) } else { Ok(None) };
         }

@@ -144,7 +144,7 @@ impl Binder<'_> {
     pub(super) fn field_of(&mut self, row: &Typed, name: &str) -> Result<Typed> {
         let Some(at) = self.shape(row)?.iter().position(|(own, _)| own == name) else {
             if values::is_builtin(name)
-                || !self.catalog.callables(&crate::catalog::Name::plain(name), self.path).is_empty()
+                || !self.catalog.callables(&crate::catalog::Name::plain(name), &self.path).is_empty()
             {
                 return refuse("calling a function as if it were a field");
             }

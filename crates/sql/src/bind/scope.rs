@@ -497,7 +497,7 @@ impl Binder<'_> {
     pub(super) fn relation_in(&self, schema: Option<&str>, name: &str) -> Result<(usize, &Entry)> {
         let name = if name == PUBLIC_ALIAS.trim_matches(['"', '.']) { PUBLIC } else { name };
         let own = schema.map(|schema| {
-            self.catalog.schemas_for(&Name { schema: Some(schema.into()), name: String::new() }, self.path)
+            self.catalog.schemas_for(&Name { schema: Some(schema.into()), name: String::new() }, &self.path)
         });
         let own = own.and_then(|ids| self.catalog.schema_name(*ids.first()?));
         let is_in = |entry: &Entry| {

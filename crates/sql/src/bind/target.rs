@@ -136,7 +136,7 @@ impl<'a> Binder<'a> {
 
     fn find_target(&mut self, name: &ObjectName, event: Option<Event>) -> Result<Target<'a>> {
         let name = syntax::object_name(name)?;
-        if system::table(&name, self.path).is_some() {
+        if system::table(&name, &self.path).is_some() {
             return refuse(format_args!("writing to the system table {name}"));
         }
         syntax::refuse_any(&[(self.transition_table(&name)?.is_some(), "writing to a transition table")])?;
@@ -151,7 +151,7 @@ impl<'a> Binder<'a> {
             Some(Relation::Table(Table { query: Some(_), .. })) => {
                 fail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{name}\"")
             }
-            Some(_) => self.catalog.table_named(&name, self.path)?,
+            Some(_) => self.catalog.table_named(&name, &self.path)?,
         };
         Ok(Target::new(
             table,

@@ -234,7 +234,7 @@ impl<'a> Binder<'a> {
             Statement::Delete(delete) => {
                 let rows = self.matching(Change::of_delete(delete)?)?;
                 let is_unseen = rows.returning.is_none()
-                    && schema.writer(rows.target.table.id, self.path)?.children.is_empty();
+                    && schema.writer(rows.target.table.id, &self.path)?.children.is_empty();
                 let name = layout::table(rows.target.table);
                 let delete =
                     |Alone { source, filter, .. }| finish(&format!("DELETE FROM {name} AS {source}{filter}"));
@@ -243,7 +243,7 @@ impl<'a> Binder<'a> {
             }
             _ if let Some((table_name, columns, false)) = as_copy(statement) => {
                 if let Some(Relation::View(view)) =
-                    self.catalog.find(&syntax::object_name(table_name)?, self.path)
+                    self.catalog.find(&syntax::object_name(table_name)?, &self.path)
                     && view.instead_of(Event::Insert).is_none()
                 {
                     fail!(WRONG_OBJECT_TYPE, "cannot copy to view \"{}\"", view.name);
@@ -271,7 +271,7 @@ impl<'a> Binder<'a> {
             self.reads_afresh.contains(&table.id) && (!is_one_row || is_read_afterwards),
             AFRESH,
         )])?;
-        let writer = schema.writer(table.id, self.path)?;
+        let writer = schema.writer(table.id, &self.path)?;
         let upserts_many = matches!(&kind, WriteKind::Insert(rows, Some(OnConflict { update: Some(_), .. }))
             if !matches!(rows, NewRows::Values(rows, _) if rows.len() == 1));
         refuse_any(&[(

@@ -144,7 +144,7 @@ impl Binder<'_> {
                 .then(|| Router::new(table, self.catalog.partitions(table.id)))
                 .transpose()?,
             id: table.id,
-            path: self.path.into(),
+            path: self.path.to_vec(),
             types: layout::row_types(table),
             locator: layout::locator(table),
             referable: uniques.clone().filter(is_referable).filter_map(Index::columns).flatten().collect(),

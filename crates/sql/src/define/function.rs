@@ -216,6 +216,19 @@ impl Definer<'_> {
         }
     }
 
+    /// Our names for the schemas of a function's SET clause, which lists none if it says FROM CURRENT.
+    fn local_path(&self, written: &[String]) -> Result<Vec<String>> {
+        let context = self.runner.connection.context();
+        if written.is_empty() {
+            return context.current_path();
+        }
+        let local = |name: &String| match &**name {
+            "" | "$user" | catalog::temporary::PG_TEMP => Ok(name.clone()),
+            name => context.local_schema(name).map(String::from),
+        };
+        written.iter().map(local).collect()
+    }
+
     pub(super) fn create_function(&mut self, written: &NewFunction) -> Result<()> {
         let &NewFunction {
             kind,
@@ -285,30 +298,14 @@ impl Definer<'_> {
             }
             false => Language::Statements,
         };
-        let entries =
-            path.as_ref().map(|path| path.iter().filter(|name| !["", "pg_temp"].contains(&name.as_str())));
-        let schema_id = |name: &String| {
-            self.runner
-                .connection
-                .context()
-                .find_schema(name)?
-                .filter(|&id| !self.catalog.is_temporary(id))
-                .map_or_else(|| refuse("a missing schema in a function's search_path"), Ok)
-        };
-        let path = match path.as_deref() {
-            Some([]) => {
-                Some(self.path.iter().copied().filter(|&id| !self.catalog.is_temporary(id)).collect())
-            }
-            _ => entries.map(|entries| entries.map(schema_id).collect()).transpose()?,
-        };
         let signature = Vec::from_iter(parameters.iter().map(|parameter| parameter.declared.oid()));
-        let function = Function {
+        let mut function = Function {
             parameters,
             returns,
             query,
             volatility,
             is_strict,
-            path,
+            path_ids: None,
             is_security_definer,
             parallel,
             cost,
@@ -320,6 +317,15 @@ impl Definer<'_> {
             settings: settings.clone(),
             guise: Default::default(),
         };
+        if let Some(written) = path {
+            let names = self.local_path(written)?;
+            stored::search_path::set_path(
+                &self.catalog,
+                &mut function,
+                &names,
+                self.runner.connection.context().user(),
+            )?;
+        }
 
         function.check_results_can_be_deduced()?;
         let namesakes = self.catalog.callables_in(schema, &name.name);

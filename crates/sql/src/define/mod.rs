@@ -224,7 +224,7 @@ impl<'a> Definer<'a> {
         let mut binder =
             Binder::for_definition(&self.catalog, self.runner.connection.context().env.zone == Zone::UTC);
         binder.date_order = self.runner.connection.context().env.date_order;
-        (binder.path, binder.temporary) = (&self.path, self.catalog.temporary_in(&self.path));
+        (binder.path, binder.temporary) = ((&*self.path).into(), self.catalog.temporary_in(&self.path));
         binder
     }
 

@@ -253,7 +253,7 @@ impl Definer<'_> {
                     .filter(|it| it.method.is_built() && (it.predicate.is_some() || it.columns().is_none()))
                 {
                     let mut binder = Binder::for_definition(catalog, true);
-                    binder.path = &path;
+                    binder.path = (&*path).into();
                     let keys =
                         Vec::from_iter(binder.index_keys(table, index, STORED)?.iter().map(Typed::collated));
                     found.push((

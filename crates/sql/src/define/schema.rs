@@ -6,6 +6,7 @@ use super::{Definer, drop::may_go, tree::RoleName};
 use crate::{
     PUBLIC,
     catalog::{Id, Name, Namespace, PUBLIC_ID, Relation},
+    stored::search_path::keep_paths_by_name,
     syntax::refuse,
 };
 
@@ -76,6 +77,7 @@ impl Definer<'_> {
             return refuse("renaming a temporary schema");
         }
         self.check_schema_name(to)?;
+        keep_paths_by_name(&mut self.catalog);
         self.renaming(|definer| definer.own_schema(name).map(|schema| schema.name = to.into()))
     }
 
@@ -100,6 +102,7 @@ impl Definer<'_> {
             Vec::from_iter(self.catalog.objects().filter(|object| schemas.contains(&object.schema)));
         objects.iter().try_for_each(|object| may_go(cascade, format_args!("{}", object.name)))?;
         self.drop_objects(objects.iter().map(|object| object.id).collect(), cascade)?;
+        keep_paths_by_name(&mut self.catalog);
         self.catalog.schemas.retain(|schema| !schemas.contains(&schema.id));
         Ok(())
     }

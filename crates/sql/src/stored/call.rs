@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use catalog::{
     Catalog,
+    namespace::Path,
     objects::Declared,
     polymorphic::{Elements, Routine},
     routine::{Function, Guise, Language, Returns},
@@ -18,6 +19,7 @@ use super::{
     nested,
     prepare::Prepared,
     running::Running,
+    search_path::{self, SEARCH_PATH},
 };
 use crate::{
     Answer, Command, Statement, parse,
@@ -139,8 +141,22 @@ pub(super) fn enter<T>(
     let mut context = connection.context();
     context.running().check_depth()?;
     let schema = context.running().schema.clone();
+    drop(context);
     let (name, ref function) = routine.find(&schema.catalog)?;
-    let path = function.path.as_deref().unwrap_or(&context.path);
+    let call = || enter_as_user(connection, &schema, (routine, name, function), run);
+    if function.is_security_definer { crate::permit::as_owner(connection, routine.id, call) } else { call() }
+}
+
+/// Comes once `current_user` is who the function runs as, whose schema its path may name.
+fn enter_as_user<T>(
+    connection: &Connection,
+    schema: &Schema,
+    (routine, name, function): (Routine, &str, &Function),
+    run: impl FnOnce(&Function, &mut Frame) -> Result<T>,
+) -> Result<T> {
+    let mut context = connection.context();
+    let own_path = context.own_path(&schema.catalog, function)?;
+    let path = own_path.as_deref().unwrap_or(&context.path);
     let compiled = schema.compiled(routine, path, || {
         let written = schema.catalog.object(routine.id).and_then(|it| it.as_function()).unwrap_or(function);
         let written = match &written.guise {
@@ -152,26 +168,24 @@ pub(super) fn enter<T>(
         Compiled::new(&schema.catalog, path, name, written, routine.elements)
     })?;
     context.running().cursors.are_shared |= compiled.shares_cursors;
-    let outer_path = function.path.clone().map(|own| std::mem::replace(&mut context.path, own.into()));
-    context.running().own_paths += usize::from(outer_path.is_some());
     let outer_snapshot = context.running().overlap.enter(compiled.is_volatile);
     context.running().calls += 1;
-    let has_clauses = outer_path.is_some() || !function.settings.is_empty();
-    let outer_clauses = has_clauses.then(|| (context.running().clauses.len(), context.env.zone.clone()));
-    drop(context);
-    let run = || {
-        for (name, value) in &function.settings {
-            let clause = Setting { name: name.clone(), value: Some(value.clone()), is_local: true };
-            connection.context().follow(&clause)?;
-            connection.context().running().clauses.push(clause);
+    let has_own_path = own_path.is_some();
+    let outer_clauses = (has_own_path || !function.settings.is_empty())
+        .then(|| (context.running().clauses.len(), context.env.zone.clone()));
+    if let Some(path) = own_path {
+        context.path = path;
+    }
+    let followed = search_path::clauses(&schema.catalog, function).try_for_each(|(name, value)| {
+        let clause = Setting { name: name.into(), value: Some(value.into()), is_local: true };
+        if name != SEARCH_PATH {
+            context.follow(&clause)?;
         }
-        run(function, &mut Frame::new(connection, &compiled))
-    };
-    let done = if function.is_security_definer {
-        crate::permit::as_owner(connection, routine.id, run)
-    } else {
-        run()
-    };
+        context.running().clauses.push(clause);
+        Ok(())
+    });
+    drop(context);
+    let done = followed.and_then(|()| run(function, &mut Frame::new(connection, &compiled)));
     let mut context = connection.context();
     context.running().overlap.snapshot = outer_snapshot;
     context.running().calls -= 1;
@@ -181,10 +195,21 @@ pub(super) fn enter<T>(
             context.env.zone = zone;
         }
     }
-    if let Some(path) = outer_path {
-        (context.path, context.running().own_paths) = (path, context.running().own_paths - 1);
+    // The call may have made a schema that its caller's path has, such as the temporary one.
+    if has_own_path {
+        context.find_path_again();
     }
     done
+}
+
+impl Context {
+    fn own_path(&self, catalog: &Catalog, function: &Function) -> Result<Option<Path>> {
+        if !search_path::has_own_path(function) {
+            return Ok(None);
+        }
+        let temporary = catalog.temporary_schema(self.settings.as_ref().and_then(|it| it.temporary));
+        search_path::own_path(catalog, function, self.user(), temporary)
+    }
 }
 
 /// DO.
@@ -214,7 +239,8 @@ pub fn check_body(
     if !is_wanted && context.naming.is_at_home() {
         return Ok(());
     }
-    let path = function.path.as_deref().unwrap_or(&context.path);
+    let own_path = context.own_path(catalog, function)?;
+    let path = own_path.as_deref().unwrap_or(&context.path);
     let (is_wanted, elements) =
         if function.is_polymorphic() { (false, Elements::SAMPLE) } else { (is_wanted, Elements::default()) };
     let compiled = Compiled::new(catalog, path, name, function, elements)?;

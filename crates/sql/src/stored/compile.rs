@@ -162,7 +162,7 @@ impl Compiled {
                 .or_else(|| crate::system::alias_name(it.declared))
                 .unwrap_or_else(|| catalog.with_enum_names(&it.declared.ty.to_string(), |it| it.name.clone()))
         });
-        let is_plain = function.path.is_none() && !function.is_security_definer;
+        let is_plain = !super::search_path::has_own_path(function) && !function.is_security_definer;
         let title = match name {
             _ if is_sql => format!("SQL function \"{name}\""),
             super::frame::INLINE => format!("PL/pgSQL function {name}"),

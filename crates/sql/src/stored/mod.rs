@@ -11,6 +11,7 @@
 //! | `interpret`, `loops`, `cursor`, `exception` | Carry out its statements |
 //! | `pause` | Leaves a procedure at COMMIT, or for another database, and comes back to it |
 //! | `settings` | Carries out SET, and leaves statements about roles to the session |
+//! | `search_path` | Keeps a function's own path, and looks it up at each call |
 //! | `nested` | Runs one statement of SQL inside another |
 //! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
 
@@ -28,6 +29,7 @@ mod overlap;
 mod pause;
 mod prepare;
 mod running;
+pub mod search_path;
 mod settings;
 mod steady;
 mod trigger;

@@ -28,8 +28,6 @@ pub struct Running {
     pub steering: Steering,
     pub sequel: Sequel,
     pub cursors: Cursors,
-    /// How many of the calls under way have set a search path of their own.
-    pub own_paths: usize,
     /// How many calls and DO blocks are under way.
     pub calls: usize,
     /// The client's statement is a DO.
@@ -56,7 +54,7 @@ pub struct Running {
 
 impl Running {
     pub fn new(caller: Statement, schema: Arc<Schema>) -> Self {
-        let (has_locking_cursor, own_paths, is_raising) = Default::default();
+        let (has_locking_cursor, is_raising) = Default::default();
         let (has_defined, overlap, guarded, marks, notices, notice_bytes) = Default::default();
         let (caller, stack) = (Arc::new(caller), stack_address());
         Self {
@@ -64,7 +62,6 @@ impl Running {
             schema,
             has_defined,
             has_locking_cursor,
-            own_paths,
             is_raising,
             overlap,
             guarded,

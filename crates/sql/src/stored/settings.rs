@@ -79,10 +79,6 @@ impl Context {
         let changed = self.running.iter().flat_map(|it| it.settings.iter().chain(&it.clauses));
         let is = |own: &str| own.eq_ignore_ascii_case(name);
         Ok(match changed.rev().find(|it| is(&it.name)) {
-            _ if is("search_path") && self.running.as_ref().is_some_and(|it| it.own_paths > 0) => {
-                let names = self.path.iter().filter_map(|&id| self.catalog.schema_name(id));
-                Some(names.map(quote_identifier).collect::<Vec<_>>().join(", "))
-            }
             Some(Setting { value: None, .. }) => {
                 return syntax::refuse("reading a setting that stored code has reset");
             }
@@ -105,8 +101,7 @@ impl Context {
         let (shown, running) = (setting.value.clone().unwrap_or_default(), self.running());
         // A function's own SET clause puts back what was there before.
         let clause = running.clauses.iter().rposition(|it| it.name == setting.name);
-        let is_confined = clause.is_some() || setting.name == "search_path" && running.own_paths > 0;
-        match (is_confined, is_local) {
+        match (clause.is_some(), is_local) {
             (true, true) => {}
             (true, false) => {
                 return syntax::refuse("SET without LOCAL in a function with a SET clause of that name");
@@ -118,8 +113,6 @@ impl Context {
         let running = self.running();
         if let Some(at) = clause {
             running.clauses[at] = setting;
-        } else if is_confined {
-            running.clauses.push(setting);
         } else {
             running.settings.retain(|it| it.name != setting.name || is_local && !it.is_local);
             running.settings.push(setting);
@@ -152,10 +145,7 @@ impl Context {
     pub(super) fn follow(&mut self, setting: &Setting) -> Result<()> {
         match (&*setting.name, &setting.value) {
             ("timezone", Some(zone)) => self.env.zone = Zone::named(zone)?,
-            ("search_path", Some(list)) if self.naming.is_at_home() => {
-                let caller = self.running().caller.clone();
-                self.path = caller.path_of(split_names(list, ',').as_deref(), &self.catalog);
-            }
+            ("search_path", Some(list)) if self.naming.is_at_home() => self.path = self.path_of(list),
             ("search_path", _) => {
                 return syntax::refuse("setting search_path in another database's stored code");
             }
@@ -167,15 +157,30 @@ impl Context {
     /// After a definition, the path may have gained or lost a schema.
     pub(super) fn find_path_again(&mut self) {
         let running = self.running();
-        let outside = running.settings.iter().filter(|_| running.own_paths == 0);
-        let set = outside.chain(&running.clauses).rfind(|it| it.name == "search_path");
-        let (names, caller) =
-            (set.and_then(|it| split_names(it.value.as_ref()?, ',')), running.caller.clone());
-        match names {
-            Some(names) => self.path = caller.path_of(Some(&names), &self.catalog),
-            None if running.own_paths == 0 => self.path = caller.path(&self.catalog),
-            None => {}
-        }
+        let set = running.settings.iter().chain(&running.clauses).rfind(|it| it.name == "search_path");
+        let (list, caller) = (set.and_then(|it| it.value.clone()), running.caller.clone());
+        self.path = list.map_or_else(|| caller.path(&self.catalog), |list| self.path_of(&list));
+    }
+
+    /// The entries of `search_path`, as they are seen inside the database.
+    pub fn current_path(&self) -> Result<Vec<String>> {
+        let set = self.setting_at_hand("search_path")?.and_then(|list| split_names(&list, ','));
+        let given = || self.settings.as_ref()?.search_path.clone();
+        Ok(match set {
+            Some(names) => names,
+            None if !self.naming.leads.here() => vec![String::new()],
+            None => {
+                given().unwrap_or_else(|| self.naming.default_path().iter().map(|&it| it.into()).collect())
+            }
+        })
+    }
+
+    fn path_of(&self, list: &str) -> Path {
+        self.catalog.path_of(
+            &split_names(list, ',').unwrap_or_default(),
+            self.user(),
+            self.temporary_schema(),
+        )
     }
 
     pub(super) fn keep_settings(&mut self) -> Kept {

@@ -408,20 +408,17 @@ fn set_clauses<'f>(
     in_quotes: bool,
 ) -> impl Iterator<Item = (&'f str, String)> {
     let literal = |text: &str| format!("'{}'", text.replace('\'', "''"));
-    let spell = |name: &str| if in_quotes { literal(name) } else { quote(name) };
-    let path = function.path.as_ref().map(|path| {
-        let names = path.iter().filter_map(|&id| context.catalog.schema_name(id));
-        (
-            "search_path",
-            names.map(spell).reduce(|list, next| format!("{list}, {next}")).unwrap_or_else(|| spell("")),
-        )
-    });
-    path.into_iter().chain(function.settings.iter().map(move |(name, value)| {
-        (
-            if name == "timezone" { "TimeZone" } else { name },
-            if in_quotes { literal(value) } else { value.clone() },
-        )
-    }))
+    crate::stored::search_path::clauses(&context.catalog, function).map(move |(name, value)| {
+        let value = match name {
+            _ if !in_quotes => value.into(),
+            "search_path" => {
+                let names = crate::scan::split_names(&value, ',').unwrap_or_default();
+                Vec::from_iter(names.iter().map(|it| literal(it))).join(", ")
+            }
+            _ => literal(&value),
+        };
+        (if name == "timezone" { "TimeZone" } else { name }, value)
+    })
 }
 
 pub fn operator_class_rows(context: &Context) -> Vec<Row> {

@@ -129,6 +129,7 @@ impl Reader<'_, '_> {
                 "cost" => function.cost = self.value()?.parse().ok(),
                 "rows" => function.rows = self.value()?.parse().ok(),
                 "set search_path" if self.eat("from current") => function.path = Some(Vec::new()),
+                "set search_path" if self.eat_any("to default, = default").is_some() => function.path = None,
                 "set search_path" => {
                     self.either("=", "to")?;
                     function.path = Some(self.list(Self::value)?);

@@ -1,0 +1,54 @@
+## A function's path has the session's temporary tables (connected to it)
+CREATE TABLE bills (id int); INSERT INTO bills VALUES (1), (2), (3)
+CREATE FUNCTION plain() RETURNS bigint LANGUAGE sql SET search_path = public AS 'SELECT count(*) FROM bills'
+CREATE FUNCTION guarded() RETURNS bigint LANGUAGE sql SET search_path = public, pg_temp AS 'SELECT count(*) FROM bills'
+CREATE FUNCTION definer() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = public, pg_temp AS 'BEGIN RETURN (SELECT count(*) FROM bills); END'
+CREATE FUNCTION clear() RETURNS void LANGUAGE plpgsql SET search_path = public AS 'BEGIN DELETE FROM bills WHERE id = 1; END'
+CREATE FUNCTION take() RETURNS void LANGUAGE plpgsql SET search_path = public, pg_temp AS 'BEGIN INSERT INTO bills SELECT * FROM waiting; END'
+CREATE VIEW counts AS SELECT plain(), guarded(), definer()
+SELECT plain(), guarded(), definer()
+CREATE TEMP TABLE bills AS SELECT * FROM bills WHERE id < 3
+CREATE TEMP TABLE waiting AS SELECT 9 AS id
+SELECT clear()
+SELECT take()
+SELECT plain(), guarded(), definer()
+SELECT * FROM counts
+SELECT array_agg(id ORDER BY id) FROM public.bills
+DROP TABLE pg_temp.bills
+SELECT plain(), guarded(), definer()
+
+## A function with a path makes the first temporary table (connected to it)
+CREATE FUNCTION stage() RETURNS int LANGUAGE plpgsql SET search_path = '' AS $$ BEGIN
+  CREATE TEMP TABLE staged (n int); INSERT INTO staged VALUES (4); RETURN (SELECT n FROM staged); END $$
+CREATE FUNCTION twice() RETURNS int LANGUAGE plpgsql AS $$ DECLARE first int := stage(); BEGIN RETURN first + (SELECT n FROM staged); END $$
+SELECT twice()
+
+## A function's path is names, and not the schemas that had them (connected to it)
+CREATE FUNCTION early() RETURNS int LANGUAGE plpgsql SET search_path = live AS 'BEGIN RETURN (SELECT n FROM marks); END'
+SELECT early()
+CREATE SCHEMA live; CREATE TABLE live.marks AS SELECT 1 AS n
+CREATE FUNCTION mark() RETURNS int LANGUAGE sql STABLE SET search_path = live AS 'SELECT n FROM marks'
+SELECT early(), mark()
+ALTER SCHEMA live RENAME TO retired
+SELECT mark()
+CREATE SCHEMA live; CREATE TABLE live.marks AS SELECT 2 AS n
+SELECT early(), mark()
+DROP TABLE live.marks; DROP SCHEMA live; CREATE SCHEMA live; CREATE TABLE live.marks AS SELECT 3 AS n
+SELECT early(), mark()
+
+## A function's path is shown as it was written (connected to it)
+CREATE SCHEMA "Odd, name"
+CREATE FUNCTION a() RETURNS text LANGUAGE plpgsql SET search_path = "Odd, name", pg_temp, "$user" AS $$ BEGIN RETURN current_setting('search_path'); END $$
+CREATE FUNCTION b() RETURNS text LANGUAGE plpgsql SET search_path = '' AS $$ BEGIN RETURN current_setting('search_path'); END $$
+CREATE FUNCTION c() RETURNS text LANGUAGE plpgsql SET search_path FROM CURRENT AS $$ BEGIN RETURN current_setting('search_path'); END $$
+CREATE FUNCTION d() RETURNS int LANGUAGE sql SET search_path TO DEFAULT AS 'SELECT 1'
+SELECT a(), b(), c()
+SELECT proname, proconfig, pg_get_functiondef(oid) FROM pg_proc WHERE proname IN ('a', 'b', 'c', 'd') ORDER BY 1
+
+## A function with a path may be indexed (connected to it)
+CREATE FUNCTION doubled(n int) RETURNS int LANGUAGE sql IMMUTABLE SET search_path FROM CURRENT AS 'SELECT n * 2'
+CREATE FUNCTION tripled(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE SET search_path = '' AS 'BEGIN RETURN n * 3; END'
+CREATE TABLE t (n int); CREATE UNIQUE INDEX ON t (doubled(n)); CREATE INDEX ON t (tripled(n))
+INSERT INTO t VALUES (1), (2)
+INSERT INTO t VALUES (2)
+SELECT n FROM t WHERE doubled(n) = 4
