@@ -12,6 +12,7 @@ mod extremes;
 mod grammar;
 mod limits;
 mod shapes;
+mod stopping;
 #[allow(dead_code, reason = "it is shared with other tests")]
 #[path = "../support/mod.rs"]
 mod support;
