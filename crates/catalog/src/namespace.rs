@@ -150,6 +150,23 @@ impl Catalog {
         self.schemas.iter().any(|schema| schema.id == id && schema.holder.is_some())
     }
 
+    /// The catalog as it would be with no sessions, and the ids of what they had.
+    pub fn without_temporary(mut self) -> (Self, Vec<Id>) {
+        let schemas = Vec::from_iter(self.schemas.extract_if(.., |it| it.holder.is_some()).map(|it| it.id));
+        let lasts = |schema: Id| !schemas.contains(&schema);
+        let tables = self.tables.iter().filter(|it| !lasts(it.schema));
+        let gone: Vec<_> = (self.relations().filter(|it| !lasts(it.schema())).map(Relation::id))
+            .chain(tables.flat_map(Table::constraints).map(|(id, _)| id))
+            .collect();
+        self.tables.retain(|it| lasts(it.schema));
+        self.views.retain(|it| lasts(it.schema));
+        self.sequences.retain(|it| lasts(it.schema));
+        self.defined.retain(|it| lasts(it.schema));
+        self.comments.retain(|(part, _)| !gone.contains(&part.relation));
+        self.constraint_comments.retain(|(id, _)| !gone.contains(id));
+        (self, gone)
+    }
+
     /// The session's own among the schemas of its search path, which has no other temporary one.
     pub fn temporary_in(&self, path: &[Id]) -> Option<Id> {
         path.iter().copied().find(|&id| self.is_temporary(id))

@@ -7,7 +7,11 @@ use values::Collation;
 
 use crate::{
     catalog::Catalog,
-    sqlite::{configure, layout, names},
+    sqlite::{
+        configure,
+        layout::{self, CATALOG, DEFERRED, SEQUENCES},
+        names,
+    },
 };
 
 /// SQLite's findings beyond this many add nothing.
@@ -45,7 +49,7 @@ pub fn check_integrity(path: &Path) -> Vec<String> {
 
 /// Rids the schema of our collations and functions, without which no other program could read a
 /// table keyed by NUMERIC, or change one with an index on an expression. Such indexes are dropped,
-/// and counted. Such tables are copied into SQLite's own order. Every row stays as it is,
+/// and counted. Such tables are copied into SQLite's own order. Every lasting row stays as it is,
 /// but for its dropped columns. The result is written afresh to the empty file `to`, since free space holds deleted rows.
 pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
     let sqlite = open(path)?;
@@ -56,6 +60,7 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
         |sql: &str| [names::CALL, names::BUILTIN, names::QUANTIFY].iter().any(|name| sql.contains(name));
 
     drop_unfinished(&sqlite)?;
+    let catalog = keep_only_what_lasts(&sqlite)?;
     // Our estimates are made up, and another program can gather true ones.
     sqlite.execute_batch("DROP TABLE IF EXISTS sqlite_stat1; DROP TABLE IF EXISTS sqlite_stat4")?;
     let mut dropped = 0;
@@ -76,7 +81,7 @@ pub fn make_portable(path: &Path, to: &Path) -> rusqlite::Result<usize> {
             kept.iter().try_for_each(|(_, sql)| sqlite.execute_batch(sql))?;
         }
     }
-    remove_dropped_columns(&sqlite)?;
+    remove_dropped_columns(&sqlite, &catalog)?;
     sqlite.execute("VACUUM INTO CAST(? AS TEXT)", [to.as_os_str().as_encoded_bytes()])?;
     Ok(dropped)
 }
@@ -92,12 +97,31 @@ fn drop_unfinished(sqlite: &Connection) -> rusqlite::Result<()> {
     Ok(())
 }
 
-fn remove_dropped_columns(sqlite: &Connection) -> rusqlite::Result<()> {
+/// Leaves only the catalog's lasting tables, and our own three. Whatever else the file has belongs to some session: its
+/// temporary tables, the rows of a COPY that has not committed, and its locks.
+fn keep_only_what_lasts(sqlite: &Connection) -> rusqlite::Result<Catalog> {
     let read = |row: &rusqlite::Row| {
         let catalog = Catalog::decode(row.get_ref(0)?.as_bytes()?);
         catalog.map_err(|error| FromSqlError::Other(error.to_string().into()).into())
     };
-    let catalog = sqlite.query_row(&format!("SELECT catalog FROM {}", layout::CATALOG), (), read)?;
+    let catalog: Catalog =
+        sqlite.query_row(&format!("SELECT catalog FROM {CATALOG} WHERE id = 1"), (), read)?;
+    let (catalog, gone) = catalog.without_temporary();
+    let own = [CATALOG, SEQUENCES, DEFERRED].map(String::from);
+    let kept: host::Set<_> = catalog.tables.iter().map(layout::table).chain(own).collect();
+    for (name, _) in objects(sqlite, "type = 'table' AND name NOT GLOB ?", "sqlite_*")? {
+        if !kept.contains(&format!("\"{name}\"")) {
+            sqlite.execute_batch(&format!("DROP TABLE \"{name}\""))?;
+        }
+    }
+    for id in gone {
+        sqlite.execute(&format!("DELETE FROM {SEQUENCES} WHERE abs(id) = ?"), [id])?;
+    }
+    sqlite.execute(&format!("UPDATE {CATALOG} SET catalog = ? WHERE id = 1"), [catalog.encode()])?;
+    Ok(catalog)
+}
+
+fn remove_dropped_columns(sqlite: &Connection, catalog: &Catalog) -> rusqlite::Result<()> {
     for table in &catalog.tables {
         for (position, _) in table.columns.iter().enumerate().filter(|(_, column)| column.dropped) {
             let (name, column) = (layout::table(table), layout::column(table, position));

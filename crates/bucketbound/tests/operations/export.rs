@@ -207,3 +207,35 @@ async fn a_cluster_that_writes_and_cannot_be_dialled_is_not_taken_for_stopped() 
     assert_eq!(ask::<i64>(&exported(&cluster, "shop", "idle").await?, "SELECT n FROM last"), 7);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_holds_nothing_of_any_session() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(without_latency(dir.path(), 1)).await?;
+    insist(
+        &mut connect(&cluster, 0).await?,
+        "CREATE DATABASE shop; CREATE TABLE shop.sqlitey AS SELECT 1 AS n",
+    )
+    .await?;
+    let session = &mut log_in(&cluster, 0, "postgres", "shop").await?;
+    for sql in [
+        "SELECT pg_advisory_lock(7)",
+        "CREATE TEMP TABLE private (id serial PRIMARY KEY, note text DEFAULT 'private' CONSTRAINT filled CHECK (note <> ''))",
+        "INSERT INTO private DEFAULT VALUES",
+        "COMMENT ON COLUMN private.note IS 'private'; COMMENT ON CONSTRAINT filled ON private IS 'private'",
+        "CREATE TEMP VIEW shown AS SELECT 'private' AS word",
+        "CREATE FUNCTION pg_temp.told() RETURNS text LANGUAGE sql AS $$ SELECT 'private' $$",
+    ] {
+        insist(session, sql).await?;
+    }
+    let sqlite = exported(&cluster, "shop", "file").await?;
+    let tables = "SELECT group_concat(name ORDER BY name) FROM sqlite_schema WHERE type = 'table'";
+    assert_eq!(
+        ask::<String>(&sqlite, tables),
+        "bucketbound catalog,bucketbound deferred,bucketbound sequences,sqlitey"
+    );
+    assert_eq!(ask::<i64>(&sqlite, "SELECT count(*) FROM \"bucketbound sequences\""), 0);
+    let bytes = std::fs::read(cluster.dir().join("file"))?;
+    assert!(!String::from_utf8_lossy(&bytes).contains("private"));
+    Ok(())
+}
