@@ -18,5 +18,6 @@ mod savepoints;
 mod scripts;
 mod sequences;
 mod volatile;
+mod windows;
 mod wire;
 mod written;

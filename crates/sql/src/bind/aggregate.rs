@@ -193,22 +193,30 @@ impl Binder<'_> {
         if let Some(window) = window {
             window.check_arguments(volatility)?;
         }
+        // With a fixed scale, equal numbers are spelt alike, so SQLite may choose among them, and use an index.
+        let has_scale =
+            matches!(&arguments[..], [value] if value.ty == Type::Numeric && value.typmod != Typmod::NONE);
+        let native =
+            (has_scale && ["min", "max"].contains(&name)).then_some(Native::Aggregate).or(aggregate.native);
+        let is_moving = window.is_some_and(|window| window.moving);
         if let (Some(_), Some(filter)) = (window, &filter) {
+            if is_moving && arguments.is_empty() {
+                arguments.push(Typed::constant(true.into(), Type::Bool));
+            }
             // For a window, SQLite evaluates the arguments even on the rows that the filter rejects.
-            for value in
-                arguments.iter_mut().filter(|value| !matches!(value.direct, Some(Direct::Constant(_))))
-            {
+            let needs_guard =
+                |value: &&mut Typed| is_moving || !matches!(value.direct, Some(Direct::Constant(_)));
+            for value in arguments.iter_mut().filter(needs_guard) {
                 if filter.volatility.is_volatile() {
                     return Err(unrepeatable("in the FILTER of a window function"));
                 }
                 *value = value.moved_to(format!("(CASE WHEN {} THEN {} END)", filter.sql, value.sql));
             }
         }
-        // With a fixed scale, equal numbers are spelt alike, so SQLite may choose among them, and use an index.
-        let has_scale =
-            matches!(&arguments[..], [value] if value.ty == Type::Numeric && value.typmod != Typmod::NONE);
-        let native = (has_scale && ["min", "max"].contains(&name)).then_some(Native::Aggregate);
-        let mut sql = match (native.or(aggregate.native), &arguments[..]) {
+        // SQLite loses count of the rows before a frame's start if a FILTER rejects one. Its own aggregates need none,
+        // since they pass over those NULLs, and ours take it as their last argument.
+        let own_filter = filter.take_if(|_| is_moving);
+        let mut sql = match (native, &arguments[..]) {
             (Some(Native::Aggregate), []) => format!("{name}(*)"),
             (Some(Native::Aggregate), [value]) => {
                 format!("{name}({}{})", if call.distinct { "DISTINCT " } else { "" }, value.collated())
@@ -218,14 +226,15 @@ impl Binder<'_> {
                 if arguments.iter().any(|value| value.volatility.is_volatile() && is_key(value)) {
                     return Err(unrepeatable("in an argument that its aggregate sorts by"));
                 }
-                let callback = match (call.distinct, window.is_some_and(|window| window.moving)) {
+                let callback = match (call.distinct, is_moving) {
                     (true, _) => names::FOLD_DISTINCT,
                     (_, true) => names::FOLD_MOVING,
                     _ => names::FOLD,
                 };
                 format!(
-                    "{callback}({}{})",
+                    "{callback}({}{}{})",
                     call_arguments(&aggregate.symbol(), &arguments),
+                    own_filter.map(|filter| format!(", {}", filter.sql)).unwrap_or_default(),
                     order_clause(&order)
                 )
             }

@@ -379,7 +379,7 @@ impl<'a> Binder<'a> {
     /// Binds a call with NULL for each argument, for the errors in the function's query.
     pub fn check_function(&mut self, object: &Defined, function: &'a Function) -> Result<()> {
         // As if a statement made the call, so that no error is put off.
-        self.stored = None;
+        (self.stored, self.is_checking_function) = (None, true);
         let nulls = function.parameters.iter().map(|it| Typed {
             domain: it.declared.domain,
             typmod: it.declared.typmod,

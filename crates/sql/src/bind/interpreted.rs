@@ -261,7 +261,7 @@ impl<'a> Binder<'a> {
         };
         let is_in_subquery = |part: Met| matches!(part, Met::Query(inner) if inner.has(is_volatile));
         let must_stay = |expr: &Expr| {
-            system::spans_rows(expr)
+            system::spans_rows(self.catalog, expr)
                 || expr
                     .has(|part| keeps_operands(part) && matches!(part, Met::Expr(it) if it.has(is_volatile)))
                 || expr.has(is_in_subquery)

@@ -309,6 +309,8 @@ pub struct Binder<'a> {
     /// The functions whose queries are being bound, and whether the text at hand is the innermost's own.
     calling: Vec<Id>,
     is_in_function: bool,
+    /// Whether that function is being created.
+    is_checking_function: bool,
     /// Set for a statement of stored code.
     variables: Option<&'a Taking<'a>>,
     /// The volatility of each call of an interpreted function.
@@ -427,6 +429,7 @@ impl<'a> Binder<'a> {
             reads_afresh: Vec::new(),
             calling: Vec::new(),
             is_in_function: false,
+            is_checking_function: false,
             variables: None,
             interpreted: Vec::new(),
             calls: Calls::Exact,

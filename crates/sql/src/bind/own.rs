@@ -115,7 +115,7 @@ impl<'a> Binder<'a> {
             return Ok(None);
         };
         let has_more = |item: &SelectItem| {
-            super::interpreted::labelled(item).is_none_or(|(_, it)| system::spans_rows(it))
+            super::interpreted::labelled(item).is_none_or(|(_, it)| system::spans_rows(self.catalog, it))
         };
         let Some(list) = super::interpreted::plain_list(&call) else { return Ok(None) };
         if !Select::of(select)?.group_by.is_empty()

@@ -451,10 +451,12 @@ impl Binder<'_> {
             };
             return self.refer_by(parts, level, field);
         }
+        // A function's own name for a parameter stays good, whichever system columns a later release has.
+        let is_parameter = self.is_in_function && only(&self.scopes[0].names.visible, &name)?.is_some();
         for level in (0..self.scopes.len()).rev() {
             let names = &self.scopes[level].names;
             let hidden = || match &names.relations[..] {
-                [entry] => entry
+                [entry] if !is_parameter => entry
                     .hidden
                     .iter()
                     .find(|field| field.name == name)
@@ -467,8 +469,17 @@ impl Binder<'_> {
             } else if crate::catalog::SYSTEM_COLUMNS.contains(&&*name)
                 && (names.has(Kind::Stored) || names.has(Kind::Outer))
             {
-                // It must not be taken for that of an outer query's table.
-                break;
+                if !is_parameter {
+                    // It must not be taken for that of an outer query's table.
+                    break;
+                } else if self.is_checking_function {
+                    return Err(SqlError::unsupported(
+                        format_args!(
+                            "the parameter {name} beside a table, which has a system column of that name,"
+                        ),
+                        "Rename the parameter, or put the function's name before it.",
+                    ));
+                }
             }
         }
         match self.relation(&name).map(|(level, entry)| (level, &entry.fields[..])) {

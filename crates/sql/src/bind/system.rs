@@ -88,9 +88,10 @@ impl Binder<'_> {
             (_, [relation]) if let Some(&(_, own, indexes)) = SIZES.iter().find(|(own, ..)| *own == name) => {
                 let which = [own, indexes].map(|counts| Typed::constant(counts.into(), Type::Bool));
                 let trees = self.builtin("pg_stored_as", [&[relation.clone()][..], &which].concat())?.sql;
+                // SQLite finds its own tables under any schema, and a client's namesake only under `main`.
                 let size = format!(
                     "(SELECT coalesce(sum(pgsize), 0) FROM json_each({trees}) tree \
-                     CROSS JOIN dbstat ON dbstat.name = tree.value AND aggregate = 1)"
+                     CROSS JOIN temp.dbstat stat ON stat.name = tree.value AND aggregate = 1)"
                 );
                 self.stable(format!("iif({trees} IS NULL, NULL, {size})"), Type::Int8)
             }
@@ -98,7 +99,7 @@ impl Binder<'_> {
                 let own = self.own_database(database)?.sql;
                 // These are in the file's header.
                 let size = format!(
-                    "SELECT (page_count - freelist_count - {}()) * {} FROM pragma_page_count(), pragma_freelist_count()",
+                    "SELECT (page_count - freelist_count - {}()) * {} FROM temp.pragma_page_count(), temp.pragma_freelist_count()",
                     names::SPARE_PAGES,
                     pages::PAGE_SIZE
                 );

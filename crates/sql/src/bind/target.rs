@@ -101,7 +101,7 @@ fn not_updatable(view: &str) -> SqlError {
 }
 
 /// The one SELECT of a view, and the one relation that it reads, if it neither merges nor multiplies its rows.
-fn picking(query: &ast::Query) -> Result<Option<(Select<'_>, Named<'_>)>> {
+fn picking<'q>(catalog: &catalog::Catalog, query: &'q ast::Query) -> Result<Option<(Select<'q>, Named<'q>)>> {
     let clauses = Clauses::of(query)?;
     let select = match clauses.body {
         SetExpr::Select(select) => Select::of(select)?,
@@ -121,8 +121,8 @@ fn picking(query: &ast::Query) -> Result<Option<(Select<'_>, Named<'_>)>> {
         && select.having.is_none()
         && joins.is_empty()
         && source.arguments.is_none()
-        && !select.outputs.iter().any(spans_rows)
-        && !clauses.order.iter().any(spans_rows);
+        && !select.outputs.iter().any(|it| spans_rows(catalog, it))
+        && !clauses.order.iter().any(|it| spans_rows(catalog, it));
     Ok(is_plain.then_some((select, source)))
 }
 
@@ -168,7 +168,9 @@ impl<'a> Binder<'a> {
                 return refuse("writing through a view to one that has an INSTEAD OF trigger");
             }
             let query = syntax::query(&view.query)?;
-            let Some((_, source)) = picking(&query)? else { return Err(not_updatable(&view.name)) };
+            let Some((_, source)) = picking(self.catalog, &query)? else {
+                return Err(not_updatable(&view.name));
+            };
             let (written, is_only) = (syntax::object_name(source.name)?, source.is_only);
             let Some(source) = view.sources.iter().find(|source| source.written == written) else {
                 return refuse(format_args!("writing to the system table {written}"));
@@ -251,7 +253,7 @@ impl<'a> Binder<'a> {
     ) -> Result<(Vec<Field>, Vec<Option<Typed>>)> {
         let (mut fields, mut conditions) = (table_fields(target.table, place), Vec::new());
         for (depth, (view, query)) in target.views.iter().enumerate() {
-            let (select, source) = picking(query)?.expect("the target was made of such views");
+            let (select, source) = picking(self.catalog, query)?.expect("the target was made of such views");
             let written = syntax::object_name(source.name)?;
             let width = view.sources.iter().find(|source| source.written == written).map_or(0, |it| it.width);
             match depth {

@@ -176,6 +176,7 @@ impl Definer<'_> {
         let parent = self.table_named(parent)?;
         crate::catalog::Relation::Table(parent).of_kind(crate::Object::Table)?;
         check_durability(table, parent)?;
+        refuse_any(&[(parent.is_partitioned(), "a foreign key to a partitioned table")])?;
         let columns = table.positions(columns)?;
         check_width(columns.len())?;
         refuse_any(&[(match_full && columns.len() > 1, "MATCH FULL")])?;

@@ -94,10 +94,6 @@ impl Definer<'_> {
                 "dropping the type of a partition key",
             ),
             (table.indexes.iter().any(|it| it.is_clustered), "clustering a partitioned table"),
-            (
-                self.catalog.foreign_keys().any(|(_, key)| key.parent == table.id),
-                "a foreign key to a partitioned table",
-            ),
         ])
     }
 

@@ -392,6 +392,14 @@ struct Fold {
     moving: bool,
 }
 
+impl Fold {
+    /// Over a moving frame, the value of FILTER follows the arguments.
+    fn rejects(&self, call: &Call, aggregate: &Aggregate) -> bool {
+        let at = 1 + aggregate.args.len();
+        self.moving && call.len() > at && call.get_raw(at) != ValueRef::Integer(1)
+    }
+}
+
 struct Group {
     aggregate: Arc<Aggregate>,
     accumulator: Accumulator,
@@ -413,6 +421,9 @@ impl functions::Aggregate<Folding, Bound<Value>> for Fold {
 
     fn step(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
         let Group { aggregate, accumulator, previous } = &mut group.0;
+        if self.rejects(call, aggregate) {
+            return Ok(());
+        }
         self.shared.with(|context| {
             if let (&[ty], false) = (&aggregate.args[..], self.distinct) {
                 return aggregate.step(accumulator, &[read(ty, call.get_raw(1))?], &context.env);
@@ -443,8 +454,11 @@ impl WindowAggregate<Folding, Bound<Value>> for Fold {
         self.shared.with(|context| Ok(Bound(aggregate.result, aggregate.value(accumulator, &context.env)?)))
     }
 
-    fn inverse(&self, _: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
+    fn inverse(&self, call: &mut Call, group: &mut Folding) -> rusqlite::Result<()> {
         let Group { aggregate, accumulator, .. } = &mut group.0;
+        if self.rejects(call, aggregate) {
+            return Ok(());
+        }
         self.shared.with(|context| aggregate.remove_oldest(accumulator, &context.env))
     }
 }

@@ -53,7 +53,7 @@ fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
         || is_limited
         || query.with.is_some()
         || !joins.is_empty()
-        || select.projection.iter().any(spans_rows)
+        || select.projection.iter().any(|it| spans_rows(catalog, it))
     {
         return None;
     }
@@ -83,13 +83,15 @@ fn outputs(catalog: &Catalog, view: &View, views: usize) -> Option<Vec<bool>> {
 }
 
 /// Whether an output calls an aggregate, a window function or one that returns a set, outside any subquery.
-pub fn spans_rows(item: &impl Walk) -> bool {
+pub fn spans_rows(catalog: &Catalog, item: &impl Walk) -> bool {
     let mut subqueries = 0;
     item.has(|part| {
         subqueries += i32::from(matches!(part, Met::Query(_))) - i32::from(matches!(part, Met::QueryEnd(_)));
         let (Met::Expr(Expr::Function(call)), 0) = (part, subqueries) else { return false };
         let name = syntax::qualified(&call.name).map(|(_, name)| name).unwrap_or_default();
         let is_aggregate = values::is_aggregate(&name) || !call.within_group.is_empty();
-        call.over.is_some() || is_aggregate || values::is_set_function(&name)
+        // A function may have an extension's name, or one that became a built-in's after it was defined.
+        let is_own = || catalog.objects().any(|it| it.name == name && it.as_function().is_some());
+        call.over.is_some() || (is_aggregate || values::is_set_function(&name)) && !is_own()
     })
 }

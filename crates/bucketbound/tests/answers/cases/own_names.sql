@@ -1,0 +1,25 @@
+## Tables that have the names of SQLite's own (connected to it)
+CREATE TABLE dbstat (name text, aggregate int, pgsize bigint); CREATE TABLE t (id int PRIMARY KEY)
+CREATE TABLE pragma_page_count (n int); CREATE TABLE pragma_freelist_count (n int)
+INSERT INTO t VALUES (1); INSERT INTO dbstat VALUES ('t', 1, 5)
+SELECT pg_relation_size('t') > 5, pg_total_relation_size('dbstat') > 5, pg_database_size(current_database()) > 5
+
+## Parameters that have the names of system columns (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, x int); INSERT INTO t VALUES (1, 20)
+CREATE FUNCTION span_of(xmin int, xmax int) RETURNS int LANGUAGE sql AS 'SELECT xmax - xmin'
+CREATE FUNCTION under(xmax int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE x < under.xmax'
+SELECT span_of(2, 9), under(50)
+? CREATE FUNCTION by_table(tableoid int) RETURNS int LANGUAGE sql AS 'SELECT x FROM t WHERE id = tableoid'
+
+## A function that has the name of a missing extension's (connected to it)
+CREATE TABLE t (id int PRIMARY KEY, x int); INSERT INTO t VALUES (1, 20)
+CREATE FUNCTION skeys(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + 1'
+CREATE VIEW v AS SELECT id, x, skeys(x) FROM t
+UPDATE v SET x = 30 RETURNING *
+SELECT is_updatable FROM information_schema.views WHERE table_name = 'v'
+
+## A key to a partitioned table blames no sound row
+CREATE TABLE bills (id int PRIMARY KEY) PARTITION BY HASH (id)
+CREATE TABLE every_bill PARTITION OF bills FOR VALUES WITH (MODULUS 1, REMAINDER 0)
+CREATE TABLE items (bill int); INSERT INTO bills VALUES (4); INSERT INTO items VALUES (4)
+? ALTER TABLE items ADD FOREIGN KEY (bill) REFERENCES bills
