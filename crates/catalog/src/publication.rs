@@ -49,20 +49,41 @@ pub struct Publication {
     pub has_all_tables: bool,
     /// Its tables and schemas. Some may have been dropped since.
     pub members: Vec<Id>,
-    /// If it is of the fleet, the patterns of its databases' names. It then has no members, and none of this database's tables.
+    /// If it is of the fleet, the patterns of its databases' names. It then has no members.
     pub databases: Vec<String>,
-    /// Its tables in the schema `public` of each of those.
+    /// Its tables in the schema `public` of each of those, which stand for their partitions too.
     pub names: Vec<String>,
 }
 
 impl Publication {
+    /// `import` and `migrate` keep their progress in tables whose names begin with this, which no subscriber has.
+    pub const NEVER_PUBLISHED: &str = "bucketbound_";
+
     pub fn is_of_fleet(&self) -> bool {
         !self.databases.is_empty()
     }
+}
 
-    /// For a table of one of its `databases`, with its schema unless that is `public`.
-    pub fn names_table(&self, schema: Option<&str>, name: &str) -> bool {
-        self.has_all_tables || schema.is_none() && self.names.iter().any(|own| own == name)
+/// A publication of the fleet, ready to say which tables it has. What is listed and what is sent both go by this.
+pub struct OfFleet {
+    pub publication: Publication,
+    patterns: Patterns,
+}
+
+impl OfFleet {
+    pub fn among(publications: &[Publication]) -> Vec<Self> {
+        let of_fleet = publications.iter().filter(|it| it.is_of_fleet());
+        of_fleet.map(|it| Self { publication: it.clone(), patterns: Patterns::new(&it.databases) }).collect()
+    }
+
+    pub fn covers(&self, database: &str) -> bool {
+        !database.starts_with("pg_") && self.patterns.cover(database)
+    }
+
+    /// A table goes by the `names` of those in the schema `public`, among itself and the tables that it is a partition of.
+    pub fn has<'n>(&self, database: &str, mut names: impl Iterator<Item = &'n str>) -> bool {
+        let Publication { has_all_tables, names: listed, .. } = &self.publication;
+        (*has_all_tables || names.any(|name| listed.iter().any(|own| own == name))) && self.covers(database)
     }
 }
 

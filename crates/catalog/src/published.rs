@@ -13,9 +13,8 @@ impl Catalog {
     /// A partitioned table's changes are published as those of its partitions.
     pub fn is_publishable(&self, table: &Table) -> bool {
         let is_table = table.query.is_none() && !self.views.iter().any(|view| view.id == table.id);
-        // `import` and `migrate` keep their progress in such tables, which no subscriber has.
         is_table
-            && !table.name.starts_with("bucketbound_")
+            && !table.name.starts_with(Publication::NEVER_PUBLISHED)
             && !table.unlogged
             && !self.is_temporary(table.schema)
     }

@@ -3,5 +3,6 @@
 pub mod pgoutput;
 pub mod slots;
 mod source;
+mod wanted;
 
 pub use source::{Commit, Feed, Scope, Window, slot_is_lost};

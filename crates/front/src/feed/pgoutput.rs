@@ -6,11 +6,11 @@ use bytes::{Buf, BufMut};
 use host::Map;
 use sql::{
     ALWAYS_THERE, PUBLIC,
-    feed::{Described, DescribedColumn, Lsn, Operation, Operations, Patterns, Publication, Record, records},
+    feed::{Described, DescribedColumn, Lsn, Operation, Operations, Publication, Record, records},
 };
 use values::{Result, SqlError, Type, fail};
 
-use super::{Commit, Scope};
+use super::{Commit, Scope, wanted::Wanted};
 
 /// Beyond this it forgets them all, and describes each again.
 const MOST_RELATIONS: usize = 500_000;
@@ -44,11 +44,7 @@ struct Open {
 }
 
 pub struct Encoder {
-    /// The database that the consumer connected to.
-    own: Arc<str>,
-    names: Vec<String>,
-    /// Those of the named publications that are of the fleet.
-    of_fleet: Vec<(Publication, Patterns)>,
+    wanted: Wanted,
     relations: Map<(Arc<str>, u32), Relation>,
     oids_given: u32,
     /// Each with the position at which its transaction commits.
@@ -79,36 +75,21 @@ impl Encoder {
         } else if names.is_empty() {
             fail!(INVALID_PARAMETER, "publication_names parameter missing");
         }
-        let (of_fleet, relations, oids_given, commits, open) = Default::default();
-        Ok(Self { own: own.clone(), names, of_fleet, relations, oids_given, commits, open })
+        let (relations, oids_given, commits, open) = Default::default();
+        Ok(Self { wanted: Wanted::new(own, names), relations, oids_given, commits, open })
     }
 
-    /// Takes the publications that its database now has. Returns whether its own among them have changed.
-    pub fn heed(&mut self, mut publications: Vec<Publication>) -> Result<bool> {
-        if let Some(name) = self.names.iter().find(|&name| publications.iter().all(|it| it.name != *name)) {
-            fail!(UNDEFINED_OBJECT, "publication \"{name}\" does not exist");
+    /// See [`Wanted::heed`].
+    pub fn heed(&mut self, publications: Vec<Publication>) -> Result<bool> {
+        let has_changed = self.wanted.heed(publications)?;
+        if has_changed {
+            self.check_tables_again();
         }
-        publications.retain(|it| it.is_of_fleet() && self.names.contains(&it.name));
-        if self.of_fleet.iter().map(|(it, _)| it).eq(&publications) {
-            return Ok(false);
-        }
-        self.of_fleet =
-            publications.into_iter().map(|it| (it.clone(), Patterns::new(&it.databases))).collect();
-        self.relations.clear();
-        Ok(true)
+        Ok(has_changed)
     }
 
     pub fn scope(&self) -> Scope {
-        if *self.own != *ALWAYS_THERE {
-            return Scope::Database(self.own.clone());
-        }
-        Scope::Fleet(
-            self.of_fleet
-                .iter()
-                .flat_map(|(it, _)| it.databases.clone())
-                .chain([ALWAYS_THERE.into()])
-                .collect(),
-        )
+        self.wanted.scope()
     }
 
     pub fn size_in_bytes(&self) -> usize {
@@ -199,7 +180,7 @@ impl Encoder {
             return Ok(());
         }
         let (database, table) = (&*key.0, Described::decode(description)?);
-        let operations = self.operations(database, &table);
+        let operations = self.wanted.operations(database, &table);
         let is_published = operations != Operations::default();
         if is_published && table.has_row_security && !bypasses_row_security {
             fail!(
@@ -208,34 +189,20 @@ impl Encoder {
                 table.name
             );
         }
-        let is_fleet = *self.own == *ALWAYS_THERE;
+        let (is_fleet, is_own) = (*self.wanted.own == *ALWAYS_THERE, *self.wanted.own == *database);
         let oid = known.map(|known| known.oid).or((!is_fleet).then_some(key.1)).unwrap_or_else(|| {
             self.oids_given += 1;
             FIRST_OID + self.oids_given
         });
-        let schema = match (&table.schema, *database == *self.own) {
-            (schema, true) => schema.as_deref().unwrap_or(PUBLIC).to_owned(),
-            (schema, false) => schema_in_fleet(database, schema.as_deref()),
-        };
-        let unsent = is_published.then(|| relation_message(oid, &schema, &table, *database == *self.own));
+        let schema = schema_in_feed(&self.wanted.own, database, table.schema.as_deref());
+        let unsent = is_published.then(|| relation_message(oid, &schema, &table, is_own));
         self.relations.insert(key, Relation { oid, digest, operations, unsent });
         Ok(())
     }
 
-    /// For one who has lost the right to bypass row security.
+    /// For one whose publications have changed, or who has lost the right to bypass row security.
     pub fn check_tables_again(&mut self) {
         self.relations.values_mut().for_each(|relation| relation.digest = blake3::hash(&[]));
-    }
-
-    fn operations(&self, database: &str, table: &Described) -> Operations {
-        if *database == *self.own {
-            let named = table.publications.iter().filter(|(name, _)| self.names.contains(name));
-            return Operations::union(named.map(|(_, operations)| *operations));
-        }
-        let has_it = |(it, patterns): &&(Publication, Patterns)| {
-            it.names_table(table.schema.as_deref(), &table.name) && patterns.cover(database)
-        };
-        Operations::union(self.of_fleet.iter().filter(has_it).map(|(it, _)| it.operations))
     }
 }
 
@@ -293,9 +260,13 @@ impl Open {
     }
 }
 
-/// `None` stands for `public`.
-pub fn schema_in_fleet(database: &str, schema: Option<&str>) -> String {
-    schema.map_or_else(|| database.into(), |schema| format!("{database}.{schema}"))
+/// What a consumer that is connected to `own` calls a database's schema. `None` stands for `public`.
+pub fn schema_in_feed(own: &str, database: &str, schema: Option<&str>) -> String {
+    match schema {
+        _ if database == own => schema.unwrap_or(PUBLIC).into(),
+        Some(schema) => format!("{database}.{schema}"),
+        None => database.into(),
+    }
 }
 
 fn relation_message(oid: u32, schema: &str, table: &Described, is_own: bool) -> Box<[u8]> {

@@ -1,5 +1,8 @@
 //! Replication slots are rows of a reserved database. A slot holds nothing back: it is only a consumer's position.
 
+use std::time::Duration;
+
+use host::{Host, TICK};
 use sql::{
     Answer, DatabaseId, Effect,
     feed::{ListedSlot, Lsn},
@@ -8,14 +11,20 @@ use values::{Result, SqlState};
 
 use crate::{
     Backend, Cancel, Ending, Routed,
-    roles::store::{rows, statement},
+    roles::{
+        Role,
+        store::{rows, statement},
+    },
 };
 
 const SLOTS_DATABASE: &str = "pg_slots";
+/// For seeing a write through. That database has a new owner within this time.
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Each database has names of its own, since every merchant's consumer will choose the same one.
 const TABLE: &str = "CREATE TABLE IF NOT EXISTS slots (database text, name text, identity numeric NOT NULL, \
     role text NOT NULL, is_temporary boolean NOT NULL, process bigint, confirmed numeric NOT NULL, PRIMARY KEY (database, name))";
+const ROLE_KEY: &str = "ALTER TABLE slots ADD COLUMN IF NOT EXISTS role_key numeric";
 
 pub struct Slot {
     pub listed: ListedSlot,
@@ -23,6 +32,8 @@ pub struct Slot {
     pub identity: DatabaseId,
     /// Only the role that made it, and an administrator, may use it.
     pub role: String,
+    /// Tells that role from its namesakes. A slot of format 12 has none until its role next takes it.
+    pub role_key: Option<u64>,
 }
 
 fn routed(effect: Effect, template: &str, parameters: &[&str]) -> Routed {
@@ -40,61 +51,117 @@ async fn run(backend: &mut impl Backend, statements: Vec<Routed>) -> Result<Opti
     }
 }
 
+/// Runs a write until its outcome is known, or with `insists` until it is done. A slot would otherwise stay with a session that
+/// does not know of it, or pass changes that nobody was given. `write` is told whether an earlier try may have committed.
+async fn see_through(
+    host: &Host,
+    backend: &mut impl Backend,
+    insists: bool,
+    write: impl Fn(bool) -> Vec<Routed>,
+) -> Result<Option<Answer>> {
+    let (gives_up_at, mut doubt) = (host.now() + PATIENCE, None);
+    loop {
+        match run(backend, write(doubt.is_some())).await {
+            Err(error) if error.state == SqlState::OUTCOME_UNKNOWN => doubt = Some(error),
+            Err(error) if error.state == SqlState::RETRY && doubt.is_some() => {}
+            Err(error) if error.state == SqlState::RETRY && insists && host.now() < gives_up_at => {}
+            known => return known,
+        }
+        if let Some(doubt) = doubt.take_if(|_| host.now() >= gives_up_at) {
+            return Err(doubt);
+        }
+        host.sleep(TICK).await;
+    }
+}
+
 /// Those of one database, or of all.
 pub async fn list(backend: &mut impl Backend, database: Option<&str>) -> Result<Vec<Slot>> {
     let query = match database {
         Some(database) => routed(Effect::Read, "SELECT * FROM slots WHERE database = $1", &[database]),
         None => routed(Effect::Read, "SELECT * FROM slots", &[]),
     };
-    let slot = |[database, name, identity, role, is_temporary, process, confirmed]: [String; 7]| {
+    let slot = |[database, name, identity, role, is_temporary, process, confirmed, role_key]: [String; 8]| {
         let (is_temporary, process, confirmed) =
             (is_temporary == "t", process.parse().ok(), Lsn(confirmed.parse().unwrap_or(0)));
         let listed = ListedSlot { database, name, is_temporary, process, confirmed, is_lost: false };
-        Slot { listed, identity: DatabaseId(identity.parse().unwrap_or(0)), role }
+        Slot {
+            listed,
+            identity: DatabaseId(identity.parse().unwrap_or(0)),
+            role,
+            role_key: role_key.parse().ok(),
+        }
     };
     Ok(run(backend, vec![query]).await?.iter().flat_map(rows).map(slot).collect())
 }
 
 impl Slot {
-    pub async fn insert(&self, backend: &mut impl Backend) -> Result<()> {
-        let (ListedSlot { database, name, process, .. }, identity) =
-            (&self.listed, self.identity.0.to_string());
-        let statements = vec![
-            routed(Effect::CreateDatabase, &format!("CREATE SCHEMA IF NOT EXISTS {SLOTS_DATABASE}"), &[]),
-            routed(Effect::Write, TABLE, &[]),
-            routed(
-                Effect::Write,
-                "INSERT INTO slots VALUES ($1, $2, $3, $4, true, $5, 0)",
-                &[database, name, &identity, &self.role, &spell(*process)],
-            ),
-        ];
-        run(backend, statements).await.map(drop)
+    pub fn is_made_by(&self, role: &Role) -> bool {
+        self.role == *role.name && self.role_key.is_none_or(|key| key == role.key())
     }
 
-    /// Stores it as it is now, but held by `process`. Like a deletion, it returns false if another session has taken it.
-    pub async fn store(&mut self, backend: &mut impl Backend, process: Option<u32>) -> Result<bool> {
+    /// Returns false if its name is taken.
+    pub async fn insert(&self, host: &Host, backend: &mut impl Backend) -> Result<bool> {
+        let ListedSlot { database, name, process, .. } = &self.listed;
+        let (identity, key) = (self.identity.0.to_string(), self.role_key.unwrap_or(0).to_string());
+        let insert = "INSERT INTO slots VALUES ($1, $2, $3, $4, true, $5, 0, $6) ON CONFLICT (database, name) \
+            DO UPDATE SET confirmed = 0 WHERE slots.process = excluded.process AND slots.confirmed = 0";
+        let write = |_| {
+            vec![
+                routed(Effect::CreateDatabase, &format!("CREATE SCHEMA IF NOT EXISTS {SLOTS_DATABASE}"), &[]),
+                routed(Effect::Write, TABLE, &[]),
+                routed(Effect::Write, ROLE_KEY, &[]),
+                routed(
+                    Effect::Write,
+                    insert,
+                    &[database, name, &identity, &self.role, &spell(*process), &key],
+                ),
+            ]
+        };
+        Ok(see_through(host, backend, false, write).await?.is_some_and(|answer| answer.count > 0))
+    }
+
+    /// Gives it its role's key, if it has none.
+    pub async fn adopt(&self, backend: &mut impl Backend, role: &Role) -> Result<()> {
+        if self.role_key.is_none() && self.is_made_by(role) {
+            let update = "UPDATE slots SET role_key = $2 WHERE role = $1 AND role_key IS NULL";
+            let update = routed(Effect::Write, update, &[&self.role, &role.key().to_string()]);
+            run(backend, vec![routed(Effect::Write, ROLE_KEY, &[]), update]).await?;
+        }
+        Ok(())
+    }
+
+    /// Stores it as it is now, but held by `process`. Returns false if another session has taken it.
+    pub async fn store(
+        &mut self,
+        host: &Host,
+        backend: &mut impl Backend,
+        process: Option<u32>,
+    ) -> Result<bool> {
         let ListedSlot { database, name, is_temporary, confirmed, .. } = &self.listed;
         let update = "UPDATE slots SET process = nullif($4::bigint, -1), is_temporary = $5, confirmed = greatest(confirmed, $6) \
-            WHERE database = $1 AND name = $2 AND coalesce(process, -1) = $3 RETURNING confirmed";
-        let (holders, is_temporary) = ([self.listed.process, process].map(spell), is_temporary.to_string());
-        let update = routed(
-            Effect::Write,
-            update,
-            &[database, name, &holders[0], &holders[1], &is_temporary, &confirmed.0.to_string()],
-        );
-        let Some([confirmed]) = run(backend, vec![update]).await?.iter().flat_map(rows).next() else {
-            return Ok(false);
+            WHERE database = $1 AND name = $2 AND coalesce(process, -1) IN ($3, $7) RETURNING confirmed";
+        let [old, new] = [self.listed.process, process].map(spell);
+        let (is_temporary, confirmed) = (is_temporary.to_string(), confirmed.0.to_string());
+        let write = |is_again| {
+            let or_else = if is_again { &new } else { &old };
+            vec![routed(
+                Effect::Write,
+                update,
+                &[database, name, &old, &new, &is_temporary, &confirmed, or_else],
+            )]
         };
+        let stored = see_through(host, backend, process.is_none(), write).await?;
+        let Some([confirmed]) = stored.iter().flat_map(rows).next() else { return Ok(false) };
         (self.listed.process, self.listed.confirmed) = (process, Lsn(confirmed.parse().unwrap_or(0)));
         Ok(true)
     }
 
-    pub async fn delete(&self, backend: &mut impl Backend) -> Result<bool> {
+    /// Unless another session has taken it.
+    pub async fn delete(&self, host: &Host, backend: &mut impl Backend) -> Result<()> {
         let ListedSlot { database, name, process, .. } = &self.listed;
         let delete = "DELETE FROM slots WHERE database = $1 AND name = $2 AND coalesce(process, -1) = $3";
-        let deleted =
-            run(backend, vec![routed(Effect::Write, delete, &[database, name, &spell(*process)])]).await?;
-        Ok(deleted.is_some_and(|answer| answer.count > 0))
+        let write = |_| vec![routed(Effect::Write, delete, &[database, name, &spell(*process)])];
+        see_through(host, backend, true, write).await.map(drop)
     }
 }
 

@@ -31,6 +31,11 @@ pub(super) struct Acting<'a> {
 }
 
 impl Role {
+    /// Tells it from the other roles that have had its name.
+    pub fn key(&self) -> u64 {
+        self.as_principal().map_or(0, |principal| principal.key)
+    }
+
     pub(super) fn as_principal(&self) -> Option<Arc<Principal>> {
         (*self.name != *ADMINISTRATOR).then(|| Arc::new(self.principal.clone()))
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use sql::{
-    Activity, SessionState, Sessions, Signal, Statement,
+    Activity, Answer, SessionState, Sessions, Signal, Statement,
     scan::{Control, Query, Scanned},
 };
 use tokio::sync::MutexGuard;
@@ -102,10 +102,17 @@ impl<B: Backend> Session<'_, B> {
     /// Runs a query of sessions here, with the advisory locks that it takes, and then sends its signals.
     pub(super) async fn consult_sessions(
         &mut self,
-        mut statement: Statement,
+        statement: Statement,
         query: &Query,
         reply: Reply,
     ) -> Result<()> {
+        let answer = self.evaluate_among_sessions(statement, query).await;
+        self.end_fetches(answer.is_ok()).boxed().await;
+        self.answer(reply, answer?);
+        Ok(())
+    }
+
+    async fn evaluate_among_sessions(&mut self, mut statement: Statement, query: &Query) -> Result<Answer> {
         // A signal cannot be taken back if a statement before it turns out to have failed.
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
@@ -147,11 +154,9 @@ impl<B: Backend> Session<'_, B> {
         statement.sessions = Some(sessions.clone());
         let answer = loop {
             let evaluated = self.evaluate_locally(statement.clone()).await;
-            if let Some((slots, call)) =
-                sessions.slots.as_ref().and_then(|it| Some((it, it.next.lock().take()?)))
+            if let Some(slots) = &sessions.slots
+                && self.make_slot_call(slots).boxed().await?
             {
-                let rows = self.call_slot_function(&call).boxed().await?;
-                slots.made.lock().push((call, rows));
                 continue;
             }
             let Some(call) = sessions.lock_calls.lock().next.take() else { break evaluated? };
@@ -176,8 +181,7 @@ impl<B: Backend> Session<'_, B> {
         }
         // It may have signalled itself.
         self.cancel.get().cloned().map_or(Ok(()), Err)?;
-        self.answer(reply, answer);
-        Ok(())
+        Ok(answer)
     }
 
     /// For a statement that reads `pg_locks` or takes a lock together with its database, and takes what it needs to that one's owner.

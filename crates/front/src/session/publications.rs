@@ -4,20 +4,22 @@ use std::sync::Arc;
 
 use sql::{
     ALWAYS_THERE, Answer, Effect, PUBLIC, Privileges, Sessions, Statement,
-    feed::{Patterns, Publication, decode_publications},
+    feed::{Lineage, OfFleet, Publication, decode_publications},
 };
-use values::{Result, fail};
+use values::{Result, Type, Value, fail};
 
 use super::Session;
 use crate::{
     Backend, Ending, Routed,
-    feed::pgoutput::schema_in_fleet,
+    feed::pgoutput::schema_in_feed,
     roles::store::{rows, statement},
 };
 
 const DATABASES_AT_ONCE: usize = 256;
 const TABLES: &str = "SELECT (SELECT nspname FROM pg_namespace WHERE oid = relnamespace), relname, \
-    ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) \
+    ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum), \
+    ARRAY(SELECT a.relname FROM pg_partition_ancestors(c.oid) JOIN pg_class a ON a.oid = relid \
+        JOIN pg_namespace n ON n.oid = a.relnamespace WHERE c.relispartition AND nspname = 'public') \
     FROM pg_class c WHERE relkind = 'r' AND pg_relation_is_publishable(c.oid)";
 
 impl<B: Backend> Session<'_, B> {
@@ -37,38 +39,47 @@ impl<B: Backend> Session<'_, B> {
 
     /// For a statement that reads `pg_publication_tables` in `postgres`. It asks every database that is in a publication.
     pub(super) async fn supply_published(&mut self, statement: &mut Statement) -> Result<()> {
-        let mut publications = self.publications(ALWAYS_THERE.into()).await?;
-        publications.retain(Publication::is_of_fleet);
+        let publications = OfFleet::among(&self.publications(ALWAYS_THERE.into()).await?);
         if publications.is_empty() {
             return Ok(());
         } else if !self.access.privileges_on_all().contains(Privileges::SELECT) {
             fail!(INSUFFICIENT_PRIVILEGE, "permission denied to list the published tables of all databases");
         }
-        let patterns = Vec::from_iter(publications.iter().map(|it| Patterns::new(&it.databases)));
         let now = self.present_position().await?.passed_stamp() as i64;
         let all = self.backend.databases_as_of(now, None, &self.cancel).await?.into_iter();
-        let is_covered = |name: &String| {
-            name != ALWAYS_THERE
-                && !name.starts_with("pg_")
-                && patterns.iter().any(|patterns| patterns.cover(name))
-        };
+        let all = all.filter(|name| name != ALWAYS_THERE).chain([ALWAYS_THERE.into()]);
+        let covered = all.filter(|name| publications.iter().any(|it| it.covers(name)));
         let mut published = Vec::new();
-        for databases in Vec::from_iter(all.filter(is_covered).map(Arc::from)).chunks(DATABASES_AT_ONCE) {
+        for databases in Vec::from_iter(covered.map(Arc::from)).chunks(DATABASES_AT_ONCE) {
             for (database, answer) in databases.iter().zip(self.ask_each(databases, TABLES).await?) {
-                for [schema, table, columns] in rows(&answer) {
-                    let schema = Some(&*schema).filter(|schema| *schema != PUBLIC);
-                    let with_it = publications
-                        .iter()
-                        .zip(&patterns)
-                        .filter(|(it, patterns)| it.names_table(schema, &table) && patterns.cover(database));
-                    let row = |(it, _): (&Publication, _)| {
-                        [it.name.clone(), schema_in_fleet(database, schema), table.clone(), columns.clone()]
-                    };
-                    published.extend(with_it.map(row));
+                for table in rows(&answer) {
+                    list_table(&publications, database, table, &mut published)?;
                 }
             }
         }
         statement.sessions = Some(Arc::new(Sessions { published, ..Sessions::default() }));
         Ok(())
     }
+}
+
+/// Adds a row of `pg_publication_tables` for each publication that has this row of [`TABLES`].
+fn list_table(
+    publications: &[OfFleet],
+    database: &str,
+    [schema, table, columns, ancestors]: [String; 4],
+    listed: &mut Vec<[String; 4]>,
+) -> Result<()> {
+    let schema = Some(&*schema).filter(|schema| *schema != PUBLIC);
+    let ancestors = Type::Array(&Type::Text).parse_text(&ancestors, &Default::default())?;
+    let own_name = || schema.is_none().then_some(&*table).into_iter();
+    for it in publications {
+        if !it.has(database, own_name().chain(ancestors.array().iter().map(Value::text))) {
+            continue;
+        } else if !Lineage::is_recorded() && !it.has(database, own_name()) {
+            return Err(Lineage::not_yet("naming a partitioned table in a publication of the fleet"));
+        }
+        let schema = schema_in_feed(ALWAYS_THERE, database, schema);
+        listed.push([it.publication.name.clone(), schema, table.clone(), columns.clone()]);
+    }
+    Ok(())
 }

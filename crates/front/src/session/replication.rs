@@ -36,6 +36,8 @@ pub struct Replication {
     pub may_hold_slots: bool,
     /// It begins once the replies so far have been sent.
     pub stream: Option<Box<(Box<dyn Feed>, Stream)>>,
+    /// The slots whose changes the running statement has fetched, each with the position after those. It still holds them.
+    pub fetched: Vec<(Slot, Lsn)>,
 }
 
 pub struct Stream {
@@ -152,7 +154,14 @@ impl<B: Backend> Session<'_, B> {
 
     async fn open_stream(&mut self, slot: &str, from: Lsn, options: &[(String, String)]) -> Result<Stream> {
         let (mut encoder, mut slot) = (Encoder::new(&self.own, options)?, self.take_slot(slot, false).await?);
-        if let Err(error) = self.heed_publications(&mut encoder).await {
+        let checked = async {
+            // Otherwise it reads from the slot's own position, and so finds out.
+            if from > slot.listed.confirmed {
+                self.check_not_lost(&slot).await?;
+            }
+            self.heed_publications(&mut encoder).await
+        };
+        if let Err(error) = checked.await {
             return self.let_go_of_slot(&mut slot).await.and(Err(error));
         }
         let (confirmed, host) = (slot.listed.confirmed, &self.front.host);
@@ -177,18 +186,8 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Gives the encoder a window. Returns false if that must be read again.
-    ///
-    /// A database's own publications are recorded with its rows. The fleet's count as they are once the window has been read.
     async fn load_window(&mut self, stream: &mut Stream, window: &mut Window) -> Result<bool> {
-        if !self.sees_schemas() && !window.commits.is_empty() {
-            match self.heed_publications(&mut stream.encoder).await {
-                Ok(false) => {}
-                Err(error) if ![SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
-                    return Err(error);
-                }
-                _ => return Ok(false),
-            }
-        } else if self.sees_schemas() {
+        if self.sees_schemas() {
             let own =
                 window.commits.iter().take_while(|commit| commit.identity == stream.slot.identity).count();
             if own < window.commits.len()
@@ -199,6 +198,16 @@ impl<B: Backend> Session<'_, B> {
                     fail!(UNKNOWN_DATABASE, "the slot's database has been dropped")
                 };
                 (window.through, window.is_current) = (last.stamp, false);
+            }
+        }
+        // A merchant's window is empty if its publication has been dropped, and the slot must not pass that in silence.
+        if self.sees_schemas() || !window.commits.is_empty() {
+            match self.heed_publications(&mut stream.encoder).await {
+                Ok(false) => {}
+                Err(error) if ![SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
+                    return Err(error);
+                }
+                _ => return Ok(false),
             }
         }
         self.check_stream_rights(stream).await?;
@@ -370,7 +379,8 @@ impl<B: Backend> Session<'_, B> {
         let mut stream = self.open_stream(slot, Lsn(0), options).await?;
         let fetched = self.fetch_up_to(&mut stream, limits).await;
         if confirms && fetched.is_ok() {
-            stream.slot.listed.confirmed = stream.from;
+            self.replication.fetched.push((stream.slot, stream.from));
+            return fetched;
         }
         self.let_go_of_slot(&mut stream.slot).await.and(fetched)
     }

@@ -17,12 +17,19 @@ use super::Session;
 use crate::{
     Backend, Inquiry, Scope,
     feed::slots::{self, Slot},
+    slot_is_lost,
+    wire::Severity,
 };
 
 /// For one database. A subscription takes one, and two more while it copies tables.
 const MAX_SLOTS: usize = 100;
 /// A session whose consumer has just hung up needs a commit to let go of its slot.
 const WAIT_FOR_HOLDER: Duration = Duration::from_secs(2);
+
+/// Given what [`Feed::oldest`](crate::Feed::oldest) says.
+fn is_lost(slot: &ListedSlot, (oldest, oldest_of_fleet): (u64, u64)) -> bool {
+    slot.confirmed.passed_stamp() < if slot.database == ALWAYS_THERE { oldest_of_fleet } else { oldest }
+}
 
 impl<B: Backend> Session<'_, B> {
     /// What the role holds on every database whose changes its slots can have.
@@ -85,7 +92,7 @@ impl<B: Backend> Session<'_, B> {
             if slot.identity == identity && !(slot.listed.is_temporary && holder.is_none() && is_sure) {
                 kept.push((slot, holder.is_some_and(|holder| holder != self.seat.process)));
             } else if slot.identity == identity || self.identify_for_slots().await? == identity {
-                slot.delete(&mut self.backend).await?;
+                slot.delete(&self.front.host, &mut self.backend).await?;
             }
         }
         Ok(kept)
@@ -123,15 +130,12 @@ impl<B: Backend> Session<'_, B> {
             confirmed: Lsn(0),
             is_lost: false,
         };
-        let mut slot = Slot { listed, identity, role: self.access.role.name.to_string() };
+        let role = &self.access.role;
+        let mut slot = Slot { listed, identity, role: role.name.to_string(), role_key: Some(role.key()) };
         self.replication.may_hold_slots = true;
-        slot.insert(&mut self.backend).await.map_err(|error| match error.state {
-            SqlState::UNIQUE_VIOLATION => SqlError::new(
-                SqlState::DUPLICATE_OBJECT,
-                format!("replication slot \"{name}\" already exists"),
-            ),
-            _ => error,
-        })?;
+        if !slot.insert(&self.front.host, &mut self.backend).await? {
+            fail!(DUPLICATE_OBJECT, "replication slot \"{name}\" already exists");
+        }
         let begun = self.begin_slot(&mut slot, is_temporary).await;
         if begun.is_err() {
             self.delete_slot(&slot).await.ok();
@@ -161,12 +165,14 @@ impl<B: Backend> Session<'_, B> {
             let Some((mut slot, is_busy)) = found else {
                 fail!(UNDEFINED_OBJECT, "replication slot \"{name:.100}\" does not exist")
             };
-            if slot.role != *self.access.role.name && !self.access.is_administrator() {
+            if !slot.is_made_by(&self.access.role) && !self.access.is_administrator() {
                 fail!(
                     INSUFFICIENT_PRIVILEGE,
                     "permission denied for replication slot \"{name}\": another role made it"
                 );
-            } else if !is_busy && slot.store(&mut self.backend, Some(self.seat.process)).await? {
+            }
+            slot.adopt(&mut self.backend, &self.access.role).await?;
+            if !is_busy && slot.store(host, &mut self.backend, Some(self.seat.process)).await? {
                 return Ok(slot);
             } else if let Some(holder) =
                 slot.listed.process.filter(|_| !waits && host.now() - began > WAIT_FOR_HOLDER)
@@ -177,9 +183,18 @@ impl<B: Backend> Session<'_, B> {
         }
     }
 
+    /// A consumer may be ahead of a lost slot, as after a restore. It then has changes that the database lacks.
+    pub(super) async fn check_not_lost(&mut self, slot: &Slot) -> Result<()> {
+        let mut feed = self.backend.feed()?;
+        if is_lost(&slot.listed, self.unless_stopped(feed.oldest()).await?) {
+            return Err(slot_is_lost("Its position is before the history that is kept."));
+        }
+        Ok(())
+    }
+
     /// Stores its position, and makes `holder` its holder.
     pub(super) async fn store_slot(&mut self, slot: &mut Slot, holder: Option<u32>) -> Result<()> {
-        if !slot.store(&mut self.backend, holder).await? {
+        if !slot.store(&self.front.host, &mut self.backend, holder).await? {
             fail!(
                 OBJECT_IN_USE,
                 "replication slot \"{}\" has been taken by another session",
@@ -199,7 +214,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn delete_slot(&mut self, slot: &Slot) -> Result<()> {
-        slot.delete(&mut self.backend).await?;
+        slot.delete(&self.front.host, &mut self.backend).await?;
         if self.sees_schemas() {
             return Ok(());
         }
@@ -223,7 +238,7 @@ impl<B: Backend> Session<'_, B> {
         }
         let only = self.sees_schemas().then(|| self.own.clone());
         let mut all = slots::list(&mut self.backend, only.as_deref()).await?;
-        all.retain(|slot| self.access.may_monitor() || slot.role == *self.access.role.name);
+        all.retain(|slot| self.access.may_monitor() || slot.is_made_by(&self.access.role));
         if all.is_empty() {
             return Ok(Slots::default());
         } else if only.is_some() {
@@ -231,11 +246,10 @@ impl<B: Backend> Session<'_, B> {
             all.retain(|slot| slot.identity == identity);
         }
         let ((living, _), mut feed) = (self.living_holders(&all).await, self.backend.feed()?);
-        let (oldest, oldest_of_fleet) = self.unless_stopped(feed.oldest()).await?;
+        let oldest = self.unless_stopped(feed.oldest()).await?;
         let show = |Slot { listed, .. }| ListedSlot {
             process: listed.process.filter(|holder| living.contains(holder)),
-            is_lost: listed.confirmed.passed_stamp()
-                < if listed.database == ALWAYS_THERE { oldest_of_fleet } else { oldest },
+            is_lost: is_lost(&listed, oldest),
             ..listed
         };
         let listed = all.into_iter().filter(|slot| slot.listed.confirmed > Lsn(0)).map(show);
@@ -245,7 +259,57 @@ impl<B: Backend> Session<'_, B> {
         })
     }
 
-    pub(super) async fn call_slot_function(&mut self, call: &SlotCall) -> Result<Vec<Vec<Value>>> {
+    /// Makes the call that a statement has stopped at, if there is one.
+    pub(super) async fn make_slot_call(&mut self, slots: &Slots) -> Result<bool> {
+        let Some(call) = slots.next.lock().take() else { return Ok(false) };
+        if let SlotCall::Drop(slot) | SlotCall::Advance(slot, _) | SlotCall::Read { slot, .. } = &call {
+            self.check_not_ambiguous(slot, &slots.listed)?;
+            if let Some(at) = self.replication.fetched.iter().position(|(it, _)| it.listed.name == *slot) {
+                let earlier = self.replication.fetched.remove(at);
+                self.confirm_fetched(earlier).await;
+            }
+        }
+        let rows = self.call_slot_function(&call).await?;
+        slots.made.lock().push((call, rows));
+        Ok(true)
+    }
+
+    /// On `postgres`, a statement may have taken the name from another database's row of `pg_replication_slots`.
+    fn check_not_ambiguous(&self, name: &str, listed: &[ListedSlot]) -> Result<()> {
+        let Some(other) = listed.iter().find(|it| it.name == name && it.database != *self.own) else {
+            return Ok(());
+        };
+        let message = format!("replication slot \"{name}\" may mean that of database {}", other.database);
+        Err(SqlError::new(SqlState::WRONG_OBJECT_STATE, message).with_hint(
+            "Connect to that database to use its slot. For that of postgres, leave pg_replication_slots out of the query.",
+        ))
+    }
+
+    /// Moves slots past the changes that a statement has fetched, once nothing can keep those from its client. If it has failed,
+    /// they stay where they were.
+    pub(super) async fn end_fetches(&mut self, has_answer: bool) {
+        for (mut slot, end) in std::mem::take(&mut self.replication.fetched) {
+            if has_answer {
+                self.confirm_fetched((slot, end)).await;
+            } else {
+                self.let_go_of_slot(&mut slot).await.ok();
+            }
+        }
+    }
+
+    /// The position may be stored whatever comes of this, so it must not fail the statement.
+    async fn confirm_fetched(&mut self, (mut slot, end): (Slot, Lsn)) {
+        slot.listed.confirmed = end;
+        if let Err(error) = self.let_go_of_slot(&mut slot).await {
+            let message = format!("replication slot \"{}\" may give these changes again", slot.listed.name);
+            self.replies.error(
+                Severity::Warning,
+                &SqlError::new(SqlState::WARNING, message).with_detail(error.message),
+            );
+        }
+    }
+
+    async fn call_slot_function(&mut self, call: &SlotCall) -> Result<Vec<Vec<Value>>> {
         if *call != SlotCall::Present {
             self.commit_to_this_run();
         }
@@ -259,6 +323,9 @@ impl<B: Backend> Session<'_, B> {
             SlotCall::Advance(name, to) => {
                 let (to, mut slot) =
                     (self.present_position().await?.min(*to), self.take_slot(name, false).await?);
+                if let Err(error) = self.check_not_lost(&slot).await {
+                    return self.let_go_of_slot(&mut slot).await.and(Err(error));
+                }
                 let least = std::mem::replace(&mut slot.listed.confirmed, to);
                 self.let_go_of_slot(&mut slot).await?;
                 if to < least {

@@ -13,7 +13,7 @@ use crate::{
     ALWAYS_THERE,
     bind::finish,
     catalog::{Id, Relation},
-    feed::Published,
+    feed::{Lineage, Published},
     namespace::SYSTEM_SCHEMAS,
     run::Inputs,
     sqlite::layout,
@@ -54,6 +54,9 @@ impl Definer<'_> {
                     .iter()
                     .flatten()
                     .try_for_each(|it| self.list_member(&mut publication, it, true).map(drop))?;
+            }
+            Change::Rename(_) if !publication.is_of_fleet() && !Lineage::is_recorded() => {
+                return Err(Lineage::not_yet("renaming a publication"));
             }
             Change::Rename(new) => publication.name = self.free_for_publication(new)?,
             Change::Set(parameters) => {
@@ -116,6 +119,9 @@ impl Definer<'_> {
         account::spend(publication.members.len() + publication.names.len())?;
         let id = match member {
             Member::Table(name) if publication.is_of_fleet() && name.schema.is_none() => {
+                if is_listed && name.name.starts_with(Publication::NEVER_PUBLISHED) {
+                    fail!(INVALID_PARAMETER, "cannot add relation \"{}\" to publication", name.name);
+                }
                 return Ok(list(&mut publication.names, name.name.clone(), is_listed));
             }
             _ if publication.is_of_fleet() => {

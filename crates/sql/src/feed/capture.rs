@@ -14,7 +14,7 @@ use catalog::{
 };
 use values::{Env, Result, SqlError, SqlState, Type, Value};
 
-use super::record::{DESCRIPTION, Described, DescribedColumn, Record};
+use super::record::{DESCRIPTION, Described, DescribedColumn, Lineage, Record};
 
 /// For one transaction in one database. Its owner, and each reader of the feed, holds them whole.
 const MAX_BYTES: usize = 256 << 20;
@@ -109,6 +109,7 @@ pub struct Published {
     id: Id,
     name: String,
     description: Vec<u8>,
+    lineage: Vec<u8>,
     digest: u64,
     /// Each with its position, and whether it is part of the key.
     columns: Vec<(usize, Type, bool)>,
@@ -120,8 +121,8 @@ pub struct Published {
 
 impl Published {
     pub fn of(catalog: &Catalog, table: &Table) -> Option<Box<Self>> {
-        let publications =
-            Vec::from_iter(catalog.publications_of(table).map(|it| (it.name.clone(), it.operations)));
+        let (ids, publications): (Vec<_>, Vec<_>) =
+            catalog.publications_of(table).map(|it| (it.id, (it.name.clone(), it.operations))).unzip();
         if publications.is_empty() && !(catalog.captures_all && catalog.is_publishable(table)) {
             return None;
         }
@@ -141,6 +142,13 @@ impl Published {
             domain: it.domain,
             is_key: is_key(at),
         };
+        let ancestors = catalog.upwards(table).skip(1).map(|it| catalog.stored_name(it.schema, &it.name));
+        let others = catalog.publications.iter().filter(|it| !ids.is_empty() && !ids.contains(&it.id));
+        let lineage = Lineage {
+            ancestors: ancestors.filter(|it| it.schema.is_none()).map(|it| it.name).collect(),
+            others: others.map(|it| it.name.clone()).collect(),
+            ids,
+        };
         let described = Described {
             schema: catalog.stored_name(table.schema, "").schema,
             name: table.name.clone(),
@@ -148,13 +156,16 @@ impl Published {
             has_row_security: catalog.upwards(table).any(|it| it.has_row_security),
             columns: columns().map(describe).collect(),
             publications,
+            lineage,
         };
+        let lineage = postcard::to_stdvec(&described.lineage).expect("plain data serializes");
         let description = postcard::to_stdvec(&described).expect("plain data serializes");
         Some(Box::new(Self {
             id: table.id,
             name: described.name,
-            digest: xxhash_rust::xxh3::xxh3_64(&description),
+            digest: xxhash_rust::xxh3::xxh3_64(&[&description[..], &lineage].concat()),
             description,
+            lineage,
             columns: columns().map(|(at, column)| (at, column.ty, is_key(at))).collect(),
             is_full: key.is_none(),
             refused,
@@ -216,7 +227,12 @@ impl Published {
         if !captured.described.iter().rev().any(|last| *last == (self.id, self.digest)) {
             captured.described.retain(|(table, _)| *table != self.id);
             captured.described.push((self.id, self.digest));
-            captured.add(DESCRIPTION, self.id, |body| body.extend(&self.description))?;
+            captured.add(DESCRIPTION, self.id, |body| {
+                body.extend(&self.description);
+                if Lineage::is_recorded() {
+                    body.extend(&self.lineage);
+                }
+            })?;
         }
         captured.add(Record::kind(operation), self.id, write)
     }

@@ -8,8 +8,8 @@ mod slot;
 
 pub(crate) use capture::Published;
 pub use capture::{Captured, Round, Switch};
-pub use catalog::publication::{Operation, Operations, Patterns, Publication};
+pub use catalog::publication::{OfFleet, Operation, Operations, Patterns, Publication};
 pub use command::{ReplicationCommand, Snapshot};
 pub use lsn::Lsn;
-pub use record::{Described, DescribedColumn, Record, records};
+pub use record::{Described, DescribedColumn, Lineage, Record, records};
 pub use slot::{ListedSlot, SlotCall, Slots, decode_publications};

@@ -11,7 +11,7 @@
 use bytes::Buf;
 use catalog::{
     Id,
-    publication::{Operation, Operations},
+    publication::{Operation, Operations, Publication},
 };
 use serde::{Deserialize, Serialize};
 use values::{Result, SqlError, SqlState, Type};
@@ -32,6 +32,33 @@ pub struct Described {
     pub columns: Vec<DescribedColumn>,
     /// Those of its own database that it was in.
     pub publications: Vec<(String, Operations)>,
+    /// It is stored after the rest, from format 13 on.
+    #[serde(skip)]
+    pub lineage: Lineage,
+}
+
+/// What a reader needs to know a table's publications by other names than they then had for it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The tables in the schema `public` that it was a partition of, at any remove.
+    pub ancestors: Vec<String>,
+    /// The id of each of its [publications](Described::publications).
+    pub ids: Vec<Id>,
+    /// The names of its database's other publications.
+    pub others: Vec<String>,
+}
+
+impl Lineage {
+    pub fn is_recorded() -> bool {
+        pages::active_format() >= 13
+    }
+
+    pub fn not_yet(what: &str) -> SqlError {
+        SqlError::unsupported(
+            format_args!("{what} during an upgrade"),
+            "Run bucketbound upgrade --finish first.",
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +72,27 @@ pub struct DescribedColumn {
 
 impl Described {
     pub fn decode(body: &[u8]) -> Result<Self> {
-        postcard::from_bytes(body).map_err(|_| damaged())
+        let (mut described, rest) = postcard::take_from_bytes::<Self>(body).map_err(|_| damaged())?;
+        if !rest.is_empty() {
+            described.lineage = postcard::from_bytes(rest).map_err(|_| damaged())?;
+        }
+        Ok(described)
+    }
+
+    /// See [`OfFleet::has`](super::OfFleet::has).
+    pub fn names_in_public(&self) -> impl Iterator<Item = &str> {
+        let own = self.schema.is_none().then_some(&self.name);
+        own.into_iter().chain(&self.lineage.ancestors).map(String::as_str)
+    }
+
+    /// What a consumer is sent that asks for a publication of the table's database by its present name. The name means the
+    /// publication that had it when the rows changed. If none had, it means this one, whatever that was called.
+    pub fn published_by(&self, publication: &Publication) -> Option<Operations> {
+        let Lineage { ids, others, .. } = &self.lineage;
+        let renamed =
+            || ids.iter().position(|id| *id == publication.id && !others.contains(&publication.name));
+        let at = self.publications.iter().position(|(name, _)| *name == publication.name).or_else(renamed)?;
+        self.publications.get(at).map(|(_, operations)| *operations)
     }
 }
 

@@ -1,6 +1,9 @@
 //! What a replication slot may cost, show and keep.
 
+mod membership;
+#[path = "../one_node/mod.rs"]
 mod one_node;
+mod slots;
 
 use lab::client::{Consumer, Event, Failure, Login};
 use one_node::{SECOND, ask, on_one_node};

@@ -1,0 +1,160 @@
+//! A slot passes no change that its consumer has not been given, and belongs to one role and one database.
+
+use std::{cell::Cell, collections::BTreeMap};
+
+use futures::future::join_all;
+use lab::client::{Consumer, Login};
+use sql::feed::Lsn;
+
+use super::{
+    CREATE, INSERTS, SECOND, ask, ask_as, consume, on_one_node, one_node::on_the_first_of, until_it_fails,
+};
+
+const PUBLISH: &str = "SET search_path = shop; CREATE PUBLICATION feed FOR ALL TABLES";
+const PAY: &str = "INSERT INTO shop.balance VALUES (1)";
+
+#[test]
+fn polling_consumers_get_each_change_once_while_the_slots_owner_dies() {
+    on_the_first_of(3, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        cluster.join(2).await;
+        assert_eq!(ask(cluster, PUBLISH).await, "");
+        let slots = Vec::from_iter((0..16).map(|it| format!("'slot{it}'")));
+        for slot in &slots {
+            assert!(
+                ask_as(cluster, "postgres", "shop", &CREATE.replace("'slot'", slot))
+                    .await
+                    .starts_with("slot")
+            );
+        }
+        let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
+        let fed = BTreeMap::from_iter(slots.iter().map(|slot| (slot, Cell::new(0))));
+        for _ in 0..3 {
+            let (owner, is_over) = (cluster.owner_of("pg_slots").unwrap(), Cell::new(false));
+            let connect = async || {
+                lab::client::Connection::open(cluster.connect((owner + 1) % 3).unwrap(), &login)
+                    .await
+                    .unwrap()
+            };
+            let poll = async |slot: &String| {
+                let (mut connection, query, mut last_polls) =
+                    (connect().await, INSERTS.replace("'slot'", slot), 0);
+                while last_polls < 2 {
+                    cluster.sleep(cluster.dice.up_to(SECOND / 10)).await;
+                    if let Ok(answers) = connection.query(&query).await {
+                        let count: usize = answers[0].rows[0].text(0).unwrap().parse().unwrap();
+                        fed[slot].update(|earlier| earlier + count);
+                        last_polls += usize::from(is_over.get());
+                    }
+                }
+            };
+            let pay_and_kill = async {
+                let mut connection = connect().await;
+                for payment in 0..40 {
+                    connection.query(PAY).await.ok();
+                    if payment == 30 {
+                        cluster.kill(owner);
+                    }
+                }
+                cluster.sleep(10 * SECOND).await;
+                is_over.set(true);
+            };
+            futures::join!(join_all(slots.iter().map(poll)), pay_and_kill);
+            cluster.join(owner).await;
+            let paid: usize =
+                ask(cluster, "SELECT count(*) FROM shop.balance WHERE cents = 1").await.parse().unwrap();
+            assert!(fed.values().all(|it| it.get() == paid), "of {paid} payments they got {fed:?}");
+        }
+    });
+}
+
+#[test]
+fn a_statement_that_fails_after_its_fetch_leaves_the_slot_where_it_was() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, shop(CREATE).await, ask(cluster, PAY).await],
+            ["", "slot", ""]
+        );
+        assert_eq!(shop(&INSERTS.replace("count(*)", "1 / (count(*) - 1)")).await, "22012");
+        let twice = format!("SELECT ({INSERTS}) + ({})", INSERTS.replace("NULL, NULL", "NULL, 100"));
+        assert_eq!([shop(&twice).await, shop(INSERTS).await], ["1", "0"]);
+    });
+}
+
+#[test]
+fn a_stream_stops_when_its_publication_is_dropped() {
+    on_one_node(100 * SECOND, async |cluster| {
+        assert_eq!(
+            [ask(cluster, PUBLISH).await, ask_as(cluster, "postgres", "shop", CREATE).await],
+            ["", "slot"]
+        );
+        let mut consumer = consume(cluster, "postgres", "shop").await;
+        consumer.next().await.unwrap();
+        assert_eq!(ask(cluster, &format!("SET search_path = shop; DROP PUBLICATION feed; {PAY}")).await, "");
+        assert_eq!(until_it_fails(&mut consumer).await.1.code(), Some("42704"));
+    });
+}
+
+#[test]
+fn a_name_means_the_publication_that_had_it_at_the_commit() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        let both = "CREATE TABLE notes (n int); CREATE PUBLICATION feed FOR TABLE balance; CREATE PUBLICATION next FOR TABLE notes";
+        assert_eq!([shop(both).await, shop(CREATE).await], ["", "slot"]);
+        let write = "INSERT INTO balance VALUES (1); INSERT INTO notes SELECT generate_series(1, 10)";
+        for sql in [write, "DROP PUBLICATION feed; ALTER PUBLICATION next RENAME TO feed", write] {
+            assert_eq!(shop(sql).await, "");
+        }
+        assert_eq!(shop(INSERTS).await, "11");
+    });
+}
+
+#[test]
+fn a_slot_does_not_pass_to_the_next_role_of_its_name() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let hire = "CREATE ROLE clerk LOGIN; GRANT SELECT ON DATABASE shop TO clerk";
+        let clerk = async |sql: &str| ask_as(cluster, "clerk", "shop", sql).await;
+        assert_eq!(
+            [ask(cluster, hire).await, ask(cluster, PUBLISH).await, clerk(CREATE).await],
+            ["", "", "slot"]
+        );
+        assert_eq!([ask(cluster, "ALTER ROLE clerk PASSWORD NULL").await, clerk(INSERTS).await], ["", "0"]);
+        assert_eq!(ask(cluster, &format!("DROP ROLE clerk; {hire}")).await, "");
+        cluster.sleep(5 * SECOND).await;
+        assert_eq!(clerk("SELECT slot_name FROM pg_replication_slots").await, "");
+        assert_eq!(
+            [clerk(INSERTS).await, clerk("SELECT pg_drop_replication_slot('slot')").await],
+            ["42501"; 2]
+        );
+    });
+}
+
+#[test]
+fn a_merchants_row_of_the_list_does_not_name_the_fleets_slot() {
+    on_one_node(100 * SECOND, async |cluster| {
+        let fleet = async |sql: &str| ask_as(cluster, "postgres", "postgres", sql).await;
+        assert_eq!([fleet(CREATE).await, ask_as(cluster, "postgres", "shop", CREATE).await], ["slot"; 2]);
+        let drop =
+            "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = 'shop'";
+        assert_eq!(fleet(drop).await, "55000");
+        assert_eq!(fleet("SELECT pg_drop_replication_slot('slot')").await, "");
+        assert_eq!(fleet("SELECT database FROM pg_replication_slots").await, "shop");
+    });
+}
+
+#[test]
+fn a_lost_slot_stays_lost_for_a_consumer_that_is_ahead_of_it() {
+    on_one_node(5 * SECOND, async |cluster| {
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '30s'").await, "");
+        assert_eq!([ask(cluster, PUBLISH).await, shop(CREATE).await], ["", "slot"]);
+        cluster.sleep(60 * SECOND).await;
+        let now: Lsn = shop("SELECT pg_current_wal_lsn()").await.parse().unwrap();
+        let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
+        let mut consumer =
+            Consumer::start(cluster.connect(0).unwrap(), &login, "slot", "feed", now.0).await.unwrap();
+        assert_eq!(consumer.next().await.unwrap_err().code(), Some("55000"));
+        assert_eq!(shop(&format!("SELECT pg_replication_slot_advance('slot', '{now}')")).await, "55000");
+    });
+}
