@@ -289,9 +289,22 @@ impl<'a> Session<'a> {
         sql: &str,
         new: impl Fn() -> R,
     ) -> Result<R, Error> {
+        self.persist(&[sql], new).await
+    }
+
+    /// Sends each once the last has succeeded, on one connection. Each attempt begins with the first.
+    pub async fn in_turn(&mut self, queries: &[&str]) -> Result<Vec<SimpleQueryMessage>, Error> {
+        self.persist(queries, Vec::new).await
+    }
+
+    async fn persist<R: Extend<SimpleQueryMessage>>(
+        &mut self,
+        queries: &[&str],
+        new: impl Fn() -> R,
+    ) -> Result<R, Error> {
         let (mut first_failure, mut pause) = (None, FIRST_PAUSE);
         while !self.server.is_gone() {
-            match self.send(sql, new()).await {
+            match self.send(queries, new()).await {
                 Err(Error::Unavailable(why)) => {
                     self.connection = None;
                     tracing::debug!(database = self.database, why, "a query was not answered");
@@ -318,21 +331,27 @@ impl<'a> Session<'a> {
     }
 
     async fn tidy(&mut self, sql: &str) {
-        if self.connection.is_some() && self.send(sql, Vec::new()).await.is_err() {
+        if self.connection.is_some() && self.send(&[sql], Vec::new()).await.is_err() {
             self.connection = None;
         }
     }
 
-    async fn send<R: Extend<SimpleQueryMessage>>(&mut self, sql: &str, mut receiver: R) -> Result<R, Error> {
+    async fn send<R: Extend<SimpleQueryMessage>>(
+        &mut self,
+        queries: &[&str],
+        mut receiver: R,
+    ) -> Result<R, Error> {
         let connection = match &mut self.connection {
             Some(connection) => connection,
             absent => absent
                 .insert(self.server.connect(self.server.next_node(), self.database, self.options).await?),
         };
         let receive = async {
-            let mut messages = pin!(connection.client.simple_query_raw(sql).await?);
-            while let Some(message) = messages.try_next().await? {
-                receiver.extend([message]);
+            for sql in queries {
+                let mut messages = pin!(connection.client.simple_query_raw(sql).await?);
+                while let Some(message) = messages.try_next().await? {
+                    receiver.extend([message]);
+                }
             }
             Ok(receiver)
         };

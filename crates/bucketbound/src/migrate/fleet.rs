@@ -104,6 +104,22 @@ impl Fleet {
         Ok(())
     }
 
+    /// The files that any of these databases lacks, unless one of them cannot be run.
+    pub fn lacking(&self, names: &[String]) -> Result<&[File]> {
+        let first = names.iter().map(|name| self.standing(name).applied).min();
+        let files = &self.files[first.unwrap_or(self.files.len())..];
+        let Some((file, objection)) = files.iter().find_map(|it| Some((it, it.objection.as_ref()?))) else {
+            return Ok(files);
+        };
+        let has_had_it =
+            |it: &Database| self.files[..it.standing.applied].iter().any(|it| it.version == file.version);
+        let advice = match self.databases.lock().values().any(has_had_it) {
+            true => ". Some databases have had it, so if you edit it, pass --accept-changed",
+            false => "",
+        };
+        bail!("{}: {objection}{advice}", file.name)
+    }
+
     /// Dropping this future stops the workers.
     pub async fn visit(self: &Arc<Self>, visit: Visit, names: Vec<String>) {
         let label = match visit {

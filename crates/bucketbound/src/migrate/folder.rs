@@ -14,7 +14,7 @@ use sql::{
 };
 use values::SqlError;
 
-use super::script;
+use super::script::{self, Script};
 
 pub struct File {
     pub version: i64,
@@ -29,6 +29,10 @@ pub struct File {
     pub only_builds: bool,
     /// It is one statement that lets writers go on, and does no harm if it is sent twice.
     pub runs_alone: bool,
+    /// Why it cannot be run. That stops a run only if some database lacks it, since an earlier release may have applied it.
+    pub objection: Option<String>,
+    /// For the operator: what is not run of it, or of a file with its number.
+    pub left_out: Vec<String>,
 }
 
 /// In order. Numbers may have gaps, since many teams use the date.
@@ -40,16 +44,23 @@ pub fn read(dir: &Path) -> Result<Vec<File>> {
         if !name.to_ascii_lowercase().ends_with(".sql") || name.starts_with('.') {
             continue;
         }
-        if script::undoes_another(&name) {
-            undoing.push(name.into_owned());
-        } else {
-            let file = fs::read_to_string(&path).map_err(Into::into).and_then(|text| File::new(&name, &text));
-            files.push(file.with_context(|| path.display().to_string())?);
+        let file = fs::read_to_string(&path).map_err(Into::into).and_then(|text| File::new(&name, &text));
+        match script::undoes_another(&name) {
+            true => undoing.push((name.into_owned(), file)),
+            false => files.push(file.with_context(|| path.display().to_string())?),
         }
     }
-    for name in undoing {
-        let has_partner = files.iter().any(|file| Some(file.version) == number(&name));
-        ensure!(has_partner, "by its name {name} undoes another file, but no other has its number");
+    undoing.sort_by(|a, b| a.0.cmp(&b.0));
+    for (name, file) in undoing {
+        let is_partner =
+            |it: &&mut File| Some(it.version) == number(&name) && !script::undoes_another(&it.name);
+        if let Some(partner) = files.iter_mut().find(is_partner) {
+            partner.left_out.push(format!("{name} undoes {}, and is left out", partner.name));
+        } else {
+            let objection =
+                "by its name it undoes another file, but no other has its number. To have it run, rename it";
+            files.push(File { objection: Some(objection.into()), ..file.context(name)? });
+        }
     }
     ensure!(!files.is_empty(), "{} has no .sql files", dir.display());
     files.sort_by(|a, b| (a.version, &a.name).cmp(&(b.version, &b.name)));
@@ -69,24 +80,32 @@ impl File {
         let text = text.trim_start_matches('\u{feff}');
         ensure!(!text.contains('\0'), "it has a zero byte");
         let checksum = hex::encode(Sha256::digest(text.replace("\r\n", "\n")));
-        let text = &script::forward_part(text)?;
         let mut file = Self {
             version,
             name: name.into(),
-            text: text.into(),
+            text: String::new(),
             checksum,
             isolation: None,
             only_builds: true,
             runs_alone: false,
+            objection: None,
+            left_out: Vec::new(),
         };
+        file.objection = file.plan(text).err().map(|error| format!("{error:#}"));
+        Ok(file)
+    }
 
+    fn plan(&mut self, whole: &str) -> Result<()> {
+        let Script { forward: text, left_out } = Script::of(whole)?;
+        let note = |line| format!("{}: what follows line {line} undoes the rest, and is left out", self.name);
+        self.left_out = left_out.into_iter().map(note).collect();
         let mut statements = Vec::new();
-        Scanner::default().seeing_schemas(true).scan(text, 0, &mut statements).map_err(explain)?;
+        Scanner::default().seeing_schemas(true).scan(&text, 0, &mut statements).map_err(explain)?;
         if let [Ok(Scanned::Query(query))] = &statements[..] {
             let words = Vec::from_iter(query.template.split_ascii_whitespace().take(7))
                 .join(" ")
                 .to_ascii_lowercase();
-            file.runs_alone = Statement::new(query.template.clone(), Arguments::default(), query.effect)
+            self.runs_alone = Statement::new(query.template.clone(), Arguments::default(), query.effect)
                 .lets_writers_go_on()
                 && (words.starts_with("alter") || words.contains("concurrently if not exists"));
         }
@@ -97,11 +116,12 @@ impl File {
                 Ok(Scanned::Control(Control::Commit { .. })) => false,
                 _ => is_open,
             };
-            let checked = statement.map_err(explain).and_then(|it| file.check(&it, number == count));
+            let checked = statement.map_err(explain).and_then(|it| self.check(&it, number == count));
             checked.with_context(|| format!("statement {number}"))?;
         }
         ensure!(!is_open, "it has BEGIN but no COMMIT, so it may have been cut short");
-        Ok(file)
+        self.text = text;
+        Ok(())
     }
 
     fn check(&mut self, statement: &Scanned, is_last: bool) -> Result<()> {
@@ -185,7 +205,7 @@ mod tests {
             ("SELECT 'unfinished", "unterminated"),
         ];
         for (text, expected) in cases {
-            let said = File::new("1.sql", text).err().map_or(String::new(), |error| format!("{error:#}"));
+            let said = File::new("1.sql", text).unwrap().objection.unwrap_or_default();
             assert!(said.contains(expected) && said.is_empty() == expected.is_empty(), "{text}: {said}");
         }
     }
@@ -199,7 +219,7 @@ mod tests {
         ["10_b.sql", "9_a.sql", "README.md", ".#9_a.sql"].into_iter().try_for_each(add)?;
         assert_eq!(Vec::from_iter(read(dir.path())?.into_iter().map(|it| it.name)), ["9_a.sql", "10_b.sql"]);
         add("11_c.down.sql")?;
-        assert!(complaint().contains("11_c.down.sql undoes another file"));
+        assert!(read(dir.path())?[2].objection.as_ref().is_some_and(|it| it.contains("undoes another file")));
         ["11_c.up.sql", "10.undo.b.sql", "12_scale_down.sql"].into_iter().try_for_each(add)?;
         let names = Vec::from_iter(read(dir.path())?.into_iter().map(|it| it.name));
         assert_eq!(names, ["9_a.sql", "10_b.sql", "11_c.up.sql", "12_scale_down.sql"]);

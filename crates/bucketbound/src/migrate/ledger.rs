@@ -18,6 +18,7 @@ pub const TABLE: &str = "public.bucketbound_migrations";
 /// A line without `applied_at` is an attempt that failed. `schema_hash` is explained in `schema`.
 const COLUMNS: &str = "version bigint PRIMARY KEY, name text NOT NULL, checksum text NOT NULL, \
                        applied_at timestamptz, error text, schema_hash text";
+const WAIT_FOR_OTHER_RUN: &str = "10min";
 
 /// Where a database stands.
 #[derive(Clone, Debug, Default)]
@@ -154,14 +155,32 @@ pub async fn apply_large(session: &mut Session<'_>, file: &File, before: &[File]
 
 async fn run_claimed(session: &mut Session<'_>, claim: &str, file: &File) -> Result<(), Error> {
     if file.runs_alone {
-        session.query(&file.text).await?;
-        return session.query(claim).await.map(drop);
+        return run_alone(session, claim, file).await;
     }
     // The file's own BEGIN does nothing, and its COMMIT, which can only come last, takes the place of ours.
     // The line break ends a last comment.
     let level = file.isolation.map_or(String::new(), |level| format!("ISOLATION LEVEL {level}"));
     session.query(&format!("BEGIN {level}; {claim};\n{}\n;COMMIT", file.text)).await?;
     // What a file has SET must not reach the next, or a run that resumed between them would differ.
+    session.reset().await;
+    Ok(())
+}
+
+/// Such a file is no part of its claim's transaction. So the claim is tried first, and a lock keeps another run from applying
+/// this file and later ones in between, after which it would no longer be harmless.
+async fn run_alone(session: &mut Session<'_>, claim: &str, file: &File) -> Result<(), Error> {
+    let lock = format!(
+        "SET lock_timeout = '{WAIT_FOR_OTHER_RUN}'; SELECT pg_advisory_lock(hashtextextended('{TABLE}', 0)); RESET lock_timeout"
+    );
+    match session.in_turn(&[&lock, &format!("BEGIN; {claim}; ROLLBACK"), &file.text, claim]).await {
+        Err(error) if error.is(&SqlState::LOCK_NOT_AVAILABLE) => {
+            return Err(Error::Unavailable(format!(
+                "another run may still be applying {}: {error}",
+                file.name
+            )));
+        }
+        ran => ran?,
+    };
     session.reset().await;
     Ok(())
 }

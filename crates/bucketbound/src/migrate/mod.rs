@@ -7,6 +7,7 @@
 //! | Module | Does |
 //! |---|---|
 //! | `folder` | Reads the files, and refuses those that could not be atomic or would leave their database |
+//! | `script`, `marker` | Leave out what undoes a file that was written for another tool |
 //! | `ledger` | Has the SQL that makes a file count once, and says where a database stands |
 //! | `schema` | Finds schemas that were altered by hand |
 //! | `fleet` | Visits the databases, many at a time |
@@ -15,6 +16,7 @@
 mod fleet;
 mod folder;
 mod ledger;
+mod marker;
 mod report;
 mod schema;
 mod script;
@@ -103,6 +105,10 @@ async fn work(args: &Args, fleet: &Arc<Fleet>, planned: &mut Vec<String>) -> Res
         }
         fleet.check_unchanged()?;
         let mut behind = fleet.among(&names, |it| it.can_advance(&fleet.files));
+        let lacking = fleet.lacking(&behind)?;
+        if round == 1 {
+            lacking.iter().flat_map(|file| &file.left_out).for_each(|note| eprintln!("{note}"));
+        }
         behind.truncate(allowance);
         allowance -= behind.len();
         if args.dry_run {

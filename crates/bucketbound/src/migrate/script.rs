@@ -1,27 +1,34 @@
 //! Which part of a folder is meant to run, where it was written for another tool.
 //!
 //! Many tools keep a migration and its undoing in one file, divided by a comment. Run whole, such a file
-//! drops what it has just filled, in every merchant's database.
+//! drops what it has just filled, in every merchant's database. Cut at the wrong comment, it loses statements. So a file
+//! is in the form of one tool, only that tool's own [markers](super::marker) divide it, and what is in doubt is refused.
+
+use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use sql::scan::Scanner;
+use syntax::lexer::Lexer;
+use values::SqlState;
 
-/// Words that may stand beside Up or Down in a heading.
-const FILLERS: [&str; 6] = ["goose", "migrate", "migration", "name", "script", "section"];
+use super::marker::{Half, Marker};
 
-/// A line that speaks to a tool, and not to the database.
-enum Directive {
-    Up,
-    Down,
-    /// A plain comment such as `-- Up`.
-    PlainUp,
-    /// A plain comment such as `-- Down`. Unless it answers a plain Up, it may only be prose.
-    PlainDown,
-    /// A comment such as `-- Down: drop it again`, which may be prose wherever it stands.
-    DownWithProse,
-    /// pg_dump's guard against psql's other commands, of which we run none.
-    Restriction,
-    Unsupported(&'static str),
+/// No heading is longer.
+const MOST_COMMENT_BYTES: usize = 1000;
+
+pub struct Script {
+    /// The text without its undoing, and without the lines that only psql understands.
+    pub forward: String,
+    /// The first line of each part that has statements and is not run.
+    pub left_out: Vec<usize>,
+}
+
+/// A comment or a line that speaks to a tool, or seems to, and not to the database.
+struct Directive {
+    place: Range<usize>,
+    /// `None` for pg_dump's guard against psql's other commands, of which we run none.
+    marker: Option<Marker>,
+    /// The statement before it has no semicolon yet.
+    interrupts: bool,
 }
 
 /// Whether a file is named like `0001_cents.down.sql` or `0001.undo.cents.sql`.
@@ -29,153 +36,321 @@ pub fn undoes_another(name: &str) -> bool {
     name.to_ascii_lowercase().split('.').any(|part| matches!(part, "down" | "undo" | "rollback" | "revert"))
 }
 
-/// The text without its undoing, and without the lines that only psql understands.
-pub fn forward_part(text: &str) -> Result<String> {
-    let (mut forward, mut section) = (String::new(), String::new());
-    let (mut has_up, mut is_undoing, mut doubt) = (false, false, None);
-    for (number, line) in (1..).zip(lines(text)) {
-        // Within a string, a function's body or a block comment, the line is only text.
-        let Some(directive) = directive(line).filter(|_| statements_in(&section).is_some()) else {
-            section.push_str(line);
+impl Script {
+    pub fn of(text: &str) -> Result<Self> {
+        let directives = directives(text)?;
+        let tool = directives.iter().filter_map(|it| it.marker?.tool).min();
+        let is_up = |it: &Directive| it.marker.is_some_and(|it| it.tool == tool && it.half == Half::Up);
+        let tool = tool.filter(|tool| !tool.marks_up() || directives.iter().any(is_up));
+
+        let opening = &text[..directives.first().map_or(text.len(), |it| it.place.start)];
+        let mut script = Self { forward: opening.into(), left_out: Vec::new() };
+        // The half that the last marker began, and why a statement must not come before the next.
+        let (mut half, mut doubt) = (None, None);
+        let (mut has_run, mut has_left_out) = (has_statements(opening), false);
+        for (at, directive @ Directive { place, marker, interrupts }) in directives.iter().enumerate() {
+            let later = &directives[at + 1..];
+            let section = &text[place.end..later.first().map_or(text.len(), |it| it.place.start)];
+            let end_of_half = || {
+                later
+                    .iter()
+                    .find(|it| it.marker.is_some_and(|it| it.tool == tool))
+                    .map_or(text.len(), |it| it.place.start)
+            };
+            match *marker {
+                Some(marker) if tool.is_some() && marker.tool == tool => {
+                    if marker.half == Half::Up && half.is_none() && has_run {
+                        return refuse(
+                            text,
+                            place,
+                            "it seems to begin the migration, but statements come before it",
+                        );
+                    } else if marker.half == Half::Down && half == Some(Half::Down) && has_left_out {
+                        return refuse(text, place, "an earlier comment has begun the undoing already");
+                    } else if *interrupts && !begins_a_statement(&text[place.end..end_of_half()]) {
+                        return refuse(text, place, "it is in the middle of a statement");
+                    }
+                    if *interrupts && half != Some(Half::Down) {
+                        script.forward += ";\n";
+                    }
+                    (half, doubt, has_left_out) = (Some(marker.half), None, false);
+                }
+                Some(marker) if !is_prose(marker, directive, half, has_run, later) => {
+                    doubt = doubt.or(Some(place))
+                }
+                _ => {}
+            }
+            let is_empty = !has_statements(section);
+            if let Some(place) = doubt.filter(|_| !is_empty) {
+                return refuse(
+                    text,
+                    place,
+                    "it seems to divide the migration from its undoing, but is no marker of this file's form",
+                );
+            } else if half != Some(Half::Down) {
+                // A comment parts two words.
+                script.forward.extend([" ", section]);
+                has_run |= !is_empty;
+            } else if !is_empty {
+                // An open string would hide the markers after it.
+                if let Err(error) = Lexer::new(section).all() {
+                    bail!("after line {}: {}", line_of(text, place), error.message);
+                }
+                script.left_out.extend((!has_left_out).then(|| line_of(text, place)));
+                has_left_out = true;
+            }
+        }
+        Ok(script)
+    }
+}
+
+/// Whether something that is no marker of the file's form can safely be taken for an ordinary comment.
+fn is_prose(marker: Marker, at: &Directive, half: Option<Half>, has_run: bool, later: &[Directive]) -> bool {
+    let is_followed_by_up = || later.iter().any(|it| it.marker.is_some_and(|it| it.half == Half::Up));
+    match marker.half {
+        _ if marker.half == half.unwrap_or(Half::Up) => true,
+        _ if marker.is_signed => false,
+        Half::Up => true,
+        // If an undoing did begin within a statement, the file has a syntax error.
+        Half::Down => at.interrupts || marker.has_title && !has_run && !is_followed_by_up(),
+    }
+}
+
+fn refuse<T>(text: &str, place: &Range<usize>, why: &str) -> Result<T> {
+    bail!(
+        "line {}: {:.60}: {why}. Reword it if it is only a comment. To have an undoing left out, give \"-- Up\" and \"-- Down\" \
+         a line each, with \"-- Up\" before all statements",
+        line_of(text, place),
+        crate::client::printable(text[place.clone()].trim())
+    )
+}
+
+fn line_of(text: &str, place: &Range<usize>) -> usize {
+    1 + text[..place.start].matches(if text.contains('\n') { '\n' } else { '\r' }).count()
+}
+
+fn has_statements(text: &str) -> bool {
+    Lexer::new(text).next_statement(&mut Vec::new()).unwrap_or(true)
+}
+
+/// Or has none.
+fn begins_a_statement(text: &str) -> bool {
+    let mut tokens = Vec::new();
+    if !Lexer::new(text).next_statement(&mut tokens).unwrap_or(false) {
+        return true;
+    }
+    let statement = &text[tokens[0].start..tokens[tokens.len() - 1].end];
+    sql::check_syntax(statement.into()).err().is_none_or(|it| it.state != SqlState::SYNTAX_ERROR)
+}
+
+/// Whether a statement is unfinished after this text, given whether one was before it. `None` within a string or a comment.
+fn is_unfinished(text: &str, was_unfinished: bool) -> Option<bool> {
+    let probed = format!("{text};");
+    let mut tokens = Lexer::new(&probed).all().ok()?;
+    tokens.pop_if(|probe| probe.start == text.len())?;
+    Some(tokens.last().map_or(was_unfinished, |last| last.text(text) != ";"))
+}
+
+fn directives(text: &str) -> Result<Vec<Directive>> {
+    let mut found = Vec::<Directive>::new();
+    for (start, _) in text.match_indices(['-', '/', '\\']) {
+        let (from, was_unfinished) = found.last().map_or((0, false), |it| (it.place.end, it.interrupts));
+        let Some((place, body)) = remark_at(text, start).filter(|(place, _)| place.start >= from) else {
             continue;
         };
-        forward.extend(Some(std::mem::take(&mut section)).filter(|_| !is_undoing));
-        match directive {
-            Directive::Up => is_undoing = false,
-            Directive::PlainUp => (has_up, is_undoing) = (true, is_undoing && !has_up),
-            Directive::Down => is_undoing = true,
-            Directive::PlainDown if has_up => is_undoing = true,
-            Directive::DownWithProse if statements_in(&forward) == Some(0) => {}
-            Directive::PlainDown | Directive::DownWithProse => {
-                doubt = doubt.or(Some((number, forward.len())))
-            }
-            Directive::Restriction => {}
-            Directive::Unsupported(advice) => bail!("line {number}: {:.60}: {advice}", line.trim()),
+        let (is_command, is_substitution) =
+            (text[start..].starts_with('\\'), body.split_whitespace().eq(["+goose", "envsub", "on"]));
+        let marker = Marker::of(&body).filter(|_| !is_command);
+        if marker.is_none() && !is_command && !is_substitution {
+            continue;
         }
+        let Some(interrupts) = is_unfinished(&text[from..place.start], was_unfinished) else { continue };
+        let advice = match body.split_whitespace().next() {
+            _ if is_substitution => "variables are not substituted. Write their values",
+            _ if !is_command => "",
+            Some("restrict" | "unrestrict") => "",
+            Some(".") => "a file cannot have COPY. Use INSERT",
+            _ => "this is a command of psql's, and not SQL. Take it out",
+        };
+        ensure!(advice.is_empty(), "line {}: {:.60}: {advice}", line_of(text, &place), text[place].trim());
+        // No tool's marker is a block, or shares its line.
+        let is_plain = text[start..].starts_with("--") && begins_line(text, place.start);
+        let marker = marker.map(|it| Marker { tool: it.tool.filter(|_| is_plain), ..it });
+        found.push(Directive { place, marker, interrupts });
     }
-    forward.extend(Some(section).filter(|_| !is_undoing));
-    if let Some((number, from)) = doubt {
-        ensure!(
-            statements_in(&forward[from..]) == Some(0),
-            "what follows line {number} seems to undo the rest. Begin the file with \"-- Up\" to have it \
-             left out, or reword that comment to have it run"
-        );
-    }
-    Ok(forward)
+    Ok(found)
 }
 
-/// With their ends. A carriage return alone also ends a comment.
-fn lines(text: &str) -> impl Iterator<Item = &str> {
-    text.split_inclusive(if text.contains('\n') { '\n' } else { '\r' })
-}
-
-/// `None` if the text ends within a string or a comment.
-fn statements_in(text: &str) -> Option<usize> {
-    let mut statements = Vec::new();
-    Scanner::default().scan(text, 0, &mut statements).ok().map(|_| statements.len())
-}
-
-fn directive(line: &str) -> Option<Directive> {
-    let line = line.trim();
-    if let Some(command) = line.strip_prefix('\\') {
-        return Some(match command.split_whitespace().next() {
-            Some("restrict" | "unrestrict") => Directive::Restriction,
-            Some(".") => Directive::Unsupported("a file cannot have COPY. Use INSERT"),
-            _ => Directive::Unsupported("this is a command of psql's, and not SQL. Take it out"),
-        });
-    }
-    let in_block = || line.strip_prefix("/*")?.strip_suffix("*/").filter(|it| !it.contains('/'));
-    let comment =
-        line.trim_start_matches(['#', ' ']).strip_prefix("--").or_else(in_block)?.to_ascii_lowercase();
-    let words = Vec::from_iter(comment.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
-    // goose and sql-migrate, dbmate, Play, and MyBatis.
-    let is_marked = ["+", "migrate:", "!", "//"]
-        .iter()
-        .any(|it| comment.trim_start_matches(['-', ' ', '\t']).starts_with(it));
-    let says_only = |synonyms: &[&str]| {
-        let mut telling = words.iter().filter(|word| !FILLERS.contains(word)).peekable();
-        telling.peek().is_some() && telling.all(|word| synonyms.contains(word))
-    };
-    Some(match words[..] {
-        ["goose" | "migrate", "up", ..] | ["ups"] if is_marked => Directive::Up,
-        ["goose" | "migrate", "down", ..] | ["downs" | "undo"] if is_marked => Directive::Down,
-        ["goose", "envsub", "on"] => {
-            Directive::Unsupported("variables are not substituted. Write their values")
-        }
-        // tern.
-        ["create", "above", "drop", "below"] => Directive::Down,
-        [_, "up"] if is_marked => Directive::PlainUp,
-        [_, "down"] if is_marked => Directive::PlainDown,
-        _ if says_only(&["up", "upgrade", "forward"]) => Directive::PlainUp,
-        _ if says_only(&["down", "downgrade", "rollback", "undo", "revert", "backward"]) => {
-            Directive::PlainDown
-        }
-        ["down", ..] if ["down:", "down (", "down - "].iter().any(|it| comment.contains(it)) => {
-            Directive::DownWithProse
+/// The comment or command of psql's that would begin here, without the end of its line, and its text in lower case.
+fn remark_at(text: &str, start: usize) -> Option<(Range<usize>, String)> {
+    let rest = &text[start..text.floor_char_boundary(start + MOST_COMMENT_BYTES)];
+    let opening = match rest.as_bytes() {
+        [b'\\', ..] if begins_line(text, start) => 1,
+        [b'-', b'-', ..] => 2,
+        [b'/', b'*', ..] => {
+            let body = rest[2..]
+                .split_once("*/")
+                .map(|it| it.0)
+                .filter(|it| !it.contains("/*") && !it.contains("--"))?;
+            return Some((start..start + body.len() + 4, body.to_ascii_lowercase()));
         }
         _ => return None,
-    })
+    };
+    let length = rest.find(['\n', '\r']).or((start + rest.len() == text.len()).then_some(rest.len()))?;
+    // Play's markers begin with a `#`.
+    let signed = text[..start]
+        .trim_end_matches([' ', '\t'])
+        .strip_suffix('#')
+        .filter(|it| begins_line(text, it.len()));
+    Some((signed.map_or(start, str::len)..start + length, rest[opening..length].to_ascii_lowercase()))
+}
+
+fn begins_line(text: &str, at: usize) -> bool {
+    text[..at].trim_end_matches([' ', '\t']).chars().next_back().is_none_or(|it| matches!(it, '\n' | '\r'))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_the_up_half_is_run() -> Result<()> {
-        for (up, down) in [
-            ("-- +goose Up", "-- +goose Down"),
-            ("--+goose up", "  -- +GOOSE   DOWN  "),
-            ("-- migrate:up transaction:false", "-- migrate:down transaction:false"),
-            ("-- +migrate Up notransaction", "-- +migrate Down"),
-            ("-- Up Migration", "-- Down Migration"),
-            ("-- +micrate Up", "-- +micrate Down"),
-            ("-- name: up", "-- name: down"),
-            ("/* up */", "/* down */"),
-            ("-- Up", "-- Down (rollback)"),
-            ("-- Forward migration", "-- Rollback migration"),
-            ("---- UP ----", "---- DOWN ----"),
-            ("# --- !Ups", "# --- !Downs"),
-            ("", "-- //@UNDO"),
-            ("", "---- create above / drop below ----"),
-        ] {
-            for end in ["\n", "\r\n", "\r"] {
-                let text = [up, "SELECT 1;", down, "DROP TABLE t;"].join(end);
-                assert_eq!(forward_part(&text)?.trim(), "SELECT 1;", "{text}");
-            }
+    const FORMS: [(&str, &str); 14] = [
+        ("-- +goose Up", "-- +goose Down"),
+        ("--+goose up", "  -- +GOOSE   DOWN  "),
+        ("-- migrate:up transaction:false", "-- migrate:down transaction:false"),
+        ("-- +migrate Up notransaction", "-- +migrate Down"),
+        ("-- Up Migration", "-- Down Migration"),
+        ("-- Up Migration: add it", "---- down migrations (only for development)"),
+        ("-- +micrate Up", "-- +micrate Down"),
+        ("-- Up", "-- Down"),
+        ("-- Up:", "-- Rollback:"),
+        ("---- UP ----", "---- DOWN ----"),
+        ("# --- !Ups", "# --- !Downs"),
+        ("-- !Ups", "-- !Downs"),
+        ("", "-- //@UNDO"),
+        ("", "---- create above / drop below ----"),
+    ];
+    /// They must not stop a file.
+    const PROSE: [&str; 12] = [
+        "-- Upgrade",
+        "-- ROLLBACK;",
+        "--rollback DROP TABLE t;",
+        "-- +goose StatementEnd",
+        "-- Down payments (in cents):",
+        "-- migrate down payments to cents",
+        "-- Round down",
+        "-- it's -- down",
+        "/*\n-- +goose Down\n*/",
+        "SELECT '\n-- +goose Down\n\\connect x\n';",
+        "SELECT $body$\n-- migrate:down\n$body$;",
+        "SELECT 1 +\n-- Downgrade\n2;",
+    ];
+    const IN_DOUBT: [&str; 13] = [
+        "-- Downgrade",
+        "-- Revert",
+        "-- Down: drop it",
+        "-- Rollback script (by hand)",
+        "-- Down (rollback)",
+        "-- name: down",
+        "/* down */",
+        "/*\n * DOWN\n */",
+        "-- +goose Down now",
+        "-- migrate: down",
+        "-- //@UNDO it",
+        "SELECT 2; -- +goose Down",
+        "SELECT 2; -- Down Migration",
+    ];
+
+    /// Its statements, which is all that counts.
+    fn run(text: &str) -> Result<Vec<String>> {
+        Ok(statements(&Script::of(text)?.forward))
+    }
+
+    fn statements(text: &str) -> Vec<String> {
+        let (mut lexer, mut tokens, mut all) = (Lexer::new(text), Vec::new(), Vec::new());
+        while lexer.next_statement(&mut tokens).unwrap() {
+            all.push(Vec::from_iter(tokens.iter().map(|it| it.text(text))).join(" "));
         }
-        assert_eq!(forward_part("-- +goose Down\nDROP TABLE t;\n-- +goose Up\nSELECT 1;")?, "SELECT 1;");
-        assert_eq!(forward_part("\\restrict k3y\nSELECT 1;\n\\unrestrict k3y\n")?, "SELECT 1;\n");
-        Ok(())
+        all
     }
 
     #[test]
-    fn text_and_prose_are_no_directives() -> Result<()> {
-        for text in [
-            "SELECT '\n-- +goose Down\n\\connect x\n'; SELECT 2",
-            "SELECT $body$\n-- migrate:down\n$body$; SELECT 2",
-            "/*\n-- +goose Down\n*/ SELECT 2",
-            "SELECT 1;\n-- Down payments (in cents):\nSELECT 2",
-            "SELECT 1;\n/* down: */ SELECT 2; /* to cents */",
-            "-- migrate down payments to cents\nSELECT 1;\n-- Round down\nSELECT 2",
-        ] {
-            assert_eq!(forward_part(text)?, text);
+    fn in_every_form_the_whole_up_half_is_run_or_the_file_is_refused() {
+        for ((up, down), end) in
+            FORMS.into_iter().chain([("", "")]).flat_map(|it| ["\n", "\r\n", "\r"].map(|end| (it, end)))
+        {
+            for (between, last) in
+                PROSE.into_iter().chain(IN_DOUBT).flat_map(|it| [(it, "SELECT 3;"), (it, "SELECT 3")])
+            {
+                let forward = ["SELECT 1;", between, last].join("\n").replace('\n', end);
+                let undoing = if down.is_empty() {
+                    String::new()
+                } else {
+                    [between, "DROP TABLE t;"].join("\n").replace('\n', end)
+                };
+                let text = ["-- What it is for", up, &forward, down, &undoing].join(end);
+                match run(&text) {
+                    Ok(ran) => {
+                        assert!(PROSE.contains(&between) && ran == statements(&forward), "{text}: {ran:?}")
+                    }
+                    Err(error) => assert!(
+                        IN_DOUBT.contains(&between) && error.to_string().starts_with("line 4: "),
+                        "{text}: {error}"
+                    ),
+                }
+            }
         }
-        assert_eq!(forward_part("SELECT 1;\n-- Down:\n-- DROP TABLE t;")?, "SELECT 1;\n-- DROP TABLE t;");
+    }
+
+    #[test]
+    fn only_one_tools_markers_divide_a_file() {
+        for (at, (up, down)) in FORMS.into_iter().enumerate() {
+            // The last two forms take an Up of any other for a heading.
+            for (_, other) in FORMS.into_iter().filter(|it| !it.0.is_empty() || up.contains("+goose")) {
+                let text = [up, "SELECT 1;", other, "SELECT 2;", down, "DROP TABLE t;"].join("\n");
+                assert!(run(&text).is_err(), "{text}");
+            }
+            let alone = run(&["SELECT 1;", down, "DROP TABLE t;"].join("\n"));
+            assert_eq!(alone.is_ok(), up.is_empty(), "form {at}");
+        }
+    }
+
+    #[test]
+    fn halves_may_come_in_any_order_and_have_headings() -> Result<()> {
+        for text in [
+            "-- +goose Down\nDROP TABLE t;\n-- +goose Up\nSELECT 1; SELECT 2",
+            "-- migrate:up\nSELECT 1\n-- migrate:down\nDROP TABLE t\n-- migrate:up\nSELECT 2",
+            "-- +goose Up\n-- Up migration\nSELECT 1; SELECT 2;\n-- Rollback\n-- +goose Down\n-- Down migration\nDROP TABLE t",
+            "\\restrict 3ky\nSELECT 1;\nSELECT 2;\n\\unrestrict 3ky\n",
+            "-- Revert: the late fee\nSELECT 1; SELECT 2;\n-- Down:\n-- DROP TABLE t;",
+        ] {
+            assert_eq!(run(text)?, ["SELECT 1", "SELECT 2"], "{text}");
+        }
+        assert_eq!(Script::of("-- Up\nSELECT 1;\n\n-- Down\n-- Undo\nDROP TABLE t")?.left_out, [5]);
         Ok(())
     }
 
     #[test]
     fn what_is_in_doubt_is_refused_by_its_line() {
         for (text, expected) in [
-            ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "follows line 2 seems to undo"),
-            ("-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;", "follows line 3 seems to undo"),
-            ("SELECT 1;\n-- Rollback:\nDROP TABLE t;", "follows line 2 seems to undo"),
-            ("-- +goose Up\nSELECT 1;\n-- down\nSELECT 2;\n-- +goose Down", "follows line 3 seems to undo"),
+            ("SELECT 1;\n-- DOWN\nDROP TABLE t;", "line 2: -- DOWN: it seems to divide"),
+            (
+                "-- Up: add\nSELECT 1;\n-- Down: drop it\nDROP TABLE t;",
+                "line 3: -- Down: drop it: it seems to divide",
+            ),
+            (
+                "-- Down: drop it\nDROP TABLE t;\n-- Up: add\nSELECT 1;",
+                "line 1: -- Down: drop it: it seems to divide",
+            ),
+            (
+                "CREATE TABLE votes ();\n-- Up\nSELECT 1;\n-- Down\nSELECT 2",
+                "line 2: -- Up: it seems to begin",
+            ),
+            ("-- Up\nDELETE FROM t\n-- Rollback\nWHERE id = 1", "line 3: -- Rollback: it is in the middle"),
+            ("-- Up\nSELECT 1;\n-- Down\nSELECT ';\n-- Up\nSELECT 2", "after line 3: unterminated"),
             ("SELECT 1;\n\\connect m2\nSELECT 2", "line 2: \\connect m2: this is a command of psql's"),
             ("-- +goose Up\n-- +goose ENVSUB ON\nSELECT '${A}'", "not substituted"),
         ] {
-            let said = forward_part(text).expect_err(text).to_string();
+            let said = run(text).expect_err(text).to_string();
             assert!(said.contains(expected), "{text}: {said}");
         }
     }

@@ -178,3 +178,21 @@ async fn a_merchant_whose_file_never_ends_holds_up_no_other() -> Result<()> {
     run.ended().await.exits(1).says("(57014)\n  m01\n").says("5 current");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_run_that_is_overtaken_does_not_build_an_index_again() -> Result<()> {
+    let fleet = Fleet::small(2).await?;
+    fleet.write("1_first.sql", "SELECT 1");
+    fleet.migrate("").await.exits(0);
+    fleet.sql("DROP TABLE m01.bucketbound_migrations").await?;
+    fleet.write("2_index.sql", "CREATE UNIQUE INDEX CONCURRENTLY IF NOT EXISTS by_cents ON balances (cents)");
+    fleet.write("3_no_index.sql", "DROP INDEX by_cents");
+    // The slow run has read both ledgers, and is held at the first file of m01.
+    let gate = Gate::before(fleet.cluster.node(0).sql, 0).await?;
+    let slow = fleet.spawn(&[gate.address], "--concurrency 1");
+    gate.await_arrivals(1).await?;
+    fleet.migrate("").await.exits(0);
+    gate.open();
+    slow.ended().await.exits(0);
+    fleet.sql("INSERT INTO m02.balances VALUES (2, 0)").await.map(drop)
+}

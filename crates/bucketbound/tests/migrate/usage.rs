@@ -280,8 +280,42 @@ async fn what_undoes_a_migration_is_not_run() -> Result<()> {
     fleet.write("2_dbmate.sql", &format!("-- migrate:up\r\n{CREDIT}\r\n-- migrate:down\r\n{UNDO}"));
     fleet.write("3_pair.up.sql", &format!("\\restrict k3y\n{CREDIT};\n\\unrestrict k3y\n"));
     fleet.write("3_pair.down.sql", UNDO);
-    fleet.migrate("").await.exits(0).says("2 current");
+    let ended = fleet.migrate("").await;
+    ended
+        .exits(0)
+        .says("1_goose.sql: what follows line 3 undoes")
+        .says("3_pair.down.sql undoes 3_pair.up.sql");
     assert_eq!(fleet.balances().await?, [3; 2]);
+
+    fleet.write("4_sound.sql", CREDIT);
+    fleet.write("5_fees.sql", &format!("-- Upgrade\n{CREDIT};\n-- Downgrade\n{CREDIT};"));
+    fleet.migrate("").await.exits(1).says("5_fees.sql: line 3: -- Downgrade");
+    assert_eq!(fleet.balances().await?, [3; 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_file_that_an_earlier_release_applied_stops_only_a_database_that_lacks_it() -> Result<()> {
+    use sha2::{Digest, Sha256};
+    let (fleet, reverted) = (Fleet::small(1).await?, format!("-- Revert\n{CREDIT}"));
+    fleet.write("1_first.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    for (number, name, text) in [(2, "2.revert.fee.sql", CREDIT), (3, "3_fee.sql", &reverted)] {
+        fleet.write(name, text);
+        let line = format!("{number}, '{name}', '{}', now()", hex::encode(Sha256::digest(text)));
+        fleet.sql(&format!("INSERT INTO m01.bucketbound_migrations VALUES ({line})")).await?;
+    }
+    fleet.write("4_next.sql", CREDIT);
+    fleet.migrate("").await.exits(0);
+    assert_eq!(fleet.balances().await?, [2]);
+
+    fleet.create("m02").await?;
+    fleet.migrate("").await.exits(1).says("To have it run, rename it");
+    std::fs::rename(fleet.folder().join("2.revert.fee.sql"), fleet.folder().join("2_fee.sql"))?;
+    fleet.migrate("").await.exits(1).says("3_fee.sql: line 1").says("--accept-changed");
+    fleet.write("3_fee.sql", CREDIT);
+    fleet.migrate("--accept-changed").await.exits(0);
+    assert_eq!(fleet.sql("SELECT cents FROM m01.balances; SELECT cents FROM m02.balances").await?, "2,4");
     Ok(())
 }
 

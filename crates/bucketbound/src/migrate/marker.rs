@@ -1,0 +1,112 @@
+//! The comments that divide a migration from its undoing: each tool's own, and those that only look like one.
+
+/// Words that may stand beside Up or Down in a heading.
+const FILLERS: [&str; 9] =
+    ["goose", "migrate", "micrate", "migration", "migrations", "name", "script", "section", "sql"];
+const UP: [&str; 4] = ["up", "ups", "upgrade", "forward"];
+const DOWN: [&str; 8] = ["down", "downs", "downgrade", "rollback", "undo", "revert", "backward", "reverse"];
+/// What a heading may be drawn with.
+const RULES: [char; 6] = ['-', '=', '*', '#', ' ', '\t'];
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Half {
+    Up,
+    Down,
+}
+
+/// A file is in the form of the first of these that has a marker in it. The last two's can also be prose.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tool {
+    Goose,
+    SqlMigrate,
+    Micrate,
+    Dbmate,
+    Play,
+    Tern,
+    MyBatis,
+    NodePgMigrate,
+    Bare,
+}
+
+impl Tool {
+    pub fn marks_up(self) -> bool {
+        !matches!(self, Self::Tern | Self::MyBatis)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Marker {
+    pub half: Half,
+    /// Unless it only looks like one.
+    pub tool: Option<Tool>,
+    /// It is meant for some tool, and cannot be prose.
+    pub is_signed: bool,
+    /// It goes on to say something, as in `-- Down: drop it again`.
+    pub has_title: bool,
+}
+
+impl Marker {
+    /// From a comment's text, in lower case and without its delimiters.
+    pub fn of(comment: &str) -> Option<Self> {
+        let marker = |(tool, half)| Self {
+            half,
+            tool: Some(tool),
+            is_signed: tool < Tool::NodePgMigrate,
+            has_title: false,
+        };
+        exact(comment).map(marker).or_else(|| lookalike(comment))
+    }
+}
+
+fn exact(comment: &str) -> Option<(Tool, Half)> {
+    let half =
+        |word| [("up", Half::Up), ("down", Half::Down)].into_iter().find(|it| it.0 == word).map(|it| it.1);
+    let heading = comment.trim_matches(RULES);
+    Some(match Vec::from_iter(heading.split_whitespace())[..] {
+        ["+goose", word] => (Tool::Goose, half(word)?),
+        ["+migrate", word] | ["+migrate", word, "notransaction"] => (Tool::SqlMigrate, half(word)?),
+        ["+micrate", word] => (Tool::Micrate, half(word)?),
+        [word, ref options @ ..]
+            if word.starts_with("migrate:") && options.iter().all(|it| it.contains(':')) =>
+        {
+            (Tool::Dbmate, half(word.strip_prefix("migrate:")?)?)
+        }
+        ["!ups"] => (Tool::Play, Half::Up),
+        ["!downs"] => (Tool::Play, Half::Down),
+        ["create", "above", "/", "drop", "below"] => (Tool::Tern, Half::Down),
+        ["//@undo"] | ["//", "@undo"] => (Tool::MyBatis, Half::Down),
+        [word, next, ..] if next.starts_with("migration") => (Tool::NodePgMigrate, half(word)?),
+        ["rollback" | "rollback:"] => (Tool::Bare, Half::Down),
+        [word] => (Tool::Bare, half(word.trim_end_matches(':'))?),
+        _ => return None,
+    })
+}
+
+fn lookalike(comment: &str) -> Option<Marker> {
+    let heading = comment.trim_matches(RULES).trim();
+    let words = |text| str::split(text, |it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty());
+    let half = |word| UP.contains(&word).then_some(Half::Up).or(DOWN.contains(&word).then_some(Half::Down));
+    let is_signed =
+        heading.starts_with(['+', '!', '@']) || ["migrate:", "//"].iter().any(|it| heading.starts_with(it));
+    if is_signed && let Some(half) = words(heading).take(2).find_map(half) {
+        return Some(Marker { half, tool: None, is_signed, has_title: false });
+    }
+    let says_only = |text| {
+        let mut halves = words(text).filter(|word| !FILLERS.contains(word)).map(half);
+        halves.next().flatten().filter(|first| halves.all(|other| other == Some(*first)))
+    };
+    // `-- ROLLBACK;` is a statement that has been commented out.
+    let whole = says_only(heading).filter(|_| !heading.ends_with(';'));
+    let before_title = || {
+        let ends = [":", "(", " - ", " -- ", " \u{2013} ", " \u{2014} "]
+            .into_iter()
+            .filter_map(|it| heading.find(it));
+        says_only(&heading[..ends.min()?])
+    };
+    Some(Marker {
+        half: whole.or_else(before_title)?,
+        tool: None,
+        is_signed: false,
+        has_title: whole.is_none(),
+    })
+}
