@@ -1,7 +1,8 @@
 //! A summary of every table and sequence, which each side works out from what it has stored.
 //!
 //! A table's is its count of rows, and the sum of a 64-bit hash of each row's text. That needs no order,
-//! sends no rows, and shares no code with the copying that it checks.
+//! sends no rows, and shares no code with the copying that it checks. A partitioned table's rows are counted through it
+//! too, which shows a partition that was never listed.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +26,8 @@ pub type Summaries = BTreeMap<String, [String; 2]>;
 pub struct Contents {
     /// The count and the sum.
     pub tables: Summaries,
+    /// The count alone.
+    partitioned: Summaries,
     /// `last_value` and `is_called`.
     pub sequences: Summaries,
 }
@@ -39,7 +42,11 @@ fn named(relations: &[Relation]) -> Vec<Named> {
 impl Contents {
     /// No snapshot holds a sequence still, so these are at or beyond any value in the rows.
     pub async fn at_source(reader: &Connection<'_>, snapshot: &Snapshot, tenant: &Tenant) -> Result<Self> {
-        let contents = Self::read(reader, snapshot, named(&tenant.tables), named(&tenant.sequences));
+        let contents = Self::read(
+            reader,
+            snapshot,
+            [&tenant.tables, &tenant.partitioned, &tenant.sequences].map(|it| named(it)),
+        );
         contents.await.context("cannot sum up the source's tables")
     }
 
@@ -66,36 +73,42 @@ impl Contents {
         name: fn(&Relation) -> String,
     ) -> Result<Self> {
         let named = tenant.sequences.iter().map(|it| (it.in_cluster(), name(it))).collect();
-        Ok(Self { tables: Summaries::new(), sequences: summaries(from, OF_SEQUENCE, named).await? })
+        let (tables, partitioned) = Default::default();
+        Ok(Self { tables, partitioned, sequences: summaries(from, OF_SEQUENCE, named).await? })
     }
 
     /// Of all that the database has, whether or not it was imported.
     pub async fn in_cluster(connection: &Connection<'_>, snapshot: &Snapshot) -> Result<Self> {
         let select = format!(
             "SELECT nspname, relname, relkind FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-             WHERE relkind IN ('r', 'S') AND {IS_USERS} AND (nspname <> 'public' OR relname <> '{}')",
+             WHERE relkind IN ('r', 'p', 'S') AND {IS_USERS} AND (nspname <> 'public' OR relname <> '{}')",
             marker::TABLE
         );
-        let (mut tables, mut sequences) = (Vec::new(), Vec::new());
-        for row in connection.query(&select).await? {
-            let name = qualified(&row.exact(0), &row.exact(1));
-            if row.exact(2) == "r" { &mut tables } else { &mut sequences }.push((name.clone(), name));
-        }
-        Self::read(connection, snapshot, tables, sequences).await.context("cannot sum up the imported tables")
+        let rows = connection.query(&select).await?;
+        let of_kind = |kind| {
+            let names = rows
+                .iter()
+                .filter(|row| row.exact(2) == kind)
+                .map(|row| qualified(&row.exact(0), &row.exact(1)));
+            names.map(|name| (name.clone(), name)).collect()
+        };
+        Self::read(connection, snapshot, ["r", "p", "S"].map(of_kind))
+            .await
+            .context("cannot sum up the imported tables")
     }
 
     async fn read(
         from: &Connection<'_>,
         snapshot: &Snapshot,
-        tables: Vec<Named>,
-        sequences: Vec<Named>,
+        [tables, partitioned, sequences]: [Vec<Named>; 3],
     ) -> Result<Self> {
         let text = match snapshot.is_utf8 {
             true => "bucketbound_row::text",
             false => "md5(convert_to(bucketbound_row::text, 'UTF8'))",
         };
         let tables = summaries(from, &format!("count(*), sum(hashtextextended({text}, 0))"), tables).await?;
-        Ok(Self { tables, sequences: summaries(from, OF_SEQUENCE, sequences).await? })
+        let partitioned = summaries(from, "count(*)", partitioned).await?;
+        Ok(Self { tables, partitioned, sequences: summaries(from, OF_SEQUENCE, sequences).await? })
     }
 
     pub fn rows(&self) -> u64 {
@@ -109,6 +122,7 @@ impl Contents {
     /// The first way in which these, the cluster's, differ from the source's.
     pub fn difference(&self, source: &Self) -> Option<String> {
         difference("table", "rows", &self.tables, &source.tables)
+            .or_else(|| difference("table", "rows", &self.partitioned, &source.partitioned))
             .or_else(|| difference("sequence", "as its value", &self.sequences, &source.sequences))
     }
 }

@@ -34,6 +34,10 @@ impl<'a> Statement<'a> {
         self.has_at(0, phrase)
     }
 
+    pub fn is_routine(&self) -> bool {
+        self.begins("create function") || self.begins("create procedure")
+    }
+
     pub fn has_at(&self, at: usize, phrase: &str) -> bool {
         self.tokens.get(at..).is_some_and(|rest| Cursor::new(self.text, rest).eat(phrase))
     }

@@ -1,6 +1,6 @@
 //! What the source's catalogs say is in a database.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use postgres_protocol::escape::escape_identifier;
@@ -12,11 +12,16 @@ pub const IS_USERS: &str = "nspname !~ '^pg_' AND nspname <> 'information_schema
 
 /// The names of each schema's relations, types and functions, without those of extensions.
 pub type Names = HashMap<String, HashSet<String>>;
+/// See [`shapes`].
+pub type Shapes = BTreeMap<String, String>;
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 pub enum Kind {
     #[serde(rename = "r")]
     Table,
+    /// Its rows are in its partitions.
+    #[serde(rename = "p")]
+    Partitioned,
     #[serde(rename = "S")]
     Sequence,
     /// One that has been filled.
@@ -32,6 +37,8 @@ pub struct Relation {
     /// Its schema in the cluster.
     pub new_schema: String,
     pub name: String,
+    /// The table that it is a partition of.
+    pub parent: Option<u32>,
     pub bytes: u64,
     pub is_readable: bool,
     /// Whether the source's log says which row was changed.
@@ -95,6 +102,7 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
     let select = format!(
         "SELECT json_build_object(
              'oid', c.oid::int8, 'kind', relkind, 'schema', nspname, 'new_schema', {new_schema}, 'name', relname,
+             'parent', (SELECT min(inhparent::int8) FROM pg_inherits WHERE inhrelid = c.oid),
              'bytes', coalesce(CASE relkind WHEN 'r' THEN pg_table_size(c.oid) END, 0),
              'is_readable', has_table_privilege(c.oid, 'SELECT') IS NOT FALSE,
              'is_logged', relpersistence = 'p',
@@ -115,11 +123,27 @@ pub async fn relations(source: &Connection<'_>, patterns: &[String]) -> Result<V
          CROSS JOIN LATERAL (
              SELECT min(conkey) FILTER (WHERE contype = 'p' AND conkey <@ sent) FROM pg_constraint
              WHERE conrelid = c.oid) k (conkey)
-         WHERE relkind IN ('r', 'S', 'm') AND relispopulated AND {is_wanted} AND {} ORDER BY nspname, relname",
+         WHERE relkind IN ('r', 'p', 'S', 'm') AND relispopulated AND {is_wanted} AND {} ORDER BY nspname, relname",
         is_no_extensions("c.oid")
     );
     let rows = source.query(&select).await.context("cannot list the source's tables")?;
     rows.iter().map(|row| Ok(serde_json::from_str(&row.exact(0))?)).collect()
+}
+
+/// By schema, a hash of what else gives rows their values, and can change with no row in the source's log: the labels of enums,
+/// the fields of composite types, generated columns, and which tables are partitions.
+pub async fn shapes(source: &Connection<'_>, patterns: &[String]) -> Result<Shapes> {
+    let select = format!(
+        "SELECT nspname, encode(sha256(convert_to(string_agg(fact, ';' ORDER BY fact), 'UTF8')), 'hex') FROM (
+             SELECT typnamespace, concat(e.oid, ' ', enumlabel) FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
+             UNION ALL SELECT relnamespace, concat_ws(' ', attrelid, attnum, attname, atttypid, atttypmod)
+             FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relkind = 'c' OR attgenerated <> ''
+             UNION ALL SELECT relnamespace, concat(inhrelid, ' ', inhparent)
+             FROM pg_inherits JOIN pg_class c ON c.oid = inhparent WHERE relkind IN ('r', 'p')
+         ) facts (home, fact) JOIN pg_namespace n ON n.oid = home WHERE {} GROUP BY 1",
+        if patterns.is_empty() { IS_USERS.into() } else { is_chosen(patterns) }
+    );
+    Ok(source.query(&select).await?.iter().map(|row| (row.exact(0), row.exact(1))).collect())
 }
 
 pub async fn names(source: &Connection<'_>) -> Result<Names> {
@@ -138,25 +162,34 @@ pub async fn names(source: &Connection<'_>) -> Result<Names> {
     Ok(names)
 }
 
-/// For each thing in a matching schema that needs something in another: its schema, and a sentence about it.
+/// For each thing in a matching schema that needs something in another: its schema, and a sentence about it. A table needs its
+/// partitions and its heirs, which hold its rows.
 pub async fn ties(source: &Connection<'_>, patterns: &[String]) -> Result<Vec<(String, String)>> {
     let select = format!(
-        "WITH homes (class, object, home, whole) AS (
-             SELECT tableoid, oid, relnamespace, oid FROM pg_class
+        "WITH named (class, object, home, whole) AS (
+             SELECT tableoid, oid, relnamespace, oid FROM pg_class WHERE relkind NOT IN ('i', 'I')
              UNION ALL SELECT tableoid, oid, typnamespace, coalesce(nullif(typelem, 0), oid) FROM pg_type
              UNION ALL SELECT tableoid, oid, pronamespace, oid FROM pg_proc
-             UNION ALL SELECT tableoid, oid, connamespace, oid FROM pg_constraint
-             UNION ALL SELECT class, object, relnamespace, object FROM (
-                 SELECT tableoid, oid, adrelid FROM pg_attrdef
-                 UNION ALL SELECT tableoid, oid, ev_class FROM pg_rewrite
-                 UNION ALL SELECT tableoid, oid, tgrelid FROM pg_trigger WHERE NOT tgisinternal
-             ) parts (class, object, relation) JOIN pg_class ON oid = relation)
+             UNION ALL SELECT tableoid, oid, oprnamespace, oid FROM pg_operator
+             UNION ALL SELECT tableoid, oid, opcnamespace, oid FROM pg_opclass
+             UNION ALL SELECT tableoid, oid, collnamespace, oid FROM pg_collation
+             UNION ALL SELECT tableoid, oid, cfgnamespace, oid FROM pg_ts_config),
+         -- Whatever else goes with a table or a type, such as an index, a default, a policy or a constraint.
+         homes (class, object, home) AS (
+             SELECT class, object, home FROM named
+             UNION SELECT classid, objid, home FROM pg_depend JOIN named ON (class, object) = (refclassid, refobjid)
+             WHERE deptype IN ('a', 'i') AND NOT EXISTS (SELECT FROM named WHERE (class, object) = (classid, objid))
+                 AND NOT EXISTS (SELECT FROM pg_trigger t WHERE (t.tableoid, t.oid) = (classid, objid) AND tgisinternal)),
+         needs AS (
+             SELECT classid, objid, objsubid, refclassid, refobjid FROM pg_depend WHERE deptype = 'n'
+             UNION ALL SELECT 'pg_class'::regclass, inhrelid, 0, 'pg_class'::regclass, inhparent FROM pg_inherits
+             UNION ALL SELECT 'pg_class'::regclass, inhparent, 0, 'pg_class'::regclass, inhrelid FROM pg_inherits)
          SELECT DISTINCT nspname, pg_describe_object(classid, objid, objsubid), pg_describe_object(refclassid, refobjid, 0)
-         FROM pg_depend JOIN homes own ON (own.class, own.object) = (classid, objid)
-         JOIN homes other ON (other.class, other.object) = (refclassid, refobjid)
+         FROM needs JOIN homes own ON (own.class, own.object) = (classid, objid)
+         JOIN named other ON (other.class, other.object) = (refclassid, refobjid)
          JOIN pg_namespace n ON n.oid = own.home
-         WHERE deptype = 'n' AND other.home NOT IN (own.home, 'pg_catalog'::regnamespace, 'information_schema'::regnamespace)
-             AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = refobjid) AND {} AND {} ORDER BY 1, 2, 3",
+         WHERE other.home NOT IN (own.home, 'pg_catalog'::regnamespace, 'information_schema'::regnamespace)
+             AND {} AND {} ORDER BY 1, 2, 3",
         is_chosen(patterns),
         is_no_extensions("other.whole")
     );

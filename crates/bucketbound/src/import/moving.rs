@@ -2,12 +2,16 @@
 //!
 //! Only tokens that name the schema change. A string is text, unless it stands where only a name can.
 //! The cluster checks most definitions as it takes them, but a function's body only when it runs. So in a body,
-//! whatever is in doubt is refused here.
+//! whatever is in doubt is refused here. So is any name of something in the source's `public`, wherever it stands: the cluster
+//! would take it for the schema's own, and tenants often have the same tables as `public` has.
+
+use std::borrow::Cow;
 
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use sql::PUBLIC;
 use syntax::{
     cursor,
-    lexer::{Kind, Lexer},
+    lexer::{Kind, Lexer, continues_word},
 };
 
 use super::{definitions::Statement, inventory::Names};
@@ -26,14 +30,61 @@ pub struct Mover<'a> {
 impl Mover<'_> {
     /// The statement's new text, or why it cannot be moved.
     pub fn statement(&self, statement: &Statement) -> Result<String, String> {
-        let is_routine = statement.begins("create function") || statement.begins("create procedure");
+        let is_routine = statement.is_routine();
+        // A trigger's arguments and a parameter's default are a function's to use.
+        let has_arguments = is_routine || statement.has("execute function");
+        let looks_in_public = is_routine && self.looks_in_public_first(statement);
         rewrite(statement, |at| match string(statement, at) {
-            Some(body) if is_routine && statement.has_at(at - 1, "as") => self.body(&body),
+            Some(body) if is_routine && statement.has_at(at - 1, "as") => self.body(&body, looks_in_public),
             Some(entry) if is_routine && entry == self.schema && is_in_search_path(statement, at) => {
                 Ok(Some("'public'".into()))
             }
-            _ => Ok(self.token(statement, at)),
+            _ => match self.needed_in_public(statement, at, has_arguments) {
+                Some(name) => Err(format!("it needs public.{name}, which is in another schema")),
+                None => Ok(self.token(statement, at)),
+            },
         })
+    }
+
+    /// What this token names in the source's `public`. With `may_be_used`, any string counts that names what the schema has too.
+    fn needed_in_public(&self, code: &Statement, at: usize, may_be_used: bool) -> Option<String> {
+        let in_public = |(first, second): (Cow<str>, Cow<str>)| {
+            (first == PUBLIC && self.holds(PUBLIC, &second)).then(|| second.into_owned())
+        };
+        let Some(text) = string(code, at) else { return code.qualified(at).and_then(in_public) };
+        if stands_for_name(code, at) {
+            return lex(&text)?.qualified(0).and_then(in_public);
+        }
+        let text = plain(&text);
+        let mut rests =
+            text.match_indices("public.").map(|(at, it)| &text[at + it.len()..]).filter(|_| may_be_used);
+        // The name may be added to the string, or put in place of a `%I`.
+        let is_named =
+            |rest: &str, name| rest.is_empty() || rest.starts_with('%') || begins_with_name(rest, name);
+        rests.find_map(|rest| self.namesakes().filter(|name| is_named(rest, name)).min()).cloned()
+    }
+
+    /// What both the schema and `public` have.
+    fn namesakes(&self) -> impl Iterator<Item = &String> {
+        self.names.get(self.schema).into_iter().flatten().filter(|name| self.holds(PUBLIC, name))
+    }
+
+    /// Whether it sets a search path that has `public` before the schema, or without it.
+    fn looks_in_public_first(&self, routine: &Statement) -> bool {
+        let entries = (0..routine.tokens.len()).filter(|&at| is_in_search_path(routine, at));
+        let mut entries = entries.filter_map(|at| string(routine, at));
+        entries.find(|it| it == PUBLIC || it == self.schema).is_some_and(|it| it == PUBLIC)
+    }
+
+    /// For a body that may look for any of its names in `public`.
+    fn namesake_in(&self, code: &Statement) -> Option<&String> {
+        let is_at = |name: &str, at: usize| match string(code, at).map(|it| plain(&it)) {
+            Some(text) => text.match_indices(&plain(name)).any(|(at, _)| begins_with_name(&text[at..], name)),
+            None => {
+                code.name(at).is_some_and(|it| it == name) && code.kind(at.wrapping_sub(1)) != Some(Kind::Dot)
+            }
+        };
+        self.namesakes().filter(|name| (0..code.tokens.len()).any(|at| is_at(name, at))).min()
     }
 
     fn token(&self, code: &Statement, at: usize) -> Option<String> {
@@ -47,12 +98,31 @@ impl Mover<'_> {
     }
 
     /// The new body in quotes, if it has changed. One in a language that we cannot read is left for the cluster to refuse.
-    fn body(&self, text: &str) -> Result<Option<String>, String> {
+    fn body(&self, text: &str, looks_in_public: bool) -> Result<Option<String>, String> {
         let Some(code) = lex(text) else { return Ok(None) };
         let executes = code.has("execute");
+        let is_public = |at| match string(&code, at) {
+            Some(text) => text.split(',').any(|entry| plain(entry.trim()) == PUBLIC),
+            None => code.name(at).is_some_and(|it| it == PUBLIC) && code.qualified(at).is_none(),
+        };
+        let may_choose_public =
+            (executes || plain(text).contains("search_path")) && (0..code.tokens.len()).any(is_public);
+        if let Some(name) = self.namesake_in(&code).filter(|_| looks_in_public || may_choose_public) {
+            return Err(format!("in its body, {name} may mean public.{name}, which is in another schema"));
+        }
         let moved = rewrite(&code, |at| {
+            if let Some(name) = self.needed_in_public(&code, at, true) {
+                return Err(format!("its body needs public.{name}, which is in another schema"));
+            }
             let moved = self.token(&code, at);
-            if let Some((first, second)) = code.qualified(at).filter(|it| self.holds(&it.0, &it.1)) {
+            let given = string(&code, at).filter(|_| stands_for_name(&code, at));
+            let given = given
+                .as_deref()
+                .and_then(lex)
+                .and_then(|name| name.qualified(0))
+                .filter(|it| it.0 != self.schema);
+            if let Some((first, second)) = code.qualified(at).or(given).filter(|it| self.holds(&it.0, &it.1))
+            {
                 if first != self.schema {
                     return Err(format!("its body needs {first}.{second}, which is in another schema"));
                 } else if (self.is_column)(&second) && self.is_shadowed(&code) {
@@ -88,6 +158,15 @@ impl Mover<'_> {
     }
 }
 
+/// Without what may differ between two spellings of a name.
+fn plain(text: &str) -> String {
+    text.to_lowercase().replace('"', "")
+}
+
+fn begins_with_name(text: &str, name: &str) -> bool {
+    text.strip_prefix(&plain(name)).is_some_and(|rest| !rest.bytes().next().is_some_and(continues_word))
+}
+
 fn lex(text: &str) -> Option<Statement<'_>> {
     Lexer::new(text).all().ok().filter(|tokens| !tokens.is_empty()).map(|tokens| Statement { text, tokens })
 }
@@ -114,6 +193,8 @@ fn stands_for_name(code: &Statement, at: usize) -> bool {
     let caller = (0..at).rfind(|&at| code.kind(at) != Some(Kind::Open));
     caller.is_some_and(|caller| is_among(caller, &TAKE_A_NAME))
         || code.kind(at + 1) == Some(Kind::Cast) && is_among(at + 2, &TYPES_OF_NAMES)
+        || code.has_at(at.wrapping_sub(2), "cast") && is_among(at + 2, &TYPES_OF_NAMES)
+        || is_among(at.wrapping_sub(1), &TYPES_OF_NAMES)
 }
 
 fn is_in_search_path(code: &Statement, at: usize) -> bool {
@@ -126,7 +207,7 @@ mod tests {
     use super::*;
 
     fn moved(sql: &str) -> String {
-        let names = [("shop", &["shop", "t", "s", "f", "kind", "total"][..]), ("public", &["rates"])];
+        let names = [("shop", &["shop", "t", "s", "f", "kind", "total"][..]), ("public", &["rates", "s"])];
         let names = Names::from(
             names.map(|(schema, all)| (schema.into(), all.iter().map(|&it| it.into()).collect())),
         );
@@ -142,11 +223,42 @@ mod tests {
             "CREATE TABLE @.t (shop text DEFAULT 'shop.t', n int DEFAULT nextval('@.s'::regclass), k @.kind)",
             "ALTER TABLE @.t ALTER n SET DEFAULT nextval(('@.s'::text)::regclass)",
             "CREATE VIEW @.t AS SELECT shop.id, x.shop.id FROM @.shop",
-            "COMMENT ON TABLE @.t IS 'shop.t'",
+            "COMMENT ON TABLE @.t IS 'shop.t, and not public.s'",
+            "CREATE FUNCTION @.f() SET search_path TO '@', 'public' AS $$ SELECT 'public', 'public.side' FROM s $$",
             "CREATE FUNCTION @.f(a text DEFAULT 'shop') SET search_path TO 'x', '@' AS $$ SELECT 'shop.t' $$",
             "CREATE FUNCTION @.f() AS ' -- shop.t\nSELECT ''shop.t'', nextval(''@.s'') FROM @.t /* shop.t */ '",
         ] {
             assert_eq!(moved(&case.replace('@', "shop")), case.replace('@', "public"));
+        }
+    }
+
+    #[test]
+    fn no_name_in_public_comes_to_mean_the_schemas_own() {
+        for definition in [
+            "CREATE POLICY p ON shop.t USING (id IN (SELECT id FROM public.s))",
+            "CREATE TRIGGER n BEFORE INSERT ON shop.t FOR EACH ROW EXECUTE FUNCTION shop.f('public.s')",
+            "ALTER TABLE shop.t ALTER n SET DEFAULT nextval(('public.s'::text)::regclass)",
+            "CREATE FUNCTION shop.f(a text DEFAULT 'public.s') AS $$ SELECT 1 $$",
+            "CREATE FUNCTION shop.f() SET search_path TO 'public' AS $$ SELECT nextval('s') $$",
+            "CREATE FUNCTION shop.f() SET search_path TO 'public', 'shop' AS $$ SELECT * FROM S $$",
+        ]
+        .map(String::from)
+        .into_iter()
+        .chain(
+            [
+                "SELECT nextval('PUBLIC.S')",
+                "SELECT CAST('public.s' AS regclass)",
+                "DECLARE n text := '\"public\".\"s\"'; BEGIN RETURN nextval(n); END",
+                "BEGIN EXECUTE 'DELETE FROM public.s WHERE true'; END",
+                "BEGIN EXECUTE 'DELETE FROM public.' || name; END",
+                "BEGIN EXECUTE format('DELETE FROM public.%I', name); END",
+                "BEGIN EXECUTE format('DELETE FROM %I.s', 'public'); END",
+                "BEGIN SET LOCAL search_path = public; DELETE FROM s; END",
+                "BEGIN PERFORM set_config('search_path', 'public', true); DELETE FROM s; END",
+            ]
+            .map(|body| format!("CREATE FUNCTION shop.f() AS $${body}$$")),
+        ) {
+            assert!(moved(&definition).contains("public.s, which is in another schema"), "{definition}");
         }
     }
 

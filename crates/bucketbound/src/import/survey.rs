@@ -9,7 +9,7 @@ use super::{
     Import,
     definitions::{self, Definitions, Statement},
     dump::{self, Dump},
-    inventory::{self, Kind, Names, Relation},
+    inventory::{self, Kind, Names, Relation, Shapes},
     lending::{self, Precaution},
     moving::Mover,
     source::{self, Snapshot},
@@ -23,7 +23,10 @@ pub struct Tenant {
     /// See [`Snapshot::origin`].
     pub origin: String,
     pub tables: Vec<Relation>,
+    pub partitioned: Vec<Relation>,
     pub sequences: Vec<Relation>,
+    /// Only if it is to be followed.
+    pub shapes: Shapes,
     filled_views: Vec<Relation>,
     pub definitions: Definitions,
     /// Those that the source alone shows.
@@ -50,6 +53,7 @@ impl Tenant {
         }
         match relation.kind {
             Kind::Table => self.tables.push(relation),
+            Kind::Partitioned => self.partitioned.push(relation),
             Kind::Sequence => self.sequences.push(relation),
             Kind::MaterializedView => self.filled_views.push(relation),
         }
@@ -100,7 +104,10 @@ impl Tenant {
                 self.notes.extend(asks.map(|word| format!("in {subject}, {word} will be public")));
                 self.define(statement, sql, follows_rows);
             }
-            Err(why) => self.refusals.push(format!("function {subject}: {why}")),
+            Err(why) if statement.is_routine() => self.refusals.push(format!("function {subject}: {why}")),
+            // A tie may have said the same.
+            Err(why) if self.refusals.is_empty() => self.refusals.push(format!("{subject}: {why}")),
+            Err(_) => {}
         }
     }
 }
@@ -122,7 +129,14 @@ impl<'a> Survey<'a> {
         let mut tenants =
             tenants.with_context(|| format!("in the source's database {}", printable(database)))?;
         if import.args.follow {
-            tenants.iter_mut().for_each(Tenant::refuse_what_cannot_be_followed);
+            let mut shapes = inventory::shapes(&holder, &import.args.schemas).await?;
+            for tenant in &mut tenants {
+                tenant.refuse_what_cannot_be_followed();
+                tenant.shapes = match import.args.schemas.is_empty() {
+                    true => std::mem::take(&mut shapes),
+                    false => shapes.remove_entry(&tenant.name).into_iter().collect(),
+                };
+            }
         }
         Ok(Self { snapshot, tenants: tenants.into_iter().map(Arc::new).collect(), _holder: holder })
     }

@@ -251,3 +251,81 @@ async fn databases_are_followed_afresh_once_their_slots_are_gone() -> Result<()>
     assert_eq!(both.here("postgres", "SELECT count(*) FROM pg_database WHERE datname LIKE 'b%'").await?, "0");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_database_that_was_quiet_is_followed_until_all_are() -> Result<()> {
+    let both = Move::start().await?;
+    let mut shops = Vec::new();
+    for name in ["shop1", "shop2"] {
+        both.there(&format!("CREATE DATABASE {name}")).await?;
+        shops.push(both.source_client(name).await?);
+        answer(&shops[shops.len() - 1], "CREATE TABLE t (id serial PRIMARY KEY)").await?;
+    }
+    let mut run = both.follow("--databases shop? --follow").await;
+    let keep_busy = async {
+        loop {
+            answer(&shops[1], "INSERT INTO t DEFAULT VALUES; SELECT pg_sleep(0.02)").await.unwrap();
+        }
+    };
+    let write_late = async {
+        run.signal(Signal::USR1);
+        for _ in 0..3 {
+            run.until_it_says("shop2 is still being written").await;
+        }
+        answer(&shops[0], "INSERT INTO t DEFAULT VALUES").await
+    };
+    tokio::select! {
+        biased;
+        () = keep_busy => {}
+        written = write_late => drop(written?),
+    }
+    run.ended().await.exits(0);
+    assert_eq!(both.here("shop1", "TABLE t").await?, "1");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_alteration_that_changes_rows_passes_the_cutover() -> Result<()> {
+    let both = Move::start().await?;
+    let changes = [
+        "ALTER TYPE tag RENAME VALUE 'late' TO 'overdue'",
+        "ALTER TYPE price ADD ATTRIBUTE currency text",
+        "ALTER TABLE t ADD tax int GENERATED ALWAYS AS (id / 5) STORED",
+        "CREATE TABLE public.old (id int PRIMARY KEY); ALTER TABLE parted ATTACH PARTITION public.old DEFAULT",
+    ];
+    let schema = "CREATE SCHEMA @; SET search_path = @; CREATE TYPE tag AS ENUM ('late'); CREATE TYPE price AS (net int, tax int);
+        CREATE TABLE t (id int PRIMARY KEY, tags tag[], prices price[]); INSERT INTO t VALUES (1, '{late}', ARRAY[(1, 2)::price]);
+        CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+    both.there(&for_merchants(changes.len(), schema)).await?;
+    for (n, change) in (1..).zip(changes) {
+        let run = both.follow(&format!("--schemas m{n} --follow")).await;
+        both.there(&format!("SET search_path = m{n}; {change}")).await?;
+        cut_over(run).await.exits(1).says("it has not cut over");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn what_the_source_has_accepted_is_applied() -> Result<()> {
+    let both = Move::start().await?;
+    both.there("CREATE DATABASE shop").await?;
+    let shop = both.source_client("shop").await?;
+    let schema = "CREATE FUNCTION unit() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 100';
+        CREATE FUNCTION cents(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * unit()';
+        CREATE TABLE plans (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE, cents int GENERATED ALWAYS AS (cents(id)) STORED);
+        CREATE TABLE uses (id int PRIMARY KEY, plan int REFERENCES plans) PARTITION BY RANGE (id);
+        CREATE TABLE uses_all PARTITION OF uses DEFAULT PARTITION BY HASH (id);
+        CREATE TABLE uses_0 PARTITION OF uses_all FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        CREATE TABLE many (id int PRIMARY KEY)";
+    answer(&shop, schema).await?;
+    let run = both.follow("--databases shop --follow").await;
+    for change in [
+        "INSERT INTO plans VALUES (1, 1), (2, 2); INSERT INTO uses VALUES (1, 1)",
+        "UPDATE plans SET rank = 3 - rank; TRUNCATE plans CASCADE; INSERT INTO plans VALUES (3, 1)",
+        "INSERT INTO many SELECT generate_series(1, 250001)",
+    ] {
+        answer(&shop, change).await?;
+    }
+    cut_over(run).await.exits(0).says("250002 rows equal");
+    Ok(())
+}

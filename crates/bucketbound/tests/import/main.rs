@@ -4,6 +4,7 @@
 mod common;
 mod faults;
 mod following;
+mod meaning;
 mod usage;
 
 use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};

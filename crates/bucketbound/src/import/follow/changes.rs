@@ -1,7 +1,7 @@
 //! Turns the slot's messages into statements for a connection to `postgres`, and gathers whole transactions of them.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -21,17 +21,22 @@ const BATCH_BYTES: usize = 12 << 20;
 const TRANSACTION_BYTES: usize = 64 << 20;
 pub const START_OVER: &str = "Drop that database in the cluster, and run this again";
 
-#[derive(Default)]
-pub struct Statements {
+pub struct Statement {
     pub sql: String,
-    /// For each, whether it must change exactly one row.
-    pub hits_one: Vec<bool>,
+    /// Whether it must change exactly one row.
+    pub hits_one: bool,
+}
+
+impl Statement {
+    pub fn new(sql: impl Into<String>, hits_one: bool) -> Self {
+        Self { sql: sql.into(), hits_one }
+    }
 }
 
 /// No statement touches two databases, so only the order within each matters.
 #[derive(Default)]
 pub struct Batch<'a> {
-    pub databases: BTreeMap<&'a str, Statements>,
+    pub databases: BTreeMap<&'a str, Vec<Statement>>,
     pub transactions: u64,
     /// How far the log has been read.
     pub end: u64,
@@ -45,11 +50,9 @@ impl<'a> Batch<'a> {
         self.bytes >= BATCH_BYTES || self.transactions >= most_transactions
     }
 
-    fn add(&mut self, database: &'a str, sql: &str, hits_one: &[bool]) {
-        let statements = self.databases.entry(database).or_default();
-        statements.sql += sql;
-        statements.hits_one.extend(hits_one);
-        self.bytes += sql.len();
+    fn add(&mut self, database: &'a str, statements: Vec<Statement>) {
+        self.bytes += statements.iter().map(|it| it.sql.len()).sum::<usize>();
+        self.databases.entry(database).or_default().extend(statements);
     }
 }
 
@@ -61,7 +64,7 @@ pub struct Followed<'a> {
 
 /// It lasts as long as one connection to the slot.
 pub struct Changes<'a> {
-    tables: HashMap<u32, (&'a str, &'a Relation, Arc<Horizon>)>,
+    tables: HashMap<u32, (&'a Tenant, &'a Relation, Arc<Horizon>)>,
     described: HashMap<u32, Table<'a>>,
     /// The id of the transaction that is arriving, and where it committed.
     open: Option<(u32, u64)>,
@@ -71,8 +74,8 @@ pub struct Changes<'a> {
 
 impl<'a> Changes<'a> {
     pub fn new(followed: &BTreeMap<&'a str, Followed<'a>>) -> Self {
-        let tables = followed.iter().flat_map(|(&name, it)| {
-            it.tenant.tables.iter().map(move |table| (table.oid, (name, table, it.horizon.clone())))
+        let tables = followed.values().flat_map(|it| {
+            it.tenant.tables.iter().map(move |table| (table.oid, (it.tenant, table, it.horizon.clone())))
         });
         Self {
             tables: tables.collect(),
@@ -94,25 +97,22 @@ impl<'a> Changes<'a> {
             Message::Begin { committed_at, id } => self.open = Some((id, committed_at)),
             Message::Commit { end, time } => self.commit(end, time),
             Message::Relation(oid, shape) => {
-                if let Some((database, relation, _)) = self.tables.get(&oid) {
-                    self.described.insert(oid, Table::new(database, relation, shape));
+                if let Some((tenant, relation, _)) = self.tables.get(&oid) {
+                    self.described.insert(oid, Table::new(&tenant.name, relation, shape));
                 }
             }
-            Message::Insert(oid, new) => self.change(oid, |table| Ok((table.insert(&new)?, vec![true])))?,
+            Message::Insert(oid, new) => self.change(oid, |table| Ok(vec![table.insert(&new)?]))?,
             Message::Update(oid, old, new) => {
                 self.change(oid, |table| table.update(old.as_deref().unwrap_or(&new), &new))?
             }
-            Message::Delete(oid, old) => {
-                self.change(oid, |table| Ok((table.delete(&old)?, vec![table.has_key()])))?
-            }
+            Message::Delete(oid, old) => self.change(oid, |table| Ok(vec![table.delete(&old)?]))?,
             Message::Truncate(oids) => {
-                // Tables that refer to each other can only be emptied together.
-                let mut names = BTreeMap::<_, Vec<_>>::new();
-                for (database, table) in oids.into_iter().filter_map(|oid| self.lacking(oid)) {
-                    names.entry(database).or_default().push(full_name(database, table));
+                let mut emptied = BTreeMap::<_, (_, Vec<_>)>::new();
+                for (tenant, table) in oids.into_iter().filter_map(|oid| self.lacking(oid)) {
+                    emptied.entry(&tenant.name).or_insert((tenant, Vec::new())).1.push(table);
                 }
-                for (database, names) in names {
-                    self.arriving.add(database, &format!("TRUNCATE {};", names.join(", ")), &[false]);
+                for (tenant, tables) in emptied.into_values() {
+                    self.arriving.add(&tenant.name, truncation(tenant, tables));
                 }
             }
             Message::Other => {}
@@ -127,28 +127,27 @@ impl<'a> Changes<'a> {
             self.whole.time.get_or_insert(time);
         }
         for (database, statements) in databases {
-            self.whole.add(database, &statements.sql, &statements.hits_one);
+            self.whole.add(database, statements);
         }
         self.open = None;
         self.reach(end);
     }
 
     /// The table and its database, unless that was loaded with the arriving transaction in it.
-    fn lacking(&self, oid: u32) -> Option<(&'a str, &'a Relation)> {
-        let ((database, table, horizon), (id, committed_at)) = self.tables.get(&oid).zip(self.open)?;
-        (!horizon.saw(id, committed_at)).then_some((database, table))
+    fn lacking(&self, oid: u32) -> Option<(&'a Tenant, &'a Relation)> {
+        let ((tenant, table, horizon), (id, committed_at)) = self.tables.get(&oid).zip(self.open)?;
+        (!horizon.saw(id, committed_at)).then_some((tenant, table))
     }
 
-    fn change(&mut self, oid: u32, write: impl Fn(&Table) -> Result<(String, Vec<bool>)>) -> Result<()> {
-        let Some((database, _)) = self.lacking(oid) else { return Ok(()) };
+    fn change(&mut self, oid: u32, write: impl Fn(&Table) -> Result<Vec<Statement>>) -> Result<()> {
+        let Some((Tenant { name: database, .. }, _)) = self.lacking(oid) else { return Ok(()) };
         let table = self.described.get(&oid).context("pgoutput has sent a row before its table")?;
         ensure!(
             table.is_as_loaded,
             "the columns of {} have changed at the source. {START_OVER}",
             printable(&table.name)
         );
-        let (sql, hits_one) = write(table)?;
-        self.arriving.add(database, &sql, &hits_one);
+        self.arriving.add(database, write(table)?);
         ensure!(
             self.arriving.bytes <= TRANSACTION_BYTES,
             "a transaction in {} is too large to be applied whole. {START_OVER}",
@@ -156,6 +155,29 @@ impl<'a> Changes<'a> {
         );
         Ok(())
     }
+}
+
+/// Tables that refer to each other can only be emptied together. The slot names partitions alone, but it is their parent that refers.
+fn truncation<'a>(tenant: &'a Tenant, mut tables: Vec<&'a Relation>) -> Vec<Statement> {
+    let mut oids = HashSet::<u32>::from_iter(tables.iter().map(|table| table.oid));
+    let is_emptied = |oids: &HashSet<u32>, parent: &Relation| {
+        let mut parts = tenant
+            .tables
+            .iter()
+            .chain(&tenant.partitioned)
+            .filter(|it| it.parent == Some(parent.oid))
+            .peekable();
+        !oids.contains(&parent.oid) && parts.peek().is_some() && parts.all(|part| oids.contains(&part.oid))
+    };
+    while let Some(parent) = tenant.partitioned.iter().find(|parent| is_emptied(&oids, parent)) {
+        oids.insert(parent.oid);
+        tables.push(parent);
+    }
+    let names = Vec::from_iter(tables.iter().map(|table| full_name(&tenant.name, table))).join(", ");
+    // A table cannot be emptied while checks of its rows are deferred.
+    let statements =
+        ["SET CONSTRAINTS ALL IMMEDIATE;", &format!("TRUNCATE {names};"), "SET CONSTRAINTS ALL DEFERRED;"];
+    statements.map(|sql| Statement::new(sql, false)).into()
 }
 
 fn full_name(database: &str, relation: &Relation) -> String {
@@ -204,17 +226,17 @@ impl<'a> Table<'a> {
         self.quoted_columns.iter().zip(row).enumerate().map(|(at, (name, &field))| (at, name, field))
     }
 
-    fn insert(&self, new: &[Field]) -> Result<String> {
+    fn insert(&self, new: &[Field]) -> Result<Statement> {
         let values = new.iter().copied().map(literal).collect::<Result<Vec<_>>>()?.join(", ");
-        Ok([&self.insertion, " VALUES (", &values, ");"].concat())
+        Ok(Statement::new([&self.insertion, " VALUES (", &values, ");"].concat(), true))
     }
 
-    fn update(&self, old: &[Field], new: &[Field]) -> Result<(String, Vec<bool>)> {
+    fn update(&self, old: &[Field], new: &[Field]) -> Result<Vec<Statement>> {
         if !self.has_key() {
             let whole = Vec::from_iter(
                 old.iter().zip(new).map(|(&old, &new)| if new == Field::Unchanged { old } else { new }),
             );
-            return Ok((self.delete(old)? + &self.insert(&whole)?, vec![false, true]));
+            return Ok(vec![self.delete(old)?, self.insert(&whole)?]);
         }
         let (mut settings, mut condition) = (Vec::new(), self.condition(old)?);
         for (at, name, field) in self.fields(new) {
@@ -232,20 +254,21 @@ impl<'a> Table<'a> {
             true => format!("SELECT FROM {} WHERE {condition};", self.name),
             false => format!("UPDATE {} SET {} WHERE {condition};", self.name, settings.join(", ")),
         };
-        Ok((sql, vec![true]))
+        Ok(vec![Statement::new(sql, true)])
     }
 
-    fn delete(&self, old: &[Field]) -> Result<String> {
+    fn delete(&self, old: &[Field]) -> Result<Statement> {
         let (name, columns) = (&self.name, self.relation.column_list());
         let delete = format!("DELETE FROM {name} WHERE {}", self.condition(old)?);
-        Ok(match self.has_key() {
+        let sql = match self.has_key() {
             true => delete + ";",
             // Only one of several equal rows is to go.
             false => format!(
                 "WITH gone AS ({delete} RETURNING {columns}) {} SELECT * FROM gone OFFSET 1;",
                 self.insertion
             ),
-        })
+        };
+        Ok(Statement::new(sql, self.has_key()))
     }
 
     /// Without a key, rows are told apart by their text: `json` has no `=`, and 1.0 equals 1.00.

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use pgoutput::Message;
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
@@ -38,40 +38,52 @@ const QUIET: Duration = Duration::from_secs(1);
 /// Setting a database's sequences is all waiting for the bucket.
 const DATABASES_AT_ONCE: usize = 512;
 
-/// Ends when the cluster has all that the source has, and the source is not being written.
-pub(super) async fn prepare(
-    import: &Import,
-    follower: &mut Follower<'_>,
-    tenants: &[Arc<Tenant>],
-) -> Result<()> {
-    let source = source::connect(&import.source, &follower.bookmark.source).await?;
-    follower.catch_up_to(slot::mark_log(&source).await?).await?;
+/// Ends when the cluster has all that the source has, and none of its databases is being written.
+pub(super) async fn prepare(import: &Import, followers: &mut [Follower<'_>]) -> Result<()> {
+    let sources = followers.iter().map(|follower| source::connect(&import.source, &follower.bookmark.source));
+    let sources = try_join_all(sources).await?;
+    catch_up(followers, &sources).await?;
     loop {
-        let (applied, quiet) = (follower.transactions, sleep(QUIET));
-        check_unaltered(import, &source, tenants).await?;
-        let source = &source;
-        futures::stream::iter(follower.followed.values())
-            .map(Ok)
-            .try_for_each_concurrent(DATABASES_AT_ONCE, |followed| {
-                patiently(import, move || bring_what_the_slot_lacks(import, source, followed))
-            })
-            .await?;
-        quiet.await;
-        follower.catch_up_to(slot::mark_log(source).await?).await?;
-        if follower.transactions == applied {
-            return Ok(());
+        let quiet = sleep(QUIET);
+        if import.args.schemas.is_empty() {
+            let now = source::databases(&import.source, &import.args.databases).await?;
+            ensure!(now.len() == followers.len(), "the source's databases have changed. Run it again");
         }
-        eprintln!("{} is still being written. The cutover waits.", printable(&follower.bookmark.source));
+        let complete = followers.iter().zip(&sources).map(async |(follower, source)| {
+            check_unaltered(import, source, follower).await?;
+            futures::stream::iter(follower.followed.values())
+                .map(Ok)
+                .try_for_each_concurrent(DATABASES_AT_ONCE, |followed| {
+                    patiently(import, move || bring_what_the_slot_lacks(import, source, followed))
+                })
+                .await
+        });
+        try_join_all(complete).await?;
+        quiet.await;
+        let Some(busy) = catch_up(followers, &sources).await? else { return Ok(()) };
+        eprintln!("{} is still being written. The cutover waits.", printable(&busy));
     }
 }
 
-/// The slot says nothing of new schemas and tables.
-async fn check_unaltered(import: &Import, source: &Connection<'_>, tenants: &[Arc<Tenant>]) -> Result<()> {
-    let patterns = &import.args.schemas;
+/// Applies all that has committed so far. Names a database in which there was any.
+async fn catch_up(followers: &mut [Follower<'_>], sources: &[Connection<'_>]) -> Result<Option<String>> {
+    let each = followers.iter_mut().zip(sources).map(async |(follower, source)| {
+        let applied = follower.transactions;
+        follower.catch_up_to(slot::mark_log(source).await?).await?;
+        anyhow::Ok((follower.transactions > applied).then(|| follower.bookmark.source.clone()))
+    });
+    Ok(try_join_all(each).await?.into_iter().flatten().next())
+}
+
+/// The slot says nothing of definitions.
+async fn check_unaltered(import: &Import, source: &Connection<'_>, follower: &Follower<'_>) -> Result<()> {
+    let (patterns, tenants) =
+        (&import.args.schemas, Vec::from_iter(follower.followed.values().map(|it| it.tenant)));
     let mut now = inventory::relations(source, patterns).await?;
     now.retain(|relation| relation.kind != Kind::MaterializedView);
     now.sort_by_key(|relation| relation.oid);
-    let mut before = Vec::from_iter(tenants.iter().flat_map(|it| it.tables.iter().chain(&it.sequences)));
+    let mut before =
+        Vec::from_iter(tenants.iter().flat_map(|it| [&it.tables, &it.partitioned, &it.sequences]).flatten());
     before.sort_by_key(|relation| relation.oid);
     let is_same = |(a, b): (&Relation, &&Relation)| {
         (a.oid, a.at_source(), &a.columns) == (b.oid, b.at_source(), &b.columns)
@@ -79,8 +91,10 @@ async fn check_unaltered(import: &Import, source: &Connection<'_>, tenants: &[Ar
     ensure!(
         now.len() == before.len()
             && now.iter().zip(&before).all(is_same)
+            && inventory::shapes(source, patterns).await?
+                == tenants.iter().flat_map(|it| it.shapes.clone()).collect()
             && (patterns.is_empty() || inventory::schemas(source, patterns).await?.len() == tenants.len()),
-        "the source's schemas, tables or columns have changed. Run it again"
+        "the source's schemas, tables, columns or types have changed. Run it again"
     );
     Ok(())
 }

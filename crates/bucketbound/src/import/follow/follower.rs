@@ -8,13 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use postgres_protocol::escape::escape_identifier;
 use sql::ALWAYS_THERE;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{SimpleQueryMessage, error::SqlState, types::PgLsn};
 
 use super::{
     bookmark::{self, Bookmark},
-    changes::{Batch, Changes, Followed, START_OVER},
+    changes::{Batch, Changes, Followed, START_OVER, Statement},
     horizon::Horizon,
 };
 use crate::{
@@ -34,6 +35,8 @@ use crate::{
 /// The source has run the triggers and the actions of foreign keys, and sends what they did.
 const OPTIONS: &str =
     "-c session_replication_role=replica -c TimeZone=UTC -c DateStyle=ISO -c IntervalStyle=postgres";
+/// The cluster takes 250,000 in a query. A transaction with more is sent in several.
+const STATEMENTS_AT_ONCE: usize = 200_000;
 const GATHER_FOR: Duration = Duration::from_millis(50);
 /// How often we say how far we are, and let the slot go on though none of our tables was written.
 const REPORT_EVERY: Duration = Duration::from_secs(5);
@@ -209,12 +212,24 @@ impl<'a> Follower<'a> {
 
     async fn commit(&mut self, batch: &Batch<'a>, end: u64) -> Result<()> {
         const OPENING_STATEMENTS: usize = 4;
-        let mut sql = format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.bookmark.moving_to(end));
-        for (database, statements) in &batch.databases {
-            sql += &marker::guard(database, self.followed[database].attempt);
-            sql += &statements.sql;
+        // A check or a generated column may call a function that finds another by the search path.
+        let entries = Vec::from_iter(batch.databases.keys().map(|&database| {
+            let path = format!("SET LOCAL search_path = {};", escape_identifier(database));
+            [path, marker::guard(database, self.followed[database].attempt)]
+                .map(|sql| Statement::new(sql, false))
+        }));
+        let statements =
+            Vec::from_iter(batch.databases.iter().zip(&entries).flat_map(|((database, changes), entry)| {
+                entry.iter().chain(changes).map(move |statement| (*database, statement))
+            }));
+        let mut queries =
+            vec![format!("BEGIN; SET CONSTRAINTS ALL DEFERRED; {}", self.bookmark.moving_to(end))];
+        for (at, some) in statements.chunks(STATEMENTS_AT_ONCE).enumerate() {
+            queries.resize(at + 1, String::new());
+            queries[at].extend(some.iter().map(|(_, statement)| &*statement.sql));
         }
-        let answers = match self.session.stream(&(sql + "COMMIT"), Vec::new).await {
+        queries.last_mut().expect("it has its opening").push_str("COMMIT");
+        let answers = match self.session.in_turn(&Vec::from_iter(queries.iter().map(String::as_str))).await {
             // An earlier try has committed, and its answer was lost.
             Err(Error::Refused { .. })
                 if self.bookmark.still_ours(&self.import.cluster).await?.position == end =>
@@ -229,17 +244,12 @@ impl<'a> Follower<'a> {
         };
         let count =
             |answer| if let SimpleQueryMessage::CommandComplete(rows) = answer { Some(rows) } else { None };
-        let mut counts = answers.into_iter().filter_map(count).skip(OPENING_STATEMENTS);
-        for (database, statements) in &batch.databases {
-            if statements
-                .hits_one
-                .iter()
-                .zip(counts.by_ref().skip(1))
-                .any(|(&hits_one, rows)| hits_one && rows != 1)
-            {
-                marker::doubt(&self.import.cluster, database, self.followed[database].attempt).await?;
-                bail!("{} lacks a row that the source has changed. {START_OVER}", printable(database));
-            }
+        let counts = answers.into_iter().filter_map(count).skip(OPENING_STATEMENTS);
+        if let Some(((database, _), _)) =
+            statements.into_iter().zip(counts).find(|((_, it), rows)| it.hits_one && *rows != 1)
+        {
+            marker::doubt(&self.import.cluster, database, self.followed[database].attempt).await?;
+            bail!("{} lacks a row that the source has changed. {START_OVER}", printable(database));
         }
         Ok(())
     }

@@ -62,15 +62,22 @@ pub(super) async fn run(import: &Arc<Import>, sources: &[String]) -> Result<()> 
 
     eprintln!("Following. To cut over, stop the source's writers and run: kill -USR1 {}", std::process::id());
     let order = order.recv().shared();
-    let follow = async |(bookmark, tenants): (Bookmark, Vec<Arc<Tenant>>)| {
-        let mut follower = Follower::new(import, bookmark, &tenants, &markers)?;
-        while order.clone().now_or_never().is_none() {
-            follower.step().await?;
-        }
-        cutover::prepare(import, &mut follower, &tenants).await?;
-        anyhow::Ok(follower.bookmark)
+    let follow = async {
+        let followers = loaded
+            .iter()
+            .map(|(bookmark, tenants)| Follower::new(import, bookmark.clone(), tenants, &markers));
+        let mut followers = followers.collect::<Result<Vec<_>>>()?;
+        let until_ordered = followers.iter_mut().map(async |follower| {
+            while order.clone().now_or_never().is_none() {
+                follower.step().await?;
+            }
+            anyhow::Ok(())
+        });
+        try_join_all(until_ordered).await?;
+        cutover::prepare(import, &mut followers).await?;
+        anyhow::Ok(Vec::from_iter(followers.into_iter().map(|follower| follower.bookmark)))
     };
-    let mut bookmarks = try_join_all(loaded.into_iter().map(follow)).await.context("it has not cut over")?;
+    let mut bookmarks = follow.await.context("it has not cut over")?;
     try_join_all(bookmarks.iter_mut().map(|bookmark| bookmark.cut(&import.cluster))).await?;
     eprintln!("Cut over: the cluster has every row and sequence, and may be written. Comparing both sides.");
     cutover::conclude(import, &bookmarks).await

@@ -1,0 +1,96 @@
+//! Whatever is imported means what it did. Each case is a schema of its own, and is refused or else answers as the source does.
+
+use crate::*;
+
+impl Move {
+    /// Each case is what to define, with @ for its schema, and whether it must be refused. The rest have a `report` to compare.
+    async fn judge(&self, cases: &[(String, bool)]) -> Result<()> {
+        let name = |at: usize| format!("{}{at}", if cases[at].1 { "refused" } else { "taken" });
+        for (at, (sql, _)) in cases.iter().enumerate() {
+            self.there(&format!("CREATE SCHEMA @; SET search_path = @; {sql}").replace('@', &name(at)))
+                .await?;
+        }
+        let report = self.import("--schemas refused* --check --json").await.json();
+        self.import("--schemas taken*").await.exits(0);
+        for (at, (sql, is_refused)) in cases.iter().enumerate() {
+            let (name, query) = (name(at), format!("TABLE {}.report ORDER BY 1", name(at)));
+            match is_refused {
+                true => assert!(report["databases"][&name]["reasons"].is_array(), "it is not refused: {sql}"),
+                false => assert_eq!(self.here("postgres", &query).await?, self.there(&query).await?, "{sql}"),
+            }
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn nothing_that_needs_another_schema_is_taken_without_it() -> Result<()> {
+    const SHARED: &str = "CREATE TABLE t (n int PRIMARY KEY); CREATE SEQUENCE s; CREATE TYPE e AS ENUM ('a');
+        CREATE FUNCTION f(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+        CREATE FUNCTION g() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TABLE parted (n int) PARTITION BY LIST (n);";
+    let both = Move::start().await?;
+    both.there(&format!("{SHARED} CREATE SCHEMA other; SET search_path = other; {SHARED}")).await?;
+    // Each # is the schema that is needed.
+    let uses = [
+        "CREATE TABLE #.part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1); ALTER TABLE #.part RENAME TO part_@",
+        "CREATE TABLE part PARTITION OF #.parted DEFAULT",
+        "CREATE TABLE u (n int REFERENCES #.t)",
+        "CREATE TABLE u (n bigint DEFAULT nextval('#.s'))",
+        "CREATE TABLE u (n #.e[])",
+        "CREATE TABLE u (n int CHECK (#.f(n) = 1))",
+        "CREATE INDEX ON t (#.f(n))",
+        "CREATE DOMAIN d AS int CHECK (#.f(VALUE) = 1)",
+        "CREATE TYPE c AS (n #.e, m int)",
+        "CREATE VIEW v AS TABLE #.t",
+        "CREATE POLICY p ON t USING (n = #.f(n))",
+        "CREATE POLICY p ON parted WITH CHECK (n IN (TABLE #.t))",
+        "CREATE TRIGGER r BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION #.g()",
+        "CREATE FUNCTION h() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('#.s') $$",
+        "CREATE FUNCTION h(#.e) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+    ];
+    let case = |(sql, home): (&str, &str)| {
+        (format!("{SHARED} CREATE VIEW report AS TABLE parted; {}", sql.replace('#', home)), home != "@")
+    };
+    let mut cases =
+        Vec::from_iter(uses.iter().flat_map(|&sql| ["public", "other", "@"].map(|home| case((sql, home)))));
+    cases.push(case(("CREATE TABLE other.heir () INHERITS (t)", "")));
+    both.judge(&cases).await
+}
+
+/// A materialized view reads a table with row security through two steps, each of any kind and owner. It must be refused exactly
+/// if the source's has rows hidden from it.
+#[tokio::test]
+async fn no_materialized_view_comes_to_show_hidden_rows() -> Result<()> {
+    const STEPS: [&str; 4] = [
+        "CREATE VIEW # AS SELECT n FROM ^; ALTER VIEW # OWNER TO %;",
+        "CREATE VIEW # WITH (security_invoker) AS SELECT n FROM ^; ALTER VIEW # OWNER TO %;",
+        "CREATE FUNCTION #() RETURNS TABLE (n int) LANGUAGE sql AS 'SELECT n FROM @.^'; ALTER FUNCTION # OWNER TO %;",
+        "CREATE FUNCTION #() RETURNS TABLE (n int) LANGUAGE sql SECURITY DEFINER AS 'SELECT n FROM @.^'; ALTER FUNCTION # OWNER TO %;",
+    ];
+    let both = Move::start().await?;
+    let source = both.source_client("postgres").await?;
+    answer(&source, "CREATE ROLE weak; GRANT pg_read_all_data TO weak").await?;
+    let mut cases = Vec::new();
+    for choice in 0..128 {
+        let owner = |bit: usize| ["postgres", "weak"][choice >> bit & 1];
+        let mut sql =
+            "CREATE TABLE t AS SELECT generate_series(1, 2) n; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY first ON t USING (n = 1);"
+                .to_owned();
+        let mut last = "t".to_owned();
+        for (name, bit) in [("near", 0), ("far", 3)] {
+            let step = STEPS[choice >> (bit + 1) & 3];
+            sql += &step.replace('#', name).replace('^', &last).replace('%', owner(bit));
+            last = if step.contains("FUNCTION") { format!("{name}()") } else { name.into() };
+        }
+        sql += &format!(
+            "CREATE MATERIALIZED VIEW report AS SELECT n FROM {last}; ALTER TABLE report OWNER TO {}; REFRESH MATERIALIZED VIEW report",
+            owner(6)
+        );
+        let trial =
+            format!("BEGIN; CREATE SCHEMA @; SET LOCAL search_path = @; {sql}; TABLE report; ROLLBACK");
+        cases.push((sql, answer(&source, &trial.replace('@', "trial")).await? == "1"));
+    }
+    both.judge(&cases).await
+}
