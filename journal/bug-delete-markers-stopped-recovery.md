@@ -44,7 +44,7 @@ A signpost is only a hint. A listing that shows no object is repeated 64, 4,096,
 
 A slow listing cannot be told from a lost one, so "no copies" could not be taken to the letter: a lost LIST would stop a recovery for ten minutes.
 It gets its one hedge. While other listings are answered, the next copies come at 2.5, 10, 40 and 160 s, in place of one each second.
-If someone is waiting for it they come at least every 10 s, and the listing of the nodes is repeated as before.
+If someone is waiting for it they came at least every 10 s, [which was too seldom](bug-a-lost-listing-was-waited-for.md). The listing of the nodes is repeated as before.
 Our first rule also held back a listing whose copies had all gone into an outage, once any other was answered. A node then could not see its peers for 20 s,
 which `an_outage_of_the_whole_bucket_is_not_taken_for_a_slow_server` found. Only a copy that was sent among answers counts now.
 The first attempt is kept for ten minutes. S3 answers with empty pages and a token, and attempts now share that token.

@@ -326,3 +326,16 @@ async fn a_slow_listing_is_neither_given_up_nor_copied_again_and_again() {
     // Its hedge, and one each for the chance that all were lost in 2.5 and in 10 s.
     assert!(bucket.counts().list - others <= 4, "it was sent {} times", bucket.counts().list - others);
 }
+
+/// Its first two attempts are lost, so it is taken for slow. An error says that the next was not.
+#[tokio::test(start_paused = true)]
+async fn a_slow_listings_copy_that_fails_is_retried_at_once() {
+    let (host, bucket, _) = scripted(|sent, _| match sent {
+        0 | 1 => Cue::Hang,
+        2..6 => Cue::Fail(Fault::Unknown("500".into())),
+        _ => Cue::Answer,
+    });
+    let began = host.now();
+    bucket.for_class(Class::Takeover).list("slow/", None).await;
+    assert!(host.now() - began < millis(4000), "it took {:?}", host.now() - began);
+}

@@ -50,9 +50,10 @@ pub struct Flight {
 
 impl Flight {
     /// Every attempt may have been lost all the same, so there is another each time that the wait has grown fourfold.
-    /// Where someone is waiting, that must not make an outage of one server outlast its cause by much.
+    /// That must not make an outage of one server outlast its cause by much, and a takeover has several listings in a row.
     fn is_slow_listing(&self, pending: usize, now: Instant) -> bool {
-        let longest = if self.request.class == Class::Background { Duration::MAX } else { 2 * LONGEST_WAIT };
+        let longest =
+            if self.request.class == Class::Background { 6 * LONGEST_WAIT } else { LONGEST_WAIT / 2 };
         let gap = (3 * (self.last_sent - self.first_sent)).min(longest);
         // Payments in doubt wait for a recovery's listing, and so do all those behind them.
         let is_likely_lost = self.has_met_an_outage && self.request.class == Class::Recovery;
@@ -180,11 +181,11 @@ impl Repeats {
         // If a hedge is slow too, its server probably is, and only an urgent request tries once more.
         let most_hedged = if request.class.is_urgent() { 3 } else { 2 };
 
-        if flight.is_slow_listing(pending, now) {
-            false
-        } else if flight.retry_at.is_some() {
+        if flight.retry_at.is_some() {
             // A retry stays in its slot, so while others are answered the windows are enough to pace it.
             is_overtaken || self.buy(flight) || is_silent && self.may_probe(request, gap, now)
+        } else if flight.is_slow_listing(pending, now) {
+            false
         } else if is_bulky(request)
             && self.uploads_as_large(request).is_some_and(|it| it.newest_prompt <= flight.last_sent)
         {

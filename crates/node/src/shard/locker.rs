@@ -138,13 +138,13 @@ impl Locker {
         job.has_rehearsed |= job.part.is_large() && shard.is_held_slowly();
         loop {
             let mut result = self.run_briefly(shard, job, wait).await;
-            if matches!(result, Err(Refusal::Unready(_))) && job.has_rehearsed && job.is_slow() {
+            if can_supply(&result) && job.has_rehearsed && job.is_slow() {
                 result = Box::pin(self.run_at_length(shard, job, wait)).await;
             }
-            match result {
-                Err(Refusal::Unready(_)) => Box::pin(self.rehearse(shard, job, wait)).await?,
-                result => return result,
-            };
+            if !can_supply(&result) {
+                return result;
+            }
+            Box::pin(self.rehearse(shard, job, wait)).await?;
         }
     }
 
@@ -287,6 +287,11 @@ impl Locker {
         }
         Ok(executed)
     }
+}
+
+/// Whether a part lacks something that slow work would get. The lock's holder may be waiting for a lock of ours.
+fn can_supply<T>(result: &Result<T, Refusal>) -> bool {
+    matches!(result, Err(Refusal::Unready(need)) if !matches!(need, Need::Lock))
 }
 
 async fn taken_away(thread: Option<&Thread>) {

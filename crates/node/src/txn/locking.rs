@@ -10,6 +10,9 @@
 //! several lead, the slowest goes first, and each of the rest may take only a few times as long as those before.
 //! So one merchant's slow statement never holds another's lock for long. A part whose role may only read its shard
 //! never leads, so that role cannot stall the shard's writers.
+//!
+//! Two transactions can lead in opposite orders, and each then holds the lock that the other needs. So leaders that are
+//! about as slow go in the usual order. Otherwise the first to give up lets the other through, and waits longer next time.
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
@@ -36,6 +39,8 @@ use crate::{
 const ATTEMPTS: usize = 64;
 /// A brief part leads only after this many, because a busy shard that is locked first is held for round trips.
 const ORDERLY_ATTEMPTS: usize = 4;
+/// A leader gets more time after each of so many overruns, so that it outwaits a rival that has had fewer.
+const COUNTED_OVERRUNS: u32 = 2;
 /// Each lock is chosen from so many parts. A transaction may have thousands.
 const RECONSIDERED: usize = 16;
 
@@ -113,6 +118,8 @@ pub struct Progress {
     took: Duration,
     must_rehearse: bool,
     leads: bool,
+    /// How often it has led, and not got its lock and run in time.
+    overruns: u32,
     /// Whether the transaction is being run again because its refusal would have been late.
     pub is_overdue: bool,
 }
@@ -262,9 +269,10 @@ impl Locking {
     ) -> Result<(), (usize, Refusal)> {
         let mut highest: Option<(Rank, &ShardId)> = None;
         let mut earliest = None;
+        let slowest = progress.iter().map(|part| part.took).max().unwrap_or_default();
         let mut unlocked = Vec::from_iter(progress.iter().enumerate().map(|(part, progress)| {
-            let (shard, leads_for) =
-                (&plan.parts[part].shard, Reverse(progress.leads.then_some(progress.took)));
+            let (shard, took) = (&plan.parts[part].shard, progress.leads.then_some(progress.took));
+            let leads_for = Reverse(took.map(|took| round_up(took, slowest)));
             Reverse(Turn { leads_for, heat: self.router.heat(shard), shard, part })
         }));
         unlocked.sort_unstable();
@@ -284,7 +292,8 @@ impl Locking {
             // A lock may be kept waiting for about as long as its own part took.
             let shortest =
                 locks.held.iter().map(|locked| progress[locked.part].took).min().unwrap_or_default();
-            let wait = Wait { grace: GRACE.max(shortest), ..self.wait(waiter, deadline, progress) };
+            let grace = GRACE.max(shortest * (1 + progress[index].overruns.min(COUNTED_OVERRUNS)));
+            let wait = Wait { grace, ..self.wait(waiter, deadline, progress) };
             let task = Task::Lock(self.bid(plan, index, locks, wait), Place { rank, leads });
             let asking = self.router.ask_owner(&part.shard, task, part.creates, cancel);
             let asked = locks.renew_until(asking, || self.is_unreachable(&part.shard)).await;
@@ -344,6 +353,12 @@ impl Locking {
     }
 }
 
+/// The least of `slowest`, its half, its quarter and so on that is no less than `took`.
+fn round_up(took: Duration, slowest: Duration) -> Duration {
+    let halvings = slowest.as_nanos().checked_div(took.as_nanos()).and_then(u128::checked_ilog2);
+    halvings.map_or(Duration::ZERO, |halvings| slowest / 2_u32.saturating_pow(halvings))
+}
+
 /// Whether a refusal would waste slow work, or come too late to be of use.
 pub fn must_finish(progress: &[Progress]) -> bool {
     progress.iter().any(|part| !part.took.is_zero() || part.is_overdue)
@@ -357,6 +372,7 @@ fn note_loser(plan: &Plan, loser: usize, attempt: usize, progress: &mut [Progres
     for (index, (part, progress)) in plan.parts.iter().zip(progress).enumerate() {
         // A leader that ran out of time is measured again.
         let has_overrun = progress.leads && index == loser;
+        progress.overruns += u32::from(has_overrun);
         // Every slow part leads, since its rehearsal is spent or soon will be out of date.
         let must_lead = !progress.took.is_zero() || (index == loser && attempt >= ORDERLY_ATTEMPTS);
         progress.leads |= must_lead && part.may_lead();

@@ -10,7 +10,10 @@ use super::{
     payments::Payment,
     staging::{insert, narrow, stage_everything},
 };
-use crate::{Cluster, Effect, Halt, Point, Requests, Setup, Verb, impairment::Impaired, millis, secs};
+use crate::{
+    Cluster, Effect, Halt, Point, Requests, Setup, Verb, impairment::Impaired, millis, run::RECOVERY_LIMIT,
+    secs,
+};
 
 pub fn prepare(setup: &mut Setup) {
     super::trio_of_owners(setup);
@@ -66,6 +69,32 @@ pub async fn large_payments_get_over_an_abort_beside_a_slow_node(cluster: &Clust
     };
     let payers = join_all((0..4).map(|_| pay_for(cluster, participant, [near, far], secs(20))));
     within(secs(12), join!(payers, blips).0.into_iter().max().unwrap_or_default())
+}
+
+/// Both parts of each payment upload under their locks, and it is chance which has been the slower.
+pub async fn large_payments_beside_a_slow_node_take_turns(cluster: &Cluster) -> Step {
+    narrow(cluster, 0).await?;
+    let owner = cluster.owner(0).ok_or(Halt::Astray)?;
+    let neighbour = cluster.databases().skip(1).find(|&it| cluster.owner(it) == Some(owner));
+    let databases = [0, neighbour.ok_or(Halt::Astray)?];
+    let _slow = slow_down(cluster, owner, millis(325));
+    // A payment keeps the locks for two uploads, so a turn of all takes 6 s.
+    let waits = join_all((0..8).map(|payer| pay_for(cluster, payer % 3, databases, secs(15)))).await;
+    within(secs(14), waits.into_iter().max().unwrap_or_default())
+}
+
+/// The slower part is locked first, so each of the two payers takes the lock that the other needs next.
+pub async fn payments_that_are_slow_at_opposite_ends_take_turns(cluster: &Cluster) -> Step {
+    narrow(cluster, 0).await?;
+    let Payment { near, far, coordinator, .. } = Payment::cast(cluster)?;
+    let uploads = Requests { reads: Some(false), about: "/pages/", ..Requests::default() };
+    let _slow = cluster.bucket.impairments.add(uploads, Effect::Crawl(400_000));
+    let pay = async |[heavy, light]: [u32; 2]| {
+        let sql = format!("{}; {}", insert(cluster, heavy, 400), insert(cluster, light, 120));
+        repeat_for(cluster, coordinator, &sql, secs(6)).await
+    };
+    let waits = join_all([[near, far], [far, near], [near, far], [far, near]].map(pay)).await;
+    within(RECOVERY_LIMIT, waits.into_iter().max().unwrap_or_default())
 }
 
 /// Each of its requests fits the vote deadline, and a vote that takes two of them does not.
@@ -126,8 +155,12 @@ fn payment(databases: [u32; 2]) -> String {
 
 /// Sends one payment after another. Returns the longest that one took, retries included.
 async fn pay_for(cluster: &Cluster, node: usize, databases: [u32; 2], time: Duration) -> Duration {
-    let (ends, sql, mut longest) = (cluster.world.now() + time, payment(databases), Duration::ZERO);
-    let pays = async || async { cluster.log_in(node).await?.query(&sql).await }.await.is_ok();
+    repeat_for(cluster, node, &payment(databases), time).await
+}
+
+async fn repeat_for(cluster: &Cluster, node: usize, sql: &str, time: Duration) -> Duration {
+    let (ends, mut longest) = (cluster.world.now() + time, Duration::ZERO);
+    let pays = async || async { cluster.log_in(node).await?.query(sql).await }.await.is_ok();
     while cluster.world.now() < ends {
         let began = cluster.world.now();
         cluster.until(secs(20), pays).await;

@@ -4,8 +4,8 @@ use bucket::envelope;
 use futures::future::join_all;
 use lab::{bucket::Capacity, history::Action};
 
-use super::Step;
-use crate::{Cluster, Halt, Point, Setup, Verb, cluster::list, millis, secs};
+use super::{Step, chains::within};
+use crate::{Cluster, Effect, Halt, Point, Requests, Setup, Verb, cluster::list, millis, secs};
 
 pub fn prepare(setup: &mut Setup) {
     super::watched_trio(setup);
@@ -79,4 +79,18 @@ pub async fn listings_from_wrong_signposts_are_answered_first(cluster: &Cluster)
         cluster.sleep(millis(300)).await;
     }
     Ok(())
+}
+
+/// Other listings are answered meanwhile, so the lost ones look as if they were stepping over markers.
+pub async fn a_recoverys_listings_are_lost_for_a_while(cluster: &Cluster) -> Step {
+    cluster.warm_up().await;
+    let [owner, other, _] = cluster.cast()?;
+    let about = format!("/truncation/{}/", cluster.incarnation(owner)?).leak();
+    let loss = cluster.bucket.impairments.add(Requests { about, ..Requests::default() }, Effect::Lose);
+    cluster.kill(owner);
+    cluster.sleep(secs(3) + cluster.dice.up_to(secs(10))).await;
+    drop(loss);
+    let ended = cluster.world.now();
+    cluster.until(secs(20), async || cluster.serves(other, 0).await).await;
+    within(secs(5), cluster.world.now() - ended)
 }
