@@ -158,6 +158,12 @@ impl Function {
         self.language != Language::Query
     }
 
+    /// 0.1.0 kept SECURITY DEFINER, but ran every function as its caller, and so do we those that it stored. No later
+    /// function is both that and one query.
+    pub fn lends_rights(&self) -> bool {
+        self.is_security_definer && self.is_interpreted()
+    }
+
     /// The columns of RETURNS TABLE, or else the OUT and INOUT parameters.
     pub fn results(&self) -> &[Parameter] {
         if let Returns::Table(columns) = &self.returns { columns } else { &self.outputs }

@@ -263,7 +263,7 @@ fn as_row_lock(lock: Lock, waits: bool) -> Wanted {
 
 fn take_as_row_lock(context: &mut Context, lock: Lock, waits: bool) -> Result<Value> {
     let held = context.running.as_ref().map_or(context.actor.privileges, |it| it.caller.privileges);
-    if held == crate::Privileges::SELECT {
+    if held.only_read() {
         return Err(crate::permit::only_reads());
     }
     let wanted = as_row_lock(lock, waits);

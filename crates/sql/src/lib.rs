@@ -79,6 +79,7 @@ pub use lines::Lines;
 pub use naming::{Leads, Naming, PUBLIC, Reached, SessionNames};
 pub use notify::{Notification, Notifications};
 pub use owed::Owed;
+pub use permit::{denied_change, of_change};
 pub use privileges::Privileges;
 pub use rights::{Actor, Group, Principal};
 pub use schema::schema_fingerprint;

@@ -49,9 +49,11 @@ pub fn check_grammar(tree: &Tree) -> Result<()> {
     match tree {
         Tree::Parsed(statement) => check_part(statement),
         Tree::Explain(explained, _) => check_grammar(explained),
-        Tree::Definition(_) | Tree::SetConstraints(..) | Tree::Upkeep(_) | Tree::Do(_) | Tree::Notify(..) => {
-            Ok(())
-        }
+        Tree::Definition(..)
+        | Tree::SetConstraints(..)
+        | Tree::Upkeep(_)
+        | Tree::Do(_)
+        | Tree::Notify(..) => Ok(()),
     }
 }
 

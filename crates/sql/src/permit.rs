@@ -1,19 +1,47 @@
 //! Whether a role may run a plan. Every plan passes here each time that it runs, in stored code too.
+//!
+//! A table's checks and their kin are bound once for all roles. So what they could show or change is asked for here as they
+//! run: each call of stored code, and all that a function which has become part of them uses.
 
 use std::sync::Arc;
 
 use values::{Result, SqlError, SqlState, fail};
 
 use crate::{
-    Privileges, Settings,
+    Command, Privileges, Settings,
     catalog::{Catalog, Id, MAX_CATALOG_BYTES, Relation},
     locks::Mode,
-    plan::Plan,
-    rights::{Allowed, Authority, Demands, Kind, Need, Rights, denied},
+    plan::{Plan, Work},
+    rights::{Allowed, Authority, Demands, Kind, Need, Rights, WHOLE, denied},
     sqlite::{Connection, context::Context, failure, layout::CATALOG},
 };
 
 pub const DENIED: &str = "permission denied for";
+pub const NOT_OWNER: &str = "must be owner of";
+
+/// The audit log's word for each kind of change, and the detail of its denial.
+const CHANGES: [(&str, &str); 2] =
+    [("define", "No definition was changed."), ("truncate", "No table was truncated.")];
+
+/// Has a denial say that it was of a definition or of TRUNCATE.
+pub fn of_change(mut error: SqlError, command: Command) -> SqlError {
+    if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+        let (_, detail) = CHANGES[usize::from(command == Command::Truncate)];
+        error.details.get_or_insert_default().detail.get_or_insert_with(|| detail.into());
+    }
+    error
+}
+
+/// What the audit log calls the change that this error [denied](of_change), if it did.
+pub fn denied_change(error: &SqlError) -> Option<&'static str> {
+    let detail = error
+        .details
+        .as_ref()
+        .filter(|_| error.state == SqlState::INSUFFICIENT_PRIVILEGE)?
+        .detail
+        .as_ref()?;
+    CHANGES.iter().find(|(_, own)| own == detail).map(|(action, _)| *action)
+}
 
 /// The rights as the image has them now, if it has any. They are the second row of the catalog's table.
 pub fn load(
@@ -27,14 +55,15 @@ pub fn load(
     let query = format!("SELECT catalog FROM {CATALOG} WHERE id = 2");
     let stored: Vec<u8> = connection.prepare(&query)?.query_row((), |row| row.get(0)).map_err(failure)?;
     let last = &mut connection.context().last_rights;
-    if last.as_ref().is_none_or(|(bytes, _)| *bytes != stored) {
+    if last.as_ref().is_none_or(|(bytes, ..)| *bytes != stored) {
         account::spend(stored.len() / 4)?;
-        let Ok(rights) = postcard::from_bytes(&stored) else {
-            fail!(CORRUPT, "the database's rights are damaged")
-        };
-        *last = Some((stored, Arc::new(rights)));
+        let (rights, is_sound) = Rights::decode(&stored)?;
+        *last = Some((stored, Arc::new(rights), is_sound));
     }
-    let mut rights = last.as_ref().map(|(_, rights)| rights.clone());
+    let mut rights = last.as_ref().map(|(_, rights, is_sound)| {
+        let mended = (!is_sound).then(|| rights.mend_owners_of_types(catalog)).flatten();
+        mended.map_or_else(|| rights.clone(), Arc::new)
+    });
     if let Some((rights, lenders)) = rights.as_mut().zip(settings.and_then(|it| it.lenders.as_ref())) {
         for actor in lenders.iter() {
             if rights.is_wrong_about(actor) {
@@ -47,7 +76,7 @@ pub fn load(
 
 pub fn store(connection: &Connection, rights: Rights) -> Result<()> {
     const MAX_BYTES: usize = MAX_CATALOG_BYTES / 16;
-    let encoded = postcard::to_stdvec(&rights).expect("plain data serializes");
+    let encoded = rights.encode();
     if encoded.len() > MAX_BYTES {
         fail!(LIMIT_EXCEEDED, "a database's grants may take {} MiB", MAX_BYTES >> 20);
     }
@@ -96,10 +125,12 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     demands.needs.iter().filter_map(|need| need.through).try_for_each(|view| context.check_lender(view))?;
     // A role that may only read takes no locks, so it may say FOR UPDATE.
     let reads_all = !writes && authority.actor.privileges == Privileges::SELECT;
-    let is_met =
-        |need: &Need| reads_all && (need.kind, need.through) == (Kind::Table, None) || authority.meets(need);
+    let is_met = |need: &Need| {
+        reads_all && (need.kind, need.through, need.takes_owner) == (Kind::Table, None, false)
+            || authority.meets(need)
+    };
     if let Some(need) = demands.needs.iter().find(|need| !is_met(need)) {
-        return Err(denied(&context.catalog, DENIED, need.object));
+        return Err(denied(&context.catalog, if need.takes_owner { NOT_OWNER } else { DENIED }, need.object));
     }
     match demands.row_rules.iter().find(|rule| rule.policies.is_some()) {
         Some(rule) if context.settings.as_ref().is_some_and(|it| it.wants_every_row) => fail!(
@@ -111,14 +142,32 @@ pub fn check(connection: &Connection, demands: &Demands, writes: bool) -> Result
     }
 }
 
+/// For a statement or an expression of stored code.
+pub fn check_inside(connection: &Connection, plan: &Plan) -> Result<()> {
+    let held = connection.context().actor.privileges;
+    if plan.demands.are_met_by(held) { Ok(()) } else { check(connection, &plan.demands, plan.writes) }
+}
+
+/// Every call of stored code passes here, whatever made it. A trigger's function is asked for when the trigger is made.
+pub fn check_call(connection: &Connection, function: Id) -> Result<()> {
+    let context = connection.context();
+    if !context.catalog.has_rights || context.actor.owns_database() {
+        return Ok(());
+    }
+    drop(context);
+    prepare(connection)?;
+    connection.context().check_holds(function, Kind::Function, Allowed::EXECUTE)
+}
+
 /// A role that may only read a database neither changes nor locks anything in it, whatever has been granted there, and
 /// whoever owns the functions that it calls.
 pub fn check_reader(plan: &Plan, held: Privileges) -> Result<()> {
     let locks = || plan.probes_locks || plan.table_locks.iter().any(|lock| lock.mode > Mode::RowExclusive);
-    if held == Privileges::SELECT && (plan.writes || locks()) {
-        return Err(only_reads());
+    match plan.work {
+        _ if !held.only_read() || !(plan.writes || locks()) => Ok(()),
+        Work::Define(_) => Err(of_change(only_reads(), plan.command)),
+        _ => Err(only_reads()),
     }
-    Ok(())
 }
 
 pub fn only_reads() -> SqlError {
@@ -175,11 +224,33 @@ impl Context {
         censor(error, &self.catalog, Some(self.authority()))
     }
 
-    /// For the functions that are told of a sequence only as they run. Any one of the privileges will do.
-    pub fn check_sequence_rights(&self, id: Id, any: Allowed) -> Result<()> {
-        match self.actor.privileges.is_all() || self.authority().held(id, Kind::Sequence).intersects(any) {
+    /// Any one of the privileges will do.
+    fn check_holds(&self, id: Id, kind: Kind, any: Allowed) -> Result<()> {
+        match self.actor.privileges.is_all() || self.authority().held(id, kind).intersects(any) {
             true => Ok(()),
             false => Err(denied(&self.catalog, DENIED, id)),
+        }
+    }
+
+    /// For the functions that are told of a sequence only as they run.
+    pub fn check_sequence_rights(&self, id: Id, any: Allowed) -> Result<()> {
+        // One that a definition is making for a new column has no owner yet.
+        let is_for_own_table = || {
+            let column = self.catalog.sequence(id).ok().and_then(|sequence| sequence.owner);
+            let is_plain =
+                !self.rights().owners.contains_key(&id) && !self.rights().lists.contains_key(&(id, WHOLE));
+            is_plain && column.is_some_and(|it| self.authority().owns(it.relation))
+        };
+        self.check_holds(id, Kind::Sequence, any)
+            .or_else(|denial| if is_for_own_table() { Ok(()) } else { Err(denial) })
+    }
+
+    /// For a name that is looked up only as a statement runs.
+    pub fn check_may_enter(&self, schema: Id) -> Result<()> {
+        if self.actor.owns_database() {
+            Ok(())
+        } else {
+            self.check_holds(schema, Kind::Schema, Allowed::USAGE)
         }
     }
 
@@ -187,6 +258,10 @@ impl Context {
     pub fn check_sees_whole(&self, object: Id, through: Option<Id>) -> Result<()> {
         let authority = self.authority().through(through);
         match self.catalog.find_id(object) {
+            None if self.catalog.object(object).is_some() => {
+                self.check_holds(object, Kind::Function, Allowed::EXECUTE)
+            }
+            None => self.check_may_enter(object),
             _ if !authority.held(object, Kind::Table).contains(Allowed::SELECT) => {
                 Err(denied(&self.catalog, DENIED, object))
             }

@@ -26,6 +26,11 @@ impl Privileges {
     /// To use all that is granted inside the database. It is no part of ALL, which needs no such grants.
     pub const CONNECT: Self = Self(64);
 
+    /// Whether a role that has these never writes. One that has none reads only what is granted inside the database.
+    pub fn only_read(self) -> bool {
+        (self - Self::SELECT).is_empty()
+    }
+
     pub(crate) fn open_every_schema(self) -> bool {
         crate::rights::Kind::Schema.implied_by(self).contains(crate::rights::Allowed::USAGE)
     }

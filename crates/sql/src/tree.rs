@@ -10,7 +10,8 @@ use crate::define::tree::{Definition, Upkeep};
 pub enum Tree {
     /// A query or a write.
     Parsed(Box<ast::Statement>),
-    Definition(Box<Definition>),
+    /// With the schema of each qualified name in it.
+    Definition(Box<Definition>, Vec<String>),
     /// The names, or none for ALL, and whether they are to be deferred.
     SetConstraints(Vec<Name>, bool),
     Upkeep(Upkeep),

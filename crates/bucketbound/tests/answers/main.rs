@@ -14,6 +14,7 @@ mod pair;
 mod pool;
 mod psql;
 mod reports;
+mod rights;
 mod savepoints;
 mod scripts;
 mod sequences;

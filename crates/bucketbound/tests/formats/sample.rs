@@ -42,8 +42,8 @@ pub struct Sample {
 
 impl Sample {
     /// The `live` cluster or its `backup`, with no node yet.
-    pub async fn unpack(format: u8, part: &str) -> Result<Self> {
-        let archive = format!("{}/tests/formats/samples/{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    pub async fn unpack(name: impl std::fmt::Display, part: &str) -> Result<Self> {
+        let archive = format!("{}/tests/formats/samples/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         let dir = tempfile::tempdir()?;
         let unpacked = Command::new("tar").args(["-xmzf", &archive]).current_dir(&dir).status()?;
         ensure!(unpacked.success(), "cannot unpack {archive}");

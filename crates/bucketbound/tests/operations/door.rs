@@ -210,3 +210,35 @@ async fn the_audit_log_hears_first_of_definitions_in_stored_code() -> Result<()>
     assert_eq!(Vec::from_iter(lines.iter().map(|line| &line["event"])), ["attempt", "change"].repeat(5));
     Ok(())
 }
+
+#[tokio::test]
+async fn each_denied_definition_has_one_line_in_the_audit_log() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (cluster, mut administrator) = platform(dir.path(), 1, &["--log-format=json"]).await?;
+    let statements = [
+        ("DROP TABLE t", Some("define")),
+        ("SELECT setval('ids', 1)", None),
+        ("TRUNCATE t", Some("truncate")),
+        ("DO 'BEGIN DROP TABLE t; END'", Some("define")),
+        ("SELECT wipe()", Some("define")),
+        ("CREATE DATABASE more", Some("define")),
+    ];
+    let set_up =
+        "CREATE SEQUENCE m1.ids; CREATE FUNCTION m1.wipe() RETURNS void LANGUAGE sql AS 'DROP TABLE t'";
+    assert_eq!(ask(&mut administrator, set_up).await, "");
+    let mut expected = Vec::new();
+    for grant in ["CONNECT", "SELECT", "SELECT, INSERT"] {
+        let grant = format!("REVOKE ALL ON ALL DATABASES FROM m2; GRANT {grant} ON DATABASE m1 TO m2");
+        assert_eq!(ask(&mut administrator, &grant).await, "");
+        let mut clerk = log_in(&cluster, 0, "m2", "m1").await?;
+        for (statement, action) in statements {
+            assert_eq!(ask(&mut clerk, statement).await, "42501", "{grant}: {statement}");
+            expected.extend(action);
+        }
+    }
+    let lines = log_of(&cluster, 0)?.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+    let denials =
+        lines.iter().filter(|line| line["event"] == "denied").filter_map(|line| line["action"].as_str());
+    assert_eq!(Vec::from_iter(denials), expected);
+    Ok(())
+}

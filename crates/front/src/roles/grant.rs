@@ -4,7 +4,7 @@
 //! were checked. By then the name may be another merchant's. So a statement that rests on a grant carries
 //! the [`DatabaseId`] that the grant is for, and the engine refuses it on any other.
 //!
-//! A grant is stored by name, and can come before its database, so a node has to *resolve* it. It asks
+//! A grant is stored by name, and earlier builds took one before its database, so a node has to *resolve* it. It asks
 //! which database has the name, and then reads the roles. DROP DATABASE deletes the name's grants in its own
 //! transaction, so a grant that is still there was for that database. The answer holds while the grant lasts.
 

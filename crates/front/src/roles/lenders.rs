@@ -127,7 +127,9 @@ async fn standings(backend: &mut impl Backend, database: &str, listed: &sql::Ans
             .get(&name)
             .map(|role| Actor { role: role.as_principal(), privileges: role.privileges(database) });
         match now.filter(|now| now.key() == key) {
-            None if *name == *Actor::MONITOR => lends.then(|| Actor::without_rights(&name, key)),
+            None if [Actor::MONITOR, Actor::MISSING].contains(&&*name) => {
+                lends.then(|| Actor::without_rights(&name, key))
+            }
             None => Some(Actor::dropped(&name, key)),
             now => now.filter(|_| lends),
         }

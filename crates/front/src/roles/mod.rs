@@ -20,7 +20,7 @@ use grant::Grant;
 pub use reading::Reading;
 use serde::{Deserialize, Serialize};
 use sql::{
-    Actor, Effect, Limits, ListedRole, Principal, Privileges,
+    Actor, Command, Effect, Limits, ListedRole, Principal, Privileges,
     scan::{Query, Right, RoleAction, RoleChange},
 };
 use values::{MAX_NAME_BYTES, Result, SqlError, SqlState, fail};
@@ -230,15 +230,20 @@ impl<'a> Access<'a> {
         if !self.is_itself {
             return Privileges::empty();
         }
-        let held = self.current().privileges(database);
-        // As in PostgreSQL, only the role that logs in needs the right to connect.
-        let is_connected = || {
-            *database == *self.own
-                && self.assumed().is_some_and(|role| !role.identity.is_empty())
-                && !database.starts_with("pg_")
-                && !self.role.privileges(database).is_empty()
-        };
-        if held.is_empty() && is_connected() { Privileges::CONNECT } else { held }
+        match self.current().privileges(database) {
+            none if none.is_empty() && self.lent_right(database) == Some(Right::Write) => Privileges::CONNECT,
+            held => held,
+        }
+    }
+
+    /// As in PostgreSQL, only the role that logs in needs the right to connect. One that it sets, and that has no grant, uses
+    /// what is granted to it inside the database. It writes only if the first may.
+    fn lent_right(&self, database: &str) -> Option<Right> {
+        let is_lent = self.is_itself
+            && *database == *self.own
+            && self.assumed().is_some_and(|role| !role.identity.is_empty())
+            && !database.starts_with("pg_");
+        is_lent.then(|| right_of(self.role.privileges(database))).flatten()
     }
 
     /// A role as `database` is to know it. A merchant learns only of its own groups, and of those who may use its database.
@@ -253,8 +258,7 @@ impl<'a> Access<'a> {
     }
 
     pub fn right(&self, database: &str) -> Option<Right> {
-        let held = Some(self.privileges(database)).filter(|held| !held.is_empty())?;
-        Some(if held == Privileges::SELECT { Right::Read } else { Right::Write })
+        right_of(self.privileges(database)).or_else(|| self.lent_right(database))
     }
 
     pub fn privileges_on_all(&self) -> Privileges {
@@ -275,7 +279,7 @@ impl<'a> Access<'a> {
     /// Whether it may write every database, as the administrator may. Such a role does all the merchants' work,
     /// so the defaults that keep one merchant from the others' share do not bind it.
     pub fn is_platform(&self) -> bool {
-        self.is_itself && !(self.role.privileges(ALL) - Privileges::SELECT).is_empty()
+        self.is_itself && !(self.role.privileges(ALL) - Privileges::CONNECT).only_read()
     }
 
     /// See [`Terms::tenant`].
@@ -352,6 +356,14 @@ impl<'a> Access<'a> {
     /// Every statement passes here before the backend hears of it. One that the scanner took for a
     /// read cannot write: the engine refuses that.
     pub fn check(&self, database: &str, query: &Query) -> Result<()> {
+        self.check_quietly(database, query).map_err(|error| match query.heading() {
+            Some(heading) if heading.starts_with(['t', 'T']) => sql::of_change(error, Command::Truncate),
+            None if !query.manages_database && !query.is_block_that_defines() => error,
+            _ => sql::of_change(error, Command::Do),
+        })
+    }
+
+    fn check_quietly(&self, database: &str, query: &Query) -> Result<()> {
         let right = if query.effect == Effect::Read { Right::Read } else { Right::Write };
         self.require(database, right, if query.manages_database { ALL } else { database })?;
         if query.manages_database && !self.privileges(ALL).contains(Privileges::CREATE) {
@@ -407,7 +419,8 @@ impl<'a> Access<'a> {
         // These two describe a database, and not the connection that happens to write it.
         let is_of_database = matches!(limit, Limit::MaxSize | Limit::WriteRate);
         let scopes = [database, if is_of_database { database } else { &self.own }, ALL];
-        let of_role = scopes.iter().find_map(|&scope| self.role.settings.get(scope)?.ceilings[limit]);
+        let for_role = |scope: &str| self.role.settings.get(scope)?.ceilings[limit];
+        let of_role = scopes.into_iter().find_map(for_role);
         if !self.hold.roles.has_databases() {
             return of_role;
         }
@@ -415,6 +428,10 @@ impl<'a> Access<'a> {
         let of = |scope: &str| databases.get(scope)?.ceilings[limit];
         match (of_role, of(database)) {
             (Some(of_role), Some(of_database)) if is_of_database => Some(of_role.min(of_database)),
+            // What the role has been given in the database that it connected to lifts no other's limit.
+            (Some(of_role), Some(of_database)) => {
+                Some(of_role.min([database, ALL].into_iter().find_map(for_role).unwrap_or(of_database)))
+            }
             _ => of_role.or_else(|| scopes.into_iter().find_map(of)),
         }
     }
@@ -510,6 +527,10 @@ impl<'a> Access<'a> {
             of_database: databases.get(&*self.own).and_then(|stored| stored.ceilings[Limit::Connections]),
         }
     }
+}
+
+fn right_of(held: Privileges) -> Option<Right> {
+    (!held.is_empty()).then(|| if held.only_read() { Right::Read } else { Right::Write })
 }
 
 fn in_catalog(connection_limit: Option<u64>) -> i32 {

@@ -285,14 +285,14 @@ write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of 
             write("DELETE FROM settings WHERE role = $1", &[role]),
         ],
         RoleAction::Grant { database, privileges } => {
-            let database = database.as_deref().unwrap_or(ALL);
+            let (exists, database) = (database.as_deref().map(must_exist), database.as_deref().unwrap_or(ALL));
             let may_read = "SELECT sqrt(count(*) - 1) FROM grants WHERE role = $1 AND database = $2";
             let add = "INSERT INTO grants VALUES ($1, $2, false, (SELECT number FROM generation), '{}') ON CONFLICT DO NOTHING";
             let first = write(
                 if privileges.intersects(Privileges::SELECT | Privileges::CONNECT) { add } else { may_read },
                 &[role, database],
             );
-            [first].into_iter().chain(amending(role, database, "database = $2", *privileges, true)).collect()
+            exists.into_iter().chain([first]).chain(amending(role, database, "database = $2", *privileges, true)).collect()
         }
         RoleAction::Revoke { database, privileges } => {
             let database = database.as_deref().unwrap_or(ALL);
@@ -331,17 +331,20 @@ write("UPDATE roles SET member_of = array_remove(member_of, $1) WHERE member_of 
     Ok(statements)
 }
 
+/// What is stored for a name that no database has would pass to whichever merchant took it next.
+fn must_exist(database: &str) -> Routed {
+    Routed { database: database.into(), ..statement(Effect::Read, "SELECT 1", &[]) }
+}
+
 /// As in PostgreSQL, RESET ALL leaves CONNECTION LIMIT alone.
 fn resetting(by: &Access, role: &str, database: Option<&str>, name: Option<&str>) -> Vec<Routed> {
-    let must_exist = database
-        .map(|database| Routed { database: database.into(), ..statement(Effect::Read, "SELECT 1", &[]) });
     let (compared, name) = name.map_or(("<>", Limit::Connections.name()), |name| ("=", name));
     let delete = format!(
         "DELETE FROM settings WHERE role = $1 AND database = $2 AND name {compared} $3 AND ($4 OR NOT is_ceiling)"
     );
     let delete = write(&delete, &[role, database.unwrap_or(ALL), name, flag(by.is_administrator())]);
     // A role's own change touches no other database, whose lock it could be made to wait for.
-    must_exist.filter(|_| by.is_administrator()).into_iter().chain([delete]).collect()
+    database.filter(|_| by.is_administrator()).map(must_exist).into_iter().chain([delete]).collect()
 }
 
 /// Puts an error from [`changing`] in terms of the role.

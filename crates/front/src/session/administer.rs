@@ -1,7 +1,7 @@
 //! Changes to roles, grants, stored settings and databases, and what the audit log hears of them.
 
 use sql::{
-    Effect, Privileges,
+    Effect,
     scan::{Query, RoleAction, RoleChange},
 };
 use values::{Result, SqlError, fail};
@@ -125,28 +125,22 @@ impl<B: Backend> Session<'_, B> {
         Ok(())
     }
 
-    /// Goes before any other statement that may change a schema.
-    pub(super) async fn note_definition(&mut self, database: &str, query: &Query) -> Result<()> {
-        let Some(heading) = query.heading() else { return Ok(()) };
-        let (action, needed) = match heading.starts_with(['t', 'T']) {
-            true => ("truncate", Privileges::TRUNCATE),
-            false => ("define", Privileges::CREATE),
-        };
-        let held = self.access.privileges(database);
-        // With CONNECT, it may own the object or have been granted this. Its database knows.
-        let allowed = held.require(needed, format_args!("database {database}"));
-        if let Err(denial) = allowed
-            && !held.contains(Privileges::CONNECT)
-        {
+    /// For an error that the client is about to be told.
+    pub(super) async fn note_denial(&mut self, error: &SqlError) {
+        if let Some(action) = sql::denied_change(error) {
             self.front.audit.denied(&self.seat.line, action).await;
-            return Err(denial);
         }
+    }
+
+    /// Goes before any other statement that may change a schema. Only its database knows whether the role may.
+    pub(super) fn note_definition(&mut self, database: &str, query: &Query) {
+        let Some(heading) = query.heading() else { return };
+        let action = if heading.starts_with(['t', 'T']) { "truncate" } else { "define" };
         let detail = (self.block.changes.len() < MOST_NAMED_DEFINITIONS).then_some(heading);
         let change = Change { action, role: None, database: Some(database.into()), detail };
         if !query.names.makes_temporary && self.block.changes.last() != Some(&change) {
             self.block.changes.push(change);
         }
-        Ok(())
     }
 
     /// Stored code defines or truncates something. Returns whether that is news.

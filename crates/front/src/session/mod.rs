@@ -557,6 +557,7 @@ impl<'a, B: Backend> Session<'a, B> {
         if let Some(prepared) = left_untyped {
             self.type_after_failure(prepared).await;
         }
+        Box::pin(self.note_denial(&error)).await;
         if error == sql::advisory::lost() {
             self.seat.line.end(&error.message);
         }
@@ -679,7 +680,7 @@ impl<'a, B: Backend> Session<'a, B> {
                 if query.manages_database && !statement.read_only {
                     Box::pin(self.manage_database(&database, query)).await?;
                 } else if query.may_change_schema && !statement.read_only {
-                    Box::pin(self.note_definition(&database, query)).await?;
+                    self.note_definition(&database, query);
                     // That saves a first try, which would leave gaps in sequences.
                     if query.is_block_that_defines() {
                         self.note_stored_definition(&database);

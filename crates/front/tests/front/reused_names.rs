@@ -83,8 +83,10 @@ async fn a_list_of_databases_does_not_show_that_a_name_is_in_use_again() {
 async fn a_new_grant_is_for_the_new_database_even_if_it_comes_first() {
     let (server, administrator, merchant) = slow_to_hear().await;
     assert_eq!(ask(&merchant, "SELECT a FROM t").await, "");
-    let again = "DROP SCHEMA mine CASCADE; GRANT ALL ON DATABASE mine TO merchant";
+    let again = "DROP SCHEMA mine CASCADE; GRANT ALL ON DATABASE theirs TO merchant";
     assert_eq!(ask(&administrator, again).await, "");
+    // Earlier builds took a grant on a name that no database had.
+    server.databases.run_directly("pg_access", "UPDATE grants SET database = 'mine'").await;
     let merchant = log_in(&server, "merchant", "first", "postgres").await.unwrap();
     assert_eq!(ask(&merchant, "SELECT a FROM mine.t").await, "42P01");
     assert_eq!(ask(&administrator, "CREATE DATABASE mine; CREATE TABLE mine.t AS SELECT 8 AS a").await, "");

@@ -380,7 +380,9 @@ impl Binder<'_> {
 
     pub(super) fn builtin(&mut self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         let is_hidden = name == "pg_blocking_pids" && !self.is_clients_text();
-        let name = if is_hidden { system::HIDDEN_SESSIONS } else { name };
+        let twin = self.is_stored_text().then(|| format!("{}{name}", system::IN_STORED_TEXT));
+        let twin = twin.as_deref().filter(|twin| system::builtin(twin).is_some());
+        let name = if is_hidden { system::HIDDEN_SESSIONS } else { twin.unwrap_or(name) };
         let builtin = system::builtin(name).expect("callers name only builtins that exist");
         if let (Some(alias), Some(first)) = (builtin.takes, arguments.first_mut()) {
             // A builtin takes a relation's id as it is.

@@ -296,6 +296,8 @@ pub struct Binder<'a> {
     through: Option<Id>,
     /// It binds the query that fills a new table.
     is_filling: bool,
+    /// How many views, functions and other stored texts are being bound, one inside the other.
+    texts_apart: usize,
     /// The positions that the write at hand gives values for.
     inserted: std::collections::BTreeSet<usize>,
     /// What the default of each of its columns would need.
@@ -422,6 +424,7 @@ impl<'a> Binder<'a> {
             demands: Demands::default(),
             through: None,
             is_filling: false,
+            texts_apart: 0,
             inserted: Default::default(),
             needs_of_defaults: Vec::new(),
             securing: Vec::new(),
@@ -645,7 +648,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
         Tree::Explain(..) => unreachable!("only a query or a write is explained"),
         Tree::Upkeep(upkeep) => {
             binder.lock_tables(upkeep);
-            binder.need_for_lock(upkeep);
+            binder.need_for_upkeep(upkeep);
             let is_named = |id: &Id| {
                 upkeep.targets.is_empty()
                     || upkeep
@@ -671,7 +674,7 @@ fn plan_with(mut binder: Binder, schema: &Schema, tree: &Arc<Tree>) -> Result<(P
             binder.notifies = true;
             (Command::Notify, Work::Notify(channel.clone(), payload.clone()), None)
         }
-        Tree::Definition(definition) => (definition.command(), Work::Define(tree.clone()), None),
+        Tree::Definition(definition, _) => (definition.command(), Work::Define(tree.clone()), None),
         Tree::Parsed(statement) => binder.statement(schema, statement)?,
     };
 

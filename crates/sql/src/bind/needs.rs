@@ -1,10 +1,11 @@
 //! Noting the privileges that a statement needs, as its names are resolved.
 
-use catalog::{Id, Relation, View};
+use catalog::{Fill, Id, Relation, Table, View};
 use values::Result;
 
-use super::{Binder, Field, Typed, target::Target};
+use super::{Binder, Field, STORED, Typed, target::Target};
 use crate::{
+    Command,
     define::tree::Upkeep,
     locks::Mode,
     plan::{Then, WriteKind},
@@ -35,8 +36,11 @@ impl<'a> Binder<'a> {
 
     /// For a name that has been found in this schema. Those in a stored definition were found when it was made.
     pub(super) fn need_schema(&mut self, schema: Id) {
-        let is_known = || self.demands.needs.iter().any(|need| need.object == schema);
-        if (self.stored.is_none() || self.is_in_function || self.view_sources.is_empty() && self.is_filling)
+        // Without a role, each call [asks](Binder::asking_first) for its own.
+        let is_known =
+            || self.authority.is_some() && self.demands.needs.iter().any(|need| need.object == schema);
+        if (self.is_in_function
+            || self.stored.is_none() && !self.variables.is_some_and(|it| it.variables.is_of_definition))
             && Some(schema) != self.temporary
             && !is_known()
         {
@@ -85,6 +89,11 @@ impl<'a> Binder<'a> {
         }
         for &(privilege, positions) in &changes {
             self.demands.needs[target.need].add(privilege, target.numbers(positions));
+            match privilege {
+                Allowed::INSERT => self.need_for_rules(target.table, None),
+                Allowed::UPDATE => self.need_for_rules(target.table, Some(positions)),
+                _ => {}
+            }
         }
         let privileges = self.demands.needs[target.need].privileges;
         let beneath = [target.table.id].into_iter().chain(target.views().map(|view| view.id));
@@ -101,21 +110,49 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// What a table's checks, generated columns and indexes call for a new row, or for one in which some columns are set.
+    fn need_for_rules(&mut self, table: &Table, set: Option<&[usize]>) {
+        if !self.catalog.defined.iter().any(|object| object.as_function().is_some()) {
+            return;
+        }
+        let generated = table.live_columns().filter_map(|(_, column)| match &column.fill {
+            Fill::Generated(expression) => Some(expression),
+            _ => None,
+        });
+        let stale = (generated.chain(table.indexes.iter().flat_map(|index| index.expressions())))
+            .filter(|expression| set.is_none_or(|set| expression.columns.iter().any(|at| set.contains(at))));
+        let mut binder = Binder { path: self.path.clone(), ..Binder::for_definition(self.catalog, true) };
+        // The table's writer binds them again, and reports any error.
+        stale
+            .chain(table.checks.iter().map(|check| &check.condition))
+            .for_each(|it| drop(binder.stored(it, table, STORED)));
+        self.demands.needs.extend(binder.demands.needs.into_iter().filter(|need| need.kind != Kind::Table));
+    }
+
+    pub(super) fn need_for_upkeep(&mut self, upkeep: &Upkeep) {
+        let targets =
+            Vec::from_iter(upkeep.targets.iter().filter_map(|(name, _)| self.catalog.find(name, &self.path)));
+        for &relation in &targets {
+            self.need_schema(relation.schema());
+            if upkeep.command == Command::Reindex {
+                let whole = if let Relation::Index(table, _) = relation { table.id } else { relation.id() };
+                self.demands
+                    .needs
+                    .push(Need { takes_owner: true, ..Need::new(whole, Kind::Table, Allowed::empty()) });
+            }
+        }
+        upkeep.lock.into_iter().for_each(|(mode, _)| self.need_for_lock(&targets, mode));
+    }
+
     /// A lock keeps writers waiting, so it takes the right to change rows.
-    pub(super) fn need_for_lock(&mut self, upkeep: &Upkeep) {
-        let Some((mode, _)) = upkeep.lock else { return };
+    fn need_for_lock(&mut self, targets: &[Relation], mode: Mode) {
         let any = match mode {
             Mode::AccessShare => Allowed::SELECT,
             Mode::RowExclusive => Allowed::INSERT | Allowed::UPDATE | Allowed::DELETE | Allowed::TRUNCATE,
             _ => Allowed::UPDATE | Allowed::DELETE | Allowed::TRUNCATE,
         };
-        let (mut pending, mut seen) = (Vec::new(), std::collections::BTreeSet::new());
-        for (name, _) in &upkeep.targets {
-            if let Some(relation) = self.catalog.find(name, &self.path) {
-                self.need_schema(relation.schema());
-                pending.push((relation.id(), None));
-            }
-        }
+        let mut pending = Vec::from_iter(targets.iter().map(|relation| (relation.id(), None)));
+        let mut seen = std::collections::BTreeSet::new();
         while let Some((object, owner)) = pending.pop() {
             let Some(relation) = self.catalog.find_id(object).filter(|_| seen.insert((object, owner))) else {
                 continue;
@@ -134,11 +171,21 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Nothing compares the needs of a definition's SQL with anybody's rights. So where that has come to read tables,
-    /// with the needs after the `earlier` ones, it asks as it runs.
+    /// Nothing compares the needs of a definition's SQL with anybody's rights. So where that has come to read tables or to
+    /// call stored code, with the needs after the `earlier` ones, it asks as it runs. Anything else may be in an index.
     pub(super) fn asking_first(&self, mut value: Typed, earlier: usize) -> Result<Typed> {
-        let needs = self.demands.needs[earlier..].iter().filter(|need| need.kind == Kind::Table);
-        for need in needs.filter(|_| self.authority.is_none()) {
+        let needs = &self.demands.needs[earlier..];
+        let is_interpreted = |need: &Need| {
+            let function = self.catalog.object(need.object).and_then(|object| object.as_function());
+            function.is_some_and(|it| it.is_interpreted()) && value.sql.contains(names::STORED)
+        };
+        if self.authority.is_some()
+            || !needs.iter().any(|need| need.kind == Kind::Table || is_interpreted(need))
+        {
+            return Ok(value);
+        }
+        value.direct = None;
+        for need in needs.iter().filter(|need| need.kind != Kind::Sequence) {
             account::spend_on(value.sql.len())?;
             let (object, view) = (need.object, need.through.unwrap_or(0));
             value.sql = format!(

@@ -403,7 +403,9 @@ impl Binder<'_> {
         let (stored, undefined) = (self.stored, std::mem::take(&mut self.undefined));
         let is_in_function = std::mem::take(&mut self.is_in_function);
         self.stored.get_or_insert(true);
+        self.texts_apart += 1;
         let bound = self.as_form(crate::folding::Form::Doubtful, bind);
+        self.texts_apart -= 1;
         self.is_in_function = is_in_function;
         (self.scopes, self.common_tables) = (scopes, common_tables);
         (self.stored, self.undefined) = (stored, undefined);

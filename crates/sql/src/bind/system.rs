@@ -236,6 +236,12 @@ impl Binder<'_> {
         if matches!(table.name, "pg_stat_activity" | "pg_locks") && !self.is_clients_text() {
             return Ok(self.builtin(HIDDEN_SESSIONS, Vec::new())?.sql);
         }
-        Ok(format!("{}({})", names::SYSTEM, string(table.name)))
+        let prefix = if self.is_stored_text() { crate::system::IN_STORED_TEXT } else { "" };
+        Ok(format!("{}({})", names::SYSTEM, string(&format!("{prefix}{}", table.name))))
+    }
+
+    /// The query that fills a new table is bound as a definition, but is its client's.
+    pub(super) fn is_stored_text(&self) -> bool {
+        self.stored.is_some() && !(self.is_filling && self.texts_apart == 0)
     }
 }

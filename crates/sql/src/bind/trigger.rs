@@ -69,7 +69,13 @@ pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result
     })?;
     let data = &vec![Datum::Row(Some(Shape::of(&table.columns, None)), None); 2];
     let taking = Taking {
-        variables: Variables { find: &find, data, conflict: Conflict::Error, transitions: &[] },
+        variables: Variables {
+            find: &find,
+            data,
+            conflict: Conflict::Error,
+            transitions: &[],
+            is_of_definition: true,
+        },
         uses: Default::default(),
         takes_row: false,
     };

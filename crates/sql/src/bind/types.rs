@@ -49,9 +49,10 @@ impl<'a> Binder<'a> {
             true => self.catalog.type_of_value(written, self.path_of_text())?,
             false => self.catalog.data_type(written, self.path_of_text())?,
         };
-        self.used.extend(
-            self.catalog.definer_of(declared).map(|object| Part { relation: object.id, column: None }),
-        );
+        if let Some(object) = self.catalog.definer_of(declared) {
+            self.used.push(Part { relation: object.id, column: None });
+            self.need_schema(object.schema);
+        }
         Ok(declared)
     }
 

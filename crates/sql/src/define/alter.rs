@@ -374,6 +374,7 @@ impl Definer<'_> {
                     .any(|(_, it)| it.not_null || !it.checks.is_empty()),
             generated.map_or_else(|| binder.fill(column), Ok)?,
         );
+        self.authorize_calls(&binder)?;
 
         // Old rows are not rewritten for a value that they all share: SQLite supplies it on reading.
         let mut shared = None;

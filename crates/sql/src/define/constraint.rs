@@ -234,7 +234,9 @@ impl Definer<'_> {
     pub(super) fn validate(&mut self, id: Id, name: &str) -> Result<()> {
         let table = self.catalog.table(id);
         let (breaks, error) = if let Some(check) = table.checks.iter().find(|check| check.name == name) {
-            let condition = self.binder().stored_condition(&check.condition, table, STORED)?;
+            let mut binder = self.binder();
+            let condition = binder.stored_condition(&check.condition, table, STORED)?;
+            self.authorize_calls(&binder)?;
             let message =
                 format!("check constraint \"{name}\" of relation \"{}\" is violated by some row", table.name);
             let error = SqlError::new(SqlState::CHECK_VIOLATION, message);

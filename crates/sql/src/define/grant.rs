@@ -5,13 +5,14 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Definer,
+    read::no_option,
     tree::{Grant, GrantedOn, RoleName},
     view,
 };
 use crate::{
     Object, PUBLIC, Reached,
     permit::DENIED,
-    rights::{Actor, Allowed, EVERYONE, Kind, List, RoleKey, WHOLE, denied},
+    rights::{Actor, Allowed, Authority, EVERYONE, Kind, List, RoleKey, WHOLE, denied},
     syntax::refuse,
 };
 
@@ -39,7 +40,7 @@ impl Definer<'_> {
 
     pub(super) fn role(&self, role: &RoleName) -> Result<Actor> {
         syntax::refuse_any(&[(
-            matches!(role, RoleName::Named(name) if name.starts_with("pg_") && ![Actor::DROPPED, Actor::MONITOR].contains(&&**name)),
+            matches!(role, RoleName::Named(name) if name.starts_with("pg_") && Actor::predefined(name).is_none()),
             "naming a predefined role here",
         )])?;
         self.find_role(role)?.ok_or_else(|| {
@@ -107,7 +108,15 @@ impl Definer<'_> {
             }
             GrantedOn::AllIn { schemas, kind, objects } => {
                 for name in schemas {
-                    let schema = self.schema_to_grant(name)?;
+                    let context = self.runner.connection.context();
+                    let (is_database, is_missing) =
+                        (!context.naming.sees_schemas && *name == context.database, context.is_missing);
+                    drop(context);
+                    let schema = match is_database {
+                        true if is_missing => return crate::naming::no_schema(name),
+                        true => self.catalog.schema(PUBLIC)?,
+                        false => self.schema_to_grant(name)?,
+                    };
                     let relations = self.catalog.relations().map(|it| (it.id(), it.schema(), it.kind()));
                     let both =
                         relations.chain(self.catalog.objects().map(|it| (it.id, it.schema, it.kind())));
@@ -123,7 +132,11 @@ impl Definer<'_> {
 
     pub(super) fn grant(&mut self, grant: &Grant) -> Result<()> {
         let objects = self.granted_objects(&grant.on, grant.is_granted)?;
-        let roles = self.grantees(&grant.roles, grant.is_granted)?;
+        let named = self.without_needless_strangers(grant, &objects)?;
+        let roles = self.grantees(&named, grant.is_granted)?;
+        if grant.with_option {
+            self.check_have_option(&roles, &objects)?;
+        }
         if let GrantedOn::Future { creators, schemas, kind } = &grant.on {
             return self.grant_by_default(grant, &roles, creators, schemas, *kind);
         }
@@ -165,6 +178,48 @@ impl Definer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Set-up scripts grant USAGE on `public` to roles that their own may not know of. Everyone has that already.
+    fn without_needless_strangers(&mut self, grant: &Grant, objects: &[(Id, Kind)]) -> Result<Vec<RoleName>> {
+        let is_open = |&(object, kind): &(Id, Kind)| {
+            kind == Kind::Schema
+                && self
+                    .rights
+                    .list(object, kind)
+                    .0
+                    .iter()
+                    .any(|it| it.0 == EVERYONE && it.1.contains(Allowed::USAGE))
+        };
+        let is_needless = grant.is_granted
+            && !self.actor.is_superuser()
+            && grant.privileges.iter().all(|it| it.0 == Some(Allowed::USAGE))
+            && !objects.is_empty()
+            && objects.iter().all(is_open);
+        let mut known = Vec::new();
+        for role in &grant.roles {
+            match role {
+                RoleName::Named(name) if is_needless && name != PUBLIC && self.find_role(role)?.is_none() => {
+                    let message = format!(
+                        "role \"{name}\" is not known in this database, so nothing was granted to it"
+                    );
+                    self.notice = Some(SqlError::new(SqlState(*b"01007"), message));
+                }
+                _ => known.push(role.clone()),
+            }
+        }
+        Ok(known)
+    }
+
+    /// Only an owner may grant, so WITH GRANT OPTION is taken only where it adds nothing.
+    fn check_have_option(&self, roles: &[RoleKey], objects: &[(Id, Kind)]) -> Result<()> {
+        let owns_all = |&role: &RoleKey| {
+            role != EVERYONE
+                && objects
+                    .iter()
+                    .all(|it| Authority { actor: self.rights.role(role), rights: &self.rights }.owns(it.0))
+        };
+        if objects.is_empty() || !roles.iter().all(owns_all) { Err(no_option()) } else { Ok(()) }
     }
 
     /// A REVOKE must not seem to have taken what the role still has on the whole database.

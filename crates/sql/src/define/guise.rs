@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     Object,
+    rights::{Allowed, Kind, Need},
     syntax::{refuse, refuse_any},
 };
 
@@ -27,9 +28,9 @@ impl Definer<'_> {
         let all = self.catalog.callables(name, &self.path);
         let found = all.iter().find(|it| it.kind() == Object::Function && has_signature(it, &oids(types)));
         match found.and_then(|it| Some((it, &it.as_function()?.returns))) {
-            Some((object, &Returns::One(result))) if !self.catalog.is_temporary(object.schema) => {
-                Ok((object, result))
-            }
+            Some((object, &Returns::One(result))) if !self.catalog.is_temporary(object.schema) => self
+                .require(&Need::new(object.id, Kind::Function, Allowed::EXECUTE))
+                .map(|()| (*object, result)),
             None if all.is_empty() && !values::is_builtin(&name.name) => {
                 fail!(UNDEFINED_FUNCTION, "function {name} does not exist")
             }

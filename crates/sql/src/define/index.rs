@@ -177,6 +177,7 @@ impl Definer<'_> {
         let mut binder = self.binder();
         let keys = binder.index_keys(table, index, Place::Bare)?;
         let filter = binder.index_filter(table, index, Place::Bare)?;
+        self.authorize_calls(&binder)?;
         // It was immutable when it was defined, but a column's type or a function may have changed since.
         if binder.volatility() != Volatility::Immutable {
             fail!(

@@ -22,7 +22,8 @@ impl Definer<'_> {
             }
             Some(source) if source.id() == table => return refuse("LIKE a table of the same name"),
             Some(source @ (Relation::Table(_) | Relation::View(_))) => {
-                self.require(&Need::new(source.id(), Kind::Table, Allowed::SELECT)).map(|()| source)?
+                let whole = Need { takes_any: true, ..Need::new(source.id(), Kind::Table, Allowed::SELECT) };
+                self.require(&whole).map(|()| source)?
             }
             _ => fail!(
                 WRONG_OBJECT_TYPE,

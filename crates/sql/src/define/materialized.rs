@@ -1,7 +1,7 @@
 //! Materialized views. Each is a table that remembers its query, and that only REFRESH writes.
 
 use sqlparser::ast::Query;
-use values::{Result, fail};
+use values::{Result, SqlError, SqlState, fail};
 
 use super::{Definer, index::duplicated, tree::NewTable};
 use crate::{
@@ -62,6 +62,12 @@ impl Definer<'_> {
             );
         }
         let id = table.id;
+        if self.rights.owner(id).is_missing() && self.catalog.tables.iter().any(|it| it.has_row_security) {
+            let message =
+                format!("materialized view \"{name}\" has no owner, so which rows it may show is not known");
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("Give it one with ALTER MATERIALIZED VIEW ... OWNER TO."));
+        }
         permit::as_owner(self.runner.connection, id, || self.populate(id, with_data, false).map(drop))
     }
 

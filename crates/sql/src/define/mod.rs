@@ -4,6 +4,7 @@
 //! behind, and they may change the copy before they have checked everything.
 
 mod alter;
+mod authorize;
 mod constraint;
 mod drop;
 mod function;
@@ -75,8 +76,8 @@ pub struct Definer<'a> {
     pub catalog: Catalog,
     rights: Rights,
     actor: Actor,
-    /// Later ones are this definition's.
-    last_id: Id,
+    /// What this lacks, the definition has made.
+    before: &'a Catalog,
     path: Path,
     pub notice: Option<SqlError>,
     /// Its statement, if that is a slice.
@@ -97,16 +98,20 @@ pub fn carry_out(
 ) -> Result<(Answer, Arc<Schema>)> {
     let Work::Define(definition) = &plan.work else { unreachable!("it is planned as a definition") };
     permit::prepare(runner.connection)?;
-    let (connection, mut definer) = (runner.connection, Definer::new(runner, (*before.catalog).clone()));
+    let (connection, mut definer) = (runner.connection, Definer::new(runner, &before.catalog));
     definer.slice = slice;
     let (answer, headway) = match slice.and_then(crate::Statement::slice) {
         Some((Slice::Abandon, worker)) => (None, online::abandon(connection, worker)?),
-        _ => (definer.define(definition)?.or(definer.sorted.take()), definer.headway.get()),
+        _ => {
+            let answer =
+                definer.define(definition).map_err(|error| permit::of_change(error, plan.command))?;
+            (answer.or(definer.sorted.take()), definer.headway.get())
+        }
     };
     let mut answer = answer.unwrap_or(Answer::counted(plan.command, headway as u64));
     match headway {
         Headway::Done => {
-            definer.settle_rights(&before.catalog)?;
+            definer.settle_rights()?;
             online::void_disturbed(connection, &before.catalog, &definer.catalog)?
         }
         _ => definer.catalog = (*before.catalog).clone(),
@@ -129,15 +134,18 @@ pub fn carry_out(
 }
 
 impl<'a> Definer<'a> {
-    pub fn new(runner: Runner<'a>, catalog: Catalog) -> Self {
+    pub fn new(runner: Runner<'a>, before: &'a Catalog) -> Self {
         let context = runner.connection.context();
         Self {
             runner,
-            last_id: catalog.last_id(),
-            catalog,
+            before,
+            catalog: before.clone(),
             rights: context.rights().clone(),
             actor: context.actor.clone(),
-            path: context.path.clone(),
+            path: match context.actor.owns_database() {
+                true => context.path.clone(),
+                false => context.authority().usable(context.path.clone()),
+            },
             is_only: false,
             notice: None,
             slice: None,
@@ -148,10 +156,13 @@ impl<'a> Definer<'a> {
 
     /// Returns an answer only if it is not the usual one.
     pub fn define(&mut self, tree: &Tree) -> Result<Option<Answer>> {
-        let Tree::Definition(definition) = tree else { unreachable!("only a definition is planned as one") };
-        self.authorize(definition)?;
+        let Tree::Definition(definition, schemas) = tree else {
+            unreachable!("only a definition is planned as one")
+        };
+        self.authorize(definition, schemas)?;
         self.make_temporary_schema(definition)?;
         let answer = self.apply(definition)?;
+        self.authorize_new_names()?;
         self.catalog.views.iter_mut().for_each(catalog::View::align_stand_in);
         self.check_temporary().map(|()| answer)
     }

@@ -131,12 +131,14 @@ impl Definer<'_> {
         written.map(|at, expr| {
             let mut column = parent.columns[key[at]].clone();
             column.fill = self.default(expr, &column)?;
-            let value = self.binder().fill(&column).or_else(|error| match error.state {
+            let mut binder = self.binder();
+            let value = binder.fill(&column).or_else(|error| match error.state {
                 SqlState::UNDEFINED_COLUMN | SqlState::UNDEFINED_TABLE => {
                     refuse("a column in a partition bound")
                 }
                 _ => Err(error),
             })?;
+            self.authorize_calls(&binder)?;
             match self.runner.value(&value.into_scalar(), Inputs::default())? {
                 Value::Null if *strategy == Strategy::Range => {
                     fail!(INVALID_OBJECT_DEFINITION, "cannot specify NULL in range bound")

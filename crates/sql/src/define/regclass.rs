@@ -42,6 +42,23 @@ pub fn each_name(tree: &mut impl Walk, mut visit: impl FnMut(&mut ast::Value, &s
     });
 }
 
+/// The schema of each qualified name of a relation, a type or a function.
+pub(super) fn schemas_in(tree: &mut impl Walk) -> Vec<String> {
+    let schemas = RefCell::new(Vec::new());
+    let note = |name: Option<Name>| schemas.borrow_mut().extend(name.and_then(|it| it.schema));
+    tree.has(|part| {
+        if let syntax::walk::Met::Relation(name) = part {
+            note(syntax::object_name(name).ok());
+        }
+        false
+    });
+    syntax::each_type_and_function(tree, &|it| note(syntax::own_type(it).map(|it| it.0)), &|it| {
+        note(syntax::object_name(it).ok())
+    });
+    each_name(tree, |_, text| note(syntax::name_in(text).ok()));
+    schemas.into_inner()
+}
+
 pub(super) fn literal(expr: &mut Expr) -> Option<&mut ast::Value> {
     match expr {
         Expr::Nested(inner) => literal(inner),

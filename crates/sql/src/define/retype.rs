@@ -54,6 +54,7 @@ impl Definer<'_> {
             values.extend(value.map(|value| (position, value)));
             columns.push((position, column));
         }
+        self.authorize_calls(&binder)?;
         for (position, column) in &mut columns {
             if let Fill::Identity { sequence, always: _ } = column.fill {
                 self.retype_sequence(sequence, column.ty)?;

@@ -107,6 +107,10 @@ impl Definer<'_> {
         } else if table.schema != sequence.schema {
             fail!(WRONG_OBJECT_STATE, "sequence must be in same schema as table it is linked to");
         }
+        // The table's owner could drop the sequence, and a new sequence is given to that role.
+        if !self.authority().owns(table.id) {
+            fail!(WRONG_OBJECT_STATE, "sequence must have same owner as table it is linked to");
+        }
         Ok(Some(Part { relation: table.id, column: Some(table.position(column)?) }))
     }
 

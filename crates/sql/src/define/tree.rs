@@ -545,6 +545,7 @@ pub struct NewTrigger {
     pub arguments: Vec<String>,
 }
 
+#[derive(Clone)]
 pub enum RoleName {
     Current,
     Session,
@@ -559,6 +560,7 @@ pub struct Grant {
     pub privileges: Vec<(Option<Allowed>, Vec<String>)>,
     pub on: GrantedOn,
     pub roles: Vec<RoleName>,
+    pub with_option: bool,
 }
 
 pub enum GrantedOn {

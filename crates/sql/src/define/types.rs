@@ -312,7 +312,9 @@ impl Definer<'_> {
         check.validated = true;
         let condition = syntax::expression(&check.condition.text)?;
         for (table, position) in self.columns_of_domain(id) {
-            let holds = self.binder().domain_check(&condition, &STORED.value(table, position))?;
+            let mut binder = self.binder();
+            let holds = binder.domain_check(&condition, &STORED.value(table, position))?;
+            self.authorize_calls(&binder)?;
             if self.any_row(table, &format!("NOT {}", holds.sql))? {
                 let (column, table) = (&table.columns[position].name, &table.name);
                 fail!(

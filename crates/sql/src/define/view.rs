@@ -102,6 +102,7 @@ impl Definer<'_> {
                 .map(|_| self.catalog.new_id())
                 .inspect(|&id| self.lend_own_rights(id))?,
         };
+        self.lend_no_more_than_own(id);
         self.keeping_meanings(Reach::NewColumn(id), |definer| {
             let stand_in = definer
                 .catalog

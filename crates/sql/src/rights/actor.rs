@@ -13,6 +13,7 @@ pub type RoleKey = u64;
 pub const EVERYONE: RoleKey = 0;
 /// `postgres`, which owns whatever has no other owner.
 pub const ADMINISTRATOR: RoleKey = 1;
+const MISSING: RoleKey = RoleKey::MAX;
 
 /// Any role but `postgres`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +63,26 @@ impl Actor {
     /// A grant to it is for every role that may monitor.
     pub const MONITOR: &str = "pg_monitor";
 
+    /// Owns the views and functions that were given to a role that does not exist. They lend no rights.
+    pub const MISSING: &str = "pg_missing_role";
+
+    pub(crate) fn missing() -> Self {
+        Self::without_rights(Self::MISSING, MISSING)
+    }
+
+    pub(crate) fn is_missing(&self) -> bool {
+        self.key() == MISSING
+    }
+
+    /// One that every database knows by this name, though the cluster has no such role.
+    pub fn predefined(name: &str) -> Option<Self> {
+        match name {
+            Self::DROPPED | Self::MONITOR => Some(Self::without_rights(name, Principal::key_of(name, ""))),
+            Self::MISSING => Some(Self::missing()),
+            _ => None,
+        }
+    }
+
     /// A role that has nothing on the database, and is in no group.
     pub fn without_rights(name: &str, key: RoleKey) -> Self {
         let role = Principal { name: name.into(), key, ..Principal::default() };
@@ -91,6 +112,10 @@ impl Actor {
 
     pub(crate) fn is_superuser(&self) -> bool {
         self.role.as_ref().is_none_or(|role| role.is_superuser)
+    }
+
+    pub(crate) fn bypasses_row_security(&self) -> bool {
+        self.role.as_ref().is_none_or(|role| role.is_superuser || role.bypasses_row_security)
     }
 
     pub(crate) fn groups(&self) -> &[Group] {

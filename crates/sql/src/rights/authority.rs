@@ -31,13 +31,23 @@ pub struct Need {
     pub privileges: Allowed,
     /// Any one of them will do, if it is on the whole object.
     pub takes_any: bool,
+    /// No privilege will do, but only owning the object.
+    pub takes_owner: bool,
     /// It is enough to have a privilege on these columns, or on any if none is listed with it.
     pub columns: BTreeSet<(Allowed, u16)>,
 }
 
 impl Need {
     pub fn new(object: Id, kind: Kind, privileges: Allowed) -> Self {
-        Self { object, kind, through: None, privileges, takes_any: false, columns: BTreeSet::new() }
+        Self {
+            object,
+            kind,
+            through: None,
+            privileges,
+            takes_any: false,
+            takes_owner: false,
+            columns: BTreeSet::new(),
+        }
     }
 
     pub fn add(&mut self, privilege: Allowed, columns: impl IntoIterator<Item = u16>) {
@@ -66,7 +76,7 @@ impl<'a> Authority<'a> {
 
     /// That of a view's owner.
     pub fn through(self, view: Option<Id>) -> Self {
-        let owner = view.map(|view| self.rights.owner(view));
+        let owner = view.map(|view| self.rights.owner(view)).filter(|owner| !owner.is_missing());
         Self { actor: owner.filter(|it| it.key() != self.actor.key()).unwrap_or(self.actor), ..self }
     }
 
@@ -95,7 +105,9 @@ impl<'a> Authority<'a> {
 
     pub fn meets(self, need: &Need) -> bool {
         let own = self.through(need.through);
-        if need.takes_any {
+        if need.takes_owner {
+            return own.owns(need.object);
+        } else if need.takes_any {
             return own.held(need.object, need.kind).intersects(need.privileges);
         }
         let has_on_columns = |privilege| {
@@ -109,7 +121,7 @@ impl<'a> Authority<'a> {
 
     /// The positions of the table's policies that are for this role. `None` if row security does not bind it.
     pub fn policies(self, table: &Table) -> Option<Vec<usize>> {
-        let bypasses = self.actor.role.as_ref().is_none_or(|it| it.is_superuser || it.bypasses_row_security);
+        let bypasses = self.actor.bypasses_row_security();
         let is_for_it = |&at: &usize| {
             self.rights.audience(table.policies[at].id).iter().any(|&it| self.actor.answers_to(it))
         };

@@ -8,13 +8,15 @@
 //! |---|---|
 //! | `bind::needs`, `bind::policies`, `bind::barrier` | Say what a plan [`Demands`], and write policies into it |
 //! | `permit` | Compares that with the actor's [`Authority`], each time that the plan runs |
-//! | `define::{grant, ownership, policy}` | Change the rights, and say who may |
+//! | `define::authorize` | Says who may make a definition |
+//! | `define::{grant, ownership, policy}` | Change the rights |
 //! | `system::rights` | Shows them |
 
 mod actor;
 mod allowed;
 mod authority;
 mod record;
+mod stored;
 
 pub use actor::{ADMINISTRATOR, Actor, EVERYONE, Group, Principal, RoleKey};
 pub use allowed::{Allowed, Kind};

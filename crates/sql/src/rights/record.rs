@@ -29,6 +29,9 @@ pub struct Rights {
     pub defaults: BTreeMap<(RoleKey, Option<Id>, Kind), (Id, List)>,
     /// Whom each policy is for, unless it is for everyone.
     pub audiences: BTreeMap<Id, Vec<RoleKey>>,
+    /// It was [mended](Rights::mend_owners_of_types) as it was read, so the next definition must store it.
+    #[serde(skip)]
+    pub is_mended: bool,
 }
 
 /// Who has what on one object, in the order in which they got it.
@@ -69,6 +72,7 @@ impl Rights {
         lists: BTreeMap::new(),
         defaults: BTreeMap::new(),
         audiences: BTreeMap::new(),
+        is_mended: false,
     };
 
     pub fn role(&self, key: RoleKey) -> &Actor {
@@ -102,13 +106,18 @@ impl Rights {
         lists.for_each(|list| list.0.retain(|(role, _)| !roles.contains(role)));
     }
 
-    /// The roles whose rights a view or a function may use.
-    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
+    /// The views and functions that use their owners' rights.
+    pub fn lending(catalog: &Catalog) -> impl Iterator<Item = Id> {
         let views =
             catalog.relations().filter(|it| matches!(it.kind(), Object::View | Object::MaterializedView));
         let functions =
-            catalog.objects().filter(|it| matches!(&it.body, Body::Function(own) if own.is_security_definer));
-        views.map(Relation::id).chain(functions.map(|it| it.id)).map(|id| self.owner(id).key()).collect()
+            catalog.objects().filter(|it| matches!(&it.body, Body::Function(own) if own.lends_rights()));
+        views.map(Relation::id).chain(functions.map(|it| it.id))
+    }
+
+    /// The roles whose rights a view or a function may use.
+    pub fn lenders(&self, catalog: &Catalog) -> BTreeSet<RoleKey> {
+        Self::lending(catalog).map(|id| self.owner(id).key()).collect()
     }
 
     pub fn owner(&self, object: Id) -> &Actor {

@@ -574,6 +574,17 @@ impl Walk {
     fn keyword_in_grant(&mut self, keyword: Keyword, text: &str, rest: &[Token]) -> bool {
         let mut rest = cursor::Cursor::new(text, rest);
         if keyword == Keyword::On {
+            // To a client of `postgres`, the schema of ALL SEQUENCES IN SCHEMA is a database.
+            let mut all = rest;
+            if !self.sees_schemas
+                && all.eat("all")
+                && all.name().is_ok()
+                && all.eat("in schema")
+                && let Some(database) = all.name().ok().filter(|name| name != PUBLIC)
+            {
+                self.names.qualifier = Some(database.into());
+                return true;
+            }
             rest.eat_any(&["table", "sequence", "function", "procedure", "routine"]);
             // A qualified name is noted when it is reached.
             self.names.unqualified |= rest.rest.get(1).is_none_or(|next| next.kind != Kind::Dot);

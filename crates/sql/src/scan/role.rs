@@ -118,7 +118,10 @@ pub fn changes_nothing(cursor: &mut Cursor, sees_schemas: bool) -> Option<&'stat
 
 /// Whether it grants or revokes inside one database. To a client of `postgres`, any schema but `public` is a database.
 pub fn is_on_objects(mut cursor: Cursor, sees_schemas: bool) -> bool {
-    let is_on_schemas = |all| has(all, &["on schema", "on all tables in schema"]);
+    // PUBLIC has nothing on a database, but may have on its tables.
+    let is_on_schemas = |all| {
+        has(all, &["on schema"]) || has(all, &["on all tables in schema"]) && !has(all, &["from public"])
+    };
     cursor.eat_any(&["grant", "revoke"])
         && has(cursor, &["on"])
         && !has(cursor, &["on database", "on all databases"])

@@ -37,8 +37,8 @@ pub struct Context {
     pub actor: crate::Actor,
     /// Once the statement has [needed](crate::permit::prepare) them, if there are any.
     pub rights: Option<Arc<Rights>>,
-    /// Those that were read last, of whichever database, with their stored form.
-    pub last_rights: Option<(Vec<u8>, Arc<Rights>)>,
+    /// Those that were read last, of whichever database, with their stored form and whether that is sound.
+    pub last_rights: Option<(Vec<u8>, Arc<Rights>, bool)>,
     pub databases: Option<Arc<[(String, i32)]>>,
     pub roles: Option<Arc<[crate::ListedRole]>>,
     pub sessions: Option<Arc<crate::Sessions>>,
@@ -52,6 +52,8 @@ pub struct Context {
     pub shelf: Shelf,
     /// Set while a statement runs that could call stored code.
     pub running: Option<Box<Running>>,
+    /// Set while a builtin works for a default, a view or other text that the catalog keeps.
+    pub is_in_stored_text: bool,
     /// Why a callback failed. SQLite would pass on only the message.
     pub error: Option<SqlError>,
 }

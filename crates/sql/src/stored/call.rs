@@ -107,6 +107,7 @@ pub fn rows(connection: &Connection, function: Routine, arguments: Row) -> Resul
 }
 
 fn call(connection: &Connection, routine: Routine, arguments: Row) -> Result<Vec<Datum>> {
+    crate::permit::check_call(connection, routine.id)?;
     connection.context().running().overlap.innermost().calls += 1;
     let steering = std::mem::take(&mut connection.context().running().steering);
     let result = enter(connection, routine, |function, frame| {
@@ -144,7 +145,7 @@ pub(super) fn enter<T>(
     drop(context);
     let (name, ref function) = routine.find(&schema.catalog)?;
     let call = || enter_as_user(connection, &schema, (routine, name, function), run);
-    if function.is_security_definer { crate::permit::as_owner(connection, routine.id, call) } else { call() }
+    if function.lends_rights() { crate::permit::as_owner(connection, routine.id, call) } else { call() }
 }
 
 /// Comes once `current_user` is who the function runs as, whose schema its path may name.
@@ -250,7 +251,13 @@ pub fn check_body(
     for fragment in &program.fragments {
         let find =
             |parts: &[String]| program.find(fragment.scope, parts, |it| matches!(nulls[it], Datum::Row(..)));
-        let variables = Variables { find: &find, data: nulls, conflict: program.conflict, transitions: &[] };
+        let variables = Variables {
+            find: &find,
+            data: nulls,
+            conflict: program.conflict,
+            transitions: &[],
+            is_of_definition: false,
+        };
         if fragment.text.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("set ")) {
             last = None;
             continue;

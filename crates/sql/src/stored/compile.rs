@@ -57,6 +57,8 @@ pub struct Compiled {
     pub returns_set: bool,
     pub is_sql: bool,
     pub is_volatile: bool,
+    /// It is a trigger's WHEN, which alone has no name.
+    pub is_condition: bool,
     pub may_be_inlined: bool,
     pub shares_cursors: bool,
     pub may_end_transactions: bool,
@@ -177,6 +179,7 @@ impl Compiled {
             result: Datum::null_result(catalog, function),
             returns_set: function.returns.is_set(),
             is_volatile: function.volatility == 'v',
+            is_condition: name.is_empty(),
             may_be_inlined: is_plain,
             shares_cursors: written.shares_cursors(),
             may_end_transactions: is_plain && (function.is_procedure || name == super::frame::INLINE),

@@ -103,6 +103,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &self.data,
             conflict: program.conflict,
+            is_of_definition: self.compiled.is_condition,
             transitions: &self.transitions,
         };
         let prepared = Prepared::new(
@@ -161,6 +162,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &data,
             conflict: Conflict::UseVariable,
+            is_of_definition: false,
             transitions: &self.transitions,
         };
         let (mut lexer, mut tokens, mut last) =
@@ -207,6 +209,9 @@ impl<'a> Frame<'a> {
             (Meaning::Column, Work::Steps(_, Step::Late(Late { rows: None, outputs })))
                 if !plan.writes && plan.call_sites == 0 && matches!(outputs[0], Scalar::Direct(_)) =>
             {
+                if !plan.demands.needs.is_empty() {
+                    crate::permit::check_inside(self.connection, plan)?;
+                }
                 let arguments =
                     prepared.uses.arguments.iter().map(|it| it.read(&self.data)).collect::<Result<Row>>()?;
                 let runner =

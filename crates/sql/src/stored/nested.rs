@@ -62,12 +62,8 @@ pub fn run(
 ) -> Result<u64> {
     const STEPS_PER_STATEMENT: usize = 20;
     account::spend(STEPS_PER_STATEMENT)?;
+    crate::permit::check_inside(connection, plan)?;
     let mut context = connection.context();
-    if !plan.demands.are_met_by(context.actor.privileges) {
-        drop(context);
-        crate::permit::check(connection, &plan.demands, plan.writes)?;
-        context = connection.context();
-    }
     admit(&mut context, plan)?;
     plan.table_locks.iter().for_each(|&lock| context.locks.want(lock));
     let running = context.running();

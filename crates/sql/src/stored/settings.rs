@@ -86,7 +86,11 @@ impl Context {
             None if is("timezone") => Some(self.env.zone.name().into()),
             None if is("server_version_num") => Some(crate::SERVER_VERSION_NUMBER.into()),
             None if is("application_name")
-                && self.naming.session.as_ref().is_none_or(|it| it.settings.is_empty()) =>
+                && self
+                    .naming
+                    .session
+                    .as_ref()
+                    .is_none_or(|it| it.settings.is_empty() || !self.may_see_session()) =>
             {
                 Some(self.client()?.application.clone())
             }

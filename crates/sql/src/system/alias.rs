@@ -99,7 +99,7 @@ pub const BUILTINS: &[Builtin] = &[
             if let Some(schema) =
                 name.schema.as_ref().filter(|schema| context.naming.sees_schemas && *schema != PG_TEMP)
             {
-                context.catalog.schema(schema)?;
+                context.check_may_enter(context.catalog.schema(schema)?)?;
             }
             if let Some(found) = class(&context.catalog, &name, &context.path) {
                 return Ok(found);

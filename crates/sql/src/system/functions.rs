@@ -47,7 +47,7 @@ pub struct Builtin {
     /// Whether it needs the database's rights, even for a role that has every privilege.
     pub shows_rights: bool,
     strict: bool,
-    body: Body,
+    pub(super) body: Body,
 }
 
 const STEPS_PER_CALL: usize = 10;
@@ -93,7 +93,7 @@ impl Builtin {
         }
         let arguments = context.with_own_ids(self.args, arguments)?;
         let result = (self.body)(context, &arguments);
-        if self.name == "current_setting" {
+        if self.name.ends_with("current_setting") {
             context.note_setting_read(&arguments[0], &result, is_in_order)?;
         }
         let mut result = result?;
@@ -108,6 +108,7 @@ pub fn builtin(name: &str) -> Option<&'static Builtin> {
     [
         BUILTINS,
         super::objects::BUILTINS,
+        super::brought::BUILTINS,
         super::client::BUILTINS,
         super::triggers::BUILTINS,
         super::rights::BUILTINS,

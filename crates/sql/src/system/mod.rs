@@ -5,6 +5,7 @@
 mod activity;
 mod alias;
 mod bounds;
+mod brought;
 mod client;
 mod depend;
 mod describe;
@@ -33,6 +34,7 @@ use values::Value;
 
 pub use activity::{Activity, HIDDEN_SESSIONS, SessionState, Sessions, Signal};
 pub use alias::{Alias, class};
+pub use brought::IN_STORED_TEXT;
 pub use describe::index_column_names;
 pub use functions::{Builtin, NEXT_IDENTITY, builtin, takes_oid};
 pub use locks::ListedLock;

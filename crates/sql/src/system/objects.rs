@@ -318,7 +318,7 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
         let ty = declared.ty;
         let base = postgres::TYPES.iter().find(|it| postgres::oid(it[0]) == ty.oid());
         let align = base.map_or(if let Type::Composite(_) = ty { "d" } else { "i" }, |it| it[6]);
-        let common = row![oid: declared.oid(), typname: &object.name, typnamespace: object.schema, typlen: i32::from(ty.length()),
+        let common = row![oid: declared.oid(), typname: &object.name, typnamespace: object.schema, typowner: context.owner_oid(object.id), typlen: i32::from(ty.length()),
             typbyval: (1..=8).contains(&ty.length()), typcategory: char::from(ty.category() as u8).to_string(), typalign: align,
             typstorage: storage(ty), typcollation: collation(ty, None)];
         let own = match &object.body {
@@ -342,7 +342,7 @@ pub fn type_rows(context: &Context) -> Vec<Row> {
         rows.push([common, own].concat());
         if declared.domain.is_none() {
             rows.push(row![oid: ty.oid() + 1, typname: format!("_{}", object.name), typnamespace: object.schema, typlen: -1, typtype: "b",
-                typelem: ty.oid(), typcategory: "A", typalign: "i", typstorage: "x", typcollation: collation(ty, None),
+                typowner: context.owner_oid(object.id), typelem: ty.oid(), typcategory: "A", typalign: "i", typstorage: "x", typcollation: collation(ty, None),
                 typinput: 750, typoutput: 751, typreceive: 2400, typsend: 2401]);
         }
     }

@@ -111,8 +111,8 @@ pub const BUILTINS: &[Builtin] = &[
 impl Context {
     /// Its session has looked up the roles that the statement's own words name.
     pub fn find_role(&self, name: &str) -> Result<Option<Actor>> {
-        if [Actor::DROPPED, Actor::MONITOR].contains(&name) {
-            return Ok(Some(Actor::without_rights(name, crate::Principal::key_of(name, ""))));
+        if let Some(role) = Actor::predefined(name) {
+            return Ok(Some(role));
         } else if self.running.iter().flat_map(|it| &it.changed_roles).any(|role| role == name) {
             let what = format!("naming the role \"{name}\" in the DO that creates or drops it");
             return Err(SqlError::unsupported(what, "Name it in a later statement."));
@@ -268,7 +268,14 @@ fn is_member(context: &mut Context, arguments: &[Value]) -> Result<Value> {
     let (actor, asked) = (context.asked_role(arguments[0].text())?, arguments[1].text());
     let is_it = |name: &str| name == asked || asked.parse() == Ok(role_oid(name));
     let is_itself = is_it(actor.name()) || is_it("postgres") && actor.owns_database();
-    let (group, mut holds) = (actor.groups().iter().find(|group| is_it(&group.name)), false);
+    // A role that serves several merchants may be in a group of each.
+    let is_known = |group: &&crate::Group| {
+        context.actor.is_superuser()
+            || context.actor.groups().iter().any(|own| own.key == group.key)
+            || context.rights().roles().any(|role| role.key() == group.key)
+            || context.find_role(&group.name).is_ok_and(|found| found.is_some())
+    };
+    let (group, mut holds) = (actor.groups().iter().find(|group| is_it(&group.name)).filter(is_known), false);
     for (right, with_option) in asked_rights(arguments[2].text()) {
         let has = match &*right {
             "MEMBER" => group.is_some(),

@@ -214,7 +214,9 @@ pub const BUILTINS: &[Builtin] = &[
 
 /// The session's names travel only with a statement that shows that it wants them.
 fn of_session(context: &Context) -> Result<&Context> {
-    if context.naming.session.is_none() && context.naming.reached != Reached::Directly {
+    if !context.may_see_session()
+        || context.naming.session.is_none() && context.naming.reached != Reached::Directly
+    {
         return syntax::refuse("the session's database or schema in a default, a check or a view");
     }
     Ok(context)
@@ -222,7 +224,7 @@ fn of_session(context: &Context) -> Result<&Context> {
 
 pub fn settings(context: &Context) -> Result<&[(String, String)]> {
     match context.naming.session.as_ref().map(|session| &session.settings[..]) {
-        Some(settings @ [_, ..]) => Ok(settings),
+        Some(settings @ [_, ..]) if context.may_see_session() => Ok(settings),
         _ => context.ask(crate::asking::Wants::SESSION).and_then(|()| {
             syntax::refuse("reading this setting in a function, a default, a check or a view")
         }),
@@ -262,7 +264,7 @@ fn oids_of<'a>(names: impl Iterator<Item = &'a String>) -> Vec<Id> {
 }
 
 fn listed_roles(context: &Context) -> impl Iterator<Item = (Id, &ListedRole)> {
-    let listed = context.roles.as_deref().unwrap_or_default();
+    let listed = context.roles.as_deref().filter(|_| context.is_clients()).unwrap_or_default();
     oids_of(listed.iter().map(|role| &role.name)).into_iter().zip(listed)
 }
 

@@ -175,14 +175,25 @@ pub fn table(Name { schema, name }: &Name, path: &[Id]) -> Option<&'static Syste
 
 /// Puts a table's rows on the shelf, unless the statement has already.
 pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
-    if let Some((_, handles)) = context.shelf.system.iter().find(|(own, _)| *own == name) {
-        return Ok(handles.clone());
+    if let Some(name) = name.strip_prefix(super::IN_STORED_TEXT) {
+        return context.for_stored_text(|context| shelve(name, context));
     }
-    // The session supplies these, and only to a statement that names them itself.
     if name == "attributes" && context.catalog.composites().next().is_some() {
         return Err(SqlError::unsupported("information_schema.attributes", "Read pg_attribute."));
     }
+    // The session supplies these, and only to a statement that names them itself.
     let is_lacking = match name {
+        "pg_database"
+        | "pg_roles"
+        | "pg_user"
+        | "pg_auth_members"
+        | "pg_replication_slots"
+        | "pg_stat_database"
+        | "pg_stat_statements"
+            if !context.is_clients() =>
+        {
+            true
+        }
         "pg_database" => context.databases.is_none(),
         "pg_roles" | "pg_user" | "pg_auth_members" => context.roles.is_none(),
         "pg_replication_slots" => super::replication::slots(context).map(|_| false)?,
@@ -195,6 +206,8 @@ pub fn shelve(name: &str, context: &mut Context) -> Result<Range<usize>> {
     };
     if is_lacking {
         return Err(SqlError::unsupported(format_args!("a view of {name}"), "Name it in the query itself."));
+    } else if let Some((_, handles)) = context.shelf.system.iter().find(|(own, _)| *own == name) {
+        return Ok(handles.clone());
     }
     let table = ALL.iter().find(|table| table.name == name).expect("plans name only tables that exist");
     let rows = table.rows.map(|rows| rows(context)).unwrap_or_default();

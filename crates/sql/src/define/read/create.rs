@@ -3,7 +3,7 @@
 use sqlparser::ast::{Expr, Ident};
 use values::{Result, fail};
 
-use super::{Reader, checked};
+use super::Reader;
 use crate::{
     Object,
     catalog::Method,
@@ -170,9 +170,9 @@ impl Reader<'_, '_> {
             *self.bracketed(Self::expression)?
         } else if second == "." {
             let name = self.dotted_name()?;
-            checked(self.0.parse_function(name))?
+            self.checked(|parser| parser.parse_function(name))?
         } else if second == "(" {
-            checked(self.0.parse_prefix())?
+            self.checked(|parser| parser.parse_prefix())?
         } else {
             Expr::Identifier(Ident::with_quote('"', self.name()?))
         };

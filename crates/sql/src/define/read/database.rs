@@ -26,7 +26,7 @@ const OPTIONS: [(&str, &[&str]); 15] = [
 ];
 
 pub fn database(parser: &mut Parser) -> Result<Managed> {
-    let mut reader = Reader(parser);
+    let mut reader = Reader(parser, &mut Vec::new());
     let (creates, is_schema) = (reader.either("create", "drop")?, reader.either("schema", "database")?);
     let object = if is_schema { Object::Schema } else { Object::Database };
     let lenient = reader.eat(if creates { "if not exists" } else { "if exists" });

@@ -25,7 +25,7 @@ impl Reader<'_, '_> {
     }
 
     fn function_name(&mut self) -> Result<Option<Name>> {
-        let name = syntax::object_name(&self.dotted_name()?)?;
+        let name = self.qualified_name()?;
         // PostgreSQL takes these for modifiers, and ignores them.
         self.names_if_any().map(|_| Some(name))
     }

@@ -26,6 +26,7 @@ use sqlparser::{
 use values::{Result, SqlError, SqlState, Type, fail};
 
 pub use database::database;
+pub use rights::no_option;
 
 use super::tree::{Commented, Definition, Parameter, SequenceOptions, Upkeep};
 use crate::{
@@ -50,15 +51,10 @@ const OTHER_OBJECTS: &str = "access method, aggregate, cast, collation, constrai
 const DATA_VERBS: [&str; 10] =
     ["select", "values", "table", "with", "insert", "update", "delete", "merge", "copy", "call"];
 
-/// Every part that the library has read goes through this, so that all syntax errors are known before anything runs.
-fn checked<T: Walk>(parsed: Result<T, ParserError>) -> Result<T> {
-    let part = parsed.map_err(syntax_error)?;
-    check_part(&part).map(|()| part)
-}
-
 /// `None` for a query or a write, which is left unread.
 pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
-    let mut reader = Reader(parser);
+    let mut schemas = Vec::new();
+    let mut reader = Reader(parser, &mut schemas);
     let definition = if let Some(definition) = reader.about_schema()? {
         definition
     } else if let Some(definition) = reader.about_trigger()? {
@@ -101,14 +97,15 @@ pub fn statement(parser: &mut Parser) -> Result<Option<Tree>> {
         reader.refuse_any("", OTHER_VERBS)?;
         return Err(reader.unexpected());
     };
-    Ok(Some(Tree::Definition(Box::new(definition))))
+    Ok(Some(Tree::Definition(Box::new(definition), schemas)))
 }
 
 fn integer(digits: &str) -> Result<i64> {
     Ok(Type::Int8.parse_text(digits, &Default::default())?.int())
 }
 
-struct Reader<'p, 'd>(&'p mut Parser<'d>);
+/// With the schema of each qualified name so far. All names are read in this file, so the list is whole.
+struct Reader<'p, 'd>(&'p mut Parser<'d>, &'p mut Vec<String>);
 
 /// Tokens, names and lists.
 impl Reader<'_, '_> {
@@ -171,8 +168,17 @@ impl Reader<'_, '_> {
         self.0.parse_object_name(false).map_err(syntax_error)
     }
 
+    fn noted(&mut self, written: &ObjectName) -> Result<Name> {
+        syntax::object_name(written).inspect(|name| self.1.extend(name.schema.clone()))
+    }
+
+    /// Of anything that is in a schema.
+    fn qualified_name(&mut self) -> Result<Name> {
+        self.dotted_name().and_then(|name| self.noted(&name))
+    }
+
     fn relation(&mut self) -> Result<Name> {
-        let name = syntax::object_name(&self.dotted_name()?)?;
+        let name = self.qualified_name()?;
         if matches!(name.schema.as_deref(), Some("pg_catalog" | "information_schema")) {
             fail!(INSUFFICIENT_PRIVILEGE, "permission denied: \"{name}\" is in a system catalog");
         }
@@ -199,7 +205,7 @@ impl Reader<'_, '_> {
         if table.0.is_empty() {
             fail!(SYNTAX_ERROR, "column name must be qualified");
         }
-        Ok((syntax::object_name(&table)?, syntax::local(&column)?))
+        Ok((self.noted(&table)?, syntax::local(&column)?))
     }
 
     fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
@@ -229,17 +235,27 @@ impl Reader<'_, '_> {
         if self.sees("(") { self.names() } else { Ok(Vec::new()) }
     }
 
+    /// Every part that the library reads goes through this, so that all syntax errors are known before anything runs.
+    fn checked<T: Walk>(&mut self, parse: impl FnOnce(&mut Parser) -> Result<T, ParserError>) -> Result<T> {
+        let mut part = parse(self.0).map_err(syntax_error)?;
+        check_part(&part)?;
+        self.1.extend(super::regclass::schemas_in(&mut part));
+        Ok(part)
+    }
+
     fn expression(&mut self) -> Result<Box<Expr>> {
-        checked(self.0.parse_expr()).map(Box::new)
+        self.checked(|parser| parser.parse_expr()).map(Box::new)
     }
 
     fn query(&mut self) -> Result<Box<Query>> {
-        checked(self.0.parse_query())
+        self.checked(|parser| parser.parse_query())
     }
 
     fn data_type(&mut self) -> Result<DataType> {
         self.refuse_any("a column of", "setof")?;
-        self.0.parse_data_type().map_err(syntax_error)
+        let written = self.0.parse_data_type().map_err(syntax_error)?;
+        self.1.extend(syntax::own_type(&written).and_then(|(name, _)| name.schema));
+        Ok(written)
     }
 
     /// A number with its sign, as written.
@@ -453,7 +469,7 @@ impl Reader<'_, '_> {
         }
         let upkeep = Upkeep { command, targets, lock: None };
         Ok(Some(match options.contains(&&"full") {
-            true => Tree::Definition(Box::new(Definition::VacuumFull(upkeep))),
+            true => Tree::Definition(Box::new(Definition::VacuumFull(upkeep)), std::mem::take(self.1)),
             false => Tree::Upkeep(upkeep),
         }))
     }

@@ -11,6 +11,10 @@ use crate::{
     syntax::refuse,
 };
 
+pub fn no_option() -> SqlError {
+    SqlError::unsupported("GRANT OPTION", "Have the owner grant it, or make the role a member of the owner.")
+}
+
 impl Reader<'_, '_> {
     pub(super) fn about_rights(&mut self) -> Result<Option<Definition>> {
         Ok(Some(if self.sees("grant") || self.sees("revoke") {
@@ -45,12 +49,6 @@ impl Reader<'_, '_> {
     }
 
     fn grant(&mut self, on: impl FnOnce(&mut Self) -> Result<GrantedOn>) -> Result<Definition> {
-        let no_option = || {
-            SqlError::unsupported(
-                "GRANT OPTION",
-                "Have the owner grant it, or make the role a member of the owner.",
-            )
-        };
         let is_granted = self.either("grant", "revoke")?;
         if self.sees("grant option for") {
             return Err(no_option());
@@ -75,11 +73,12 @@ impl Reader<'_, '_> {
             reader.eat("group");
             reader.role()
         })?;
-        if self.sees("with grant option") || self.sees("granted by") {
+        let with_option = self.eat("with grant option");
+        if self.sees("granted by") {
             return Err(no_option());
         }
         self.cascade();
-        Ok(Definition::Grant(Grant { is_granted, privileges, on, roles }))
+        Ok(Definition::Grant(Grant { is_granted, privileges, on, roles, with_option }))
     }
 
     fn granted_on(&mut self) -> Result<GrantedOn> {

@@ -16,7 +16,7 @@ impl Reader<'_, '_> {
             let mut mode = reader.eat_any(MODES);
             // It has a name unless a type is all there is.
             let unnamed = reader.0.maybe_parse(|parser| {
-                let mut reader = Reader(parser);
+                let mut reader = Reader(parser, reader.1);
                 let data_type = reader.type_of_routine().ok();
                 let ends = [",", ")", "default", "="].iter().any(|next| reader.sees(next));
                 data_type

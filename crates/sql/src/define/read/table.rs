@@ -6,7 +6,7 @@ use sqlparser::{
 };
 use values::{Result, fail};
 
-use super::{Reader, checked};
+use super::Reader;
 use crate::{
     catalog::{Action, Deferral, IndexKind},
     define::tree::{ColumnDefinition, Constraint, Identity, Like, Reference, Rule, Source, UniqueKey},
@@ -99,7 +99,7 @@ impl Reader<'_, '_> {
 
     /// Beside a column, a default ends before anything as loose as IS, so that `NOT NULL` can follow it.
     pub(super) fn default(&mut self) -> Result<Expr> {
-        checked(self.0.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)))
+        self.checked(|parser| parser.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)))
     }
 
     /// What follows GENERATED.

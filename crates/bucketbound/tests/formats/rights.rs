@@ -1,0 +1,33 @@
+//! Rights that earlier builds stored wrongly, or that would mean more today. `make_rights_sample` says what the sample holds.
+
+use anyhow::Result;
+
+use crate::sample::Sample;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_role_keeps_what_an_earlier_build_gave_it_by_mistake() -> Result<()> {
+    let sample = Sample::unpack("rights", "live").await?;
+    sample.start().await?;
+    let owners =
+        "SELECT string_agg(typname || ' ' || pg_get_userbyid(typowner), ', ' ORDER BY typname) FROM pg_type
+        WHERE typname IN ('state', 'price', 'held', 'own', 'spare')";
+    let mended = "held postgres, own clerk, price postgres, spare author, state postgres";
+    let steps = [
+        ("postgres", owners, mended),
+        ("clerk", "DROP TYPE state CASCADE", "ERROR 42501"),
+        ("clerk", "ALTER TYPE shared.held RENAME VALUE 'a' TO 'b'", "ERROR 42501"),
+        ("clerk", "ALTER TYPE shared.own ADD VALUE 'b'", ""),
+        ("postgres", owners, mended),
+        // From here on, an owner stands however unlikely it is.
+        ("postgres", "ALTER TYPE state OWNER TO clerk", ""),
+        ("clerk", "ALTER TYPE state ADD VALUE 'void'", ""),
+        // 0.1.0 made this function, and ran it as its caller.
+        ("clerk", "SELECT secret(1)", "ERROR 42501"),
+        ("clerk", "SELECT secret((random() * 0)::int + 1)", "ERROR 42501"),
+        ("postgres", "SELECT secret((random() * 0)::int + 1)", "hush"),
+    ];
+    for (user, query, answer) in steps {
+        assert_eq!(sample.ask(user, "shop", &[query]).await, answer, "{user}: {query}");
+    }
+    Ok(())
+}
