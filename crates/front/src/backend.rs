@@ -79,6 +79,14 @@ impl Terms {
 /// How the message of a 40001 ends if the transaction's answers have gone out of date.
 pub const CONFLICT: &str = "another transaction changed what this one had read";
 
+/// How it ends if the request is older than its node's incarnation. No later try of that request can succeed.
+pub const OUTLIVED: &str = "its node was replaced while the request waited";
+
+/// Whether a step that does no harm if it is made twice is worth another try within the same request.
+pub fn may_pass(error: &SqlError) -> bool {
+    [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) && !error.message.ends_with(OUTLIVED)
+}
+
 pub(crate) fn run_it_again(cause: &str) -> SqlError {
     SqlError::new(SqlState::RETRY, format!("the transaction was not committed: {cause}"))
         .with_hint("Run it again.")

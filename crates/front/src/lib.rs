@@ -35,7 +35,9 @@ mod wire;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 pub use audit::AuditKeeper;
-pub use backend::{Backend, CONFLICT, Ending, Outcome, Reads, Routed, Terms, Transaction};
+pub use backend::{
+    Backend, CONFLICT, Ending, OUTLIVED, Outcome, Reads, Routed, Terms, Transaction, may_pass,
+};
 pub use cancel::{Cancel, Interrupt};
 pub use feed::{Commit, Feed, Scope, Window, slot_is_lost};
 use host::{Debts, Host, TenantThreads};

@@ -1,5 +1,7 @@
 //! Transactions that arrive whole but run a step at a time, beside a writer that keeps a row of `d0` busy.
 
+mod crossed;
+
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};

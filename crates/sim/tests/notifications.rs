@@ -112,3 +112,15 @@ fn a_flood_ends_only_the_listeners_that_have_fallen_behind_it() {
         assert_eq!(heard(cluster, &mut of_other_channel).await, "other=");
     });
 }
+
+#[test]
+fn a_query_that_also_asks_about_its_session_notifies() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let mut hearer = listener(cluster, "postgres", "shop", "jobs").await;
+        let mut sender = cluster.log_in_to(0, "shop").await.unwrap();
+        for condition in ["txid_current() > 0", "pg_backend_pid() > 0", "pg_try_advisory_xact_lock(1)"] {
+            sender.query(&format!("SELECT pg_notify('jobs', 'go') WHERE {condition}")).await.unwrap();
+            assert_eq!(heard(cluster, &mut hearer).await, "jobs=go", "{condition}");
+        }
+    });
+}

@@ -144,7 +144,7 @@ pub(crate) fn apply(connection: &Connection, change: &Change) -> Result<Answer> 
 }
 
 /// A call of one of the functions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
     Lock { lock: Lock, waits: bool, for_transaction: bool },
     Unlock(Lock),
@@ -155,7 +155,7 @@ pub enum Call {
 /// makes that call, and evaluates the statement again.
 #[derive(Debug, Default)]
 pub struct Calls {
-    pub results: Vec<bool>,
+    pub results: Vec<(Call, bool)>,
     pub next: Option<Call>,
 }
 
@@ -221,6 +221,7 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
     };
     let sessions = match (context.sessions.as_ref(), call) {
         (Some(sessions), _) if sessions.can_act => sessions,
+        (Some(sessions), Call::Lock { for_transaction: true, .. }) if sessions.only_takes_locks => sessions,
         (Some(sessions), Call::Lock { lock, waits, for_transaction: true })
             if let Some((_, is_held)) =
                 sessions.leading_lock.filter(|&(own, is_held)| own == lock && (is_held || !waits)) =>
@@ -237,10 +238,18 @@ pub(crate) fn call(name: &str, context: &mut Context, arguments: &[Value]) -> Re
         }
     };
     let mut calls = sessions.lock_calls.lock();
-    context.shelf.lock_calls += 1;
-    match (calls.results.get(context.shelf.lock_calls - 1), call) {
+    let made = if sessions.can_act { &mut context.shelf.lock_calls } else { &mut context.locks.calls };
+    let number = std::mem::replace(made, *made + 1);
+    // The clock may have led it another way this time.
+    if calls.results.get(number).is_some_and(|&(made, _)| made != call) {
+        return Err(SqlError::unsupported(
+            "an advisory lock that depends on the clock",
+            "Work out its key in an earlier statement.",
+        ));
+    }
+    match (calls.results.get(number), call) {
         (Some(_), Call::Lock { waits: true, .. } | Call::UnlockAll) => Ok("".into()),
-        (Some(&result), _) => Ok(result.into()),
+        (Some(&(_, result)), _) => Ok(result.into()),
         (None, _) if calls.results.len() == MAX_CALLS => {
             fail!(LIMIT_EXCEEDED, "a statement may take or release at most {MAX_CALLS} advisory locks")
         }

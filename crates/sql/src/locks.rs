@@ -156,6 +156,8 @@ pub(crate) struct Notes {
     pub wanted: Vec<Wanted>,
     /// The advisory locks among them.
     pub advisory: Vec<crate::advisory::Lock>,
+    /// How many [calls](crate::advisory::Calls) the run has left to its session.
+    pub calls: usize,
 }
 
 impl Notes {

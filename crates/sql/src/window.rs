@@ -30,6 +30,9 @@ pub struct Window {
 }
 
 impl Window {
+    /// Asks for the one with which the query ends, whatever its number.
+    pub const LAST: u32 = u32::MAX;
+
     /// For rows that no client sees, and no replay compares.
     pub(crate) fn unchecked(query: u64, number: u32, has_more: bool) -> Self {
         Self { query, number, has_more, ..Self::default() }

@@ -59,8 +59,10 @@ pub enum Keyword {
     /// `current_schema` or `current_schemas`.
     CurrentSchema,
     CurrentSetting,
-    /// `pg_backend_pid`, or another function that only the session's node can answer.
+    /// `pg_backend_pid`, or another function that asks who its client is.
     BackendPid,
+    /// A function that only the session's node can carry out, such as those of replication slots.
+    OfNode,
     /// A function that cancels or ends a session.
     Signals,
     /// A function that takes or releases an advisory lock.
@@ -127,8 +129,8 @@ impl Keyword {
             | b"txid_current"
             | b"inet_client_addr"
             | b"inet_client_port"
-            | b"current_query"
-            | b"pg_stat_statements_reset" => Self::BackendPid,
+            | b"current_query" => Self::BackendPid,
+            b"pg_stat_statements_reset" => Self::OfNode,
             b"pg_blocking_pids" | b"pg_cancel_backend" | b"pg_terminate_backend" => Self::Signals,
             [b'p', b'g', b'_', ..] if Self::of_long(word) != Self::None => Self::of_long(word),
             [b'p', b'g', b'_', ..] | [b'h', b'a', b's', b'_', .., b'l', b'e', b'g', b'e'] => Self::OfDatabase,
@@ -155,7 +157,7 @@ impl Keyword {
             b"pg_current_wal_",
         ];
         if of_slots.into_iter().any(starts) {
-            Self::BackendPid
+            Self::OfNode
         } else if starts(b"pg_advisory_") || starts(b"pg_try_advisory_") {
             Self::Advisory
         } else {

@@ -223,6 +223,9 @@ impl<'a> Access<'a> {
     fn take_role(&mut self) {
         self.role = self.hold.role();
         self.is_itself = self.role.identity == self.identity;
+        if self.acting.is_none() {
+            self.principal = self.role.as_principal();
+        }
     }
 
     pub fn privileges(&self, database: &str) -> Privileges {

@@ -116,6 +116,9 @@ impl<B: Backend> Session<'_, B> {
         // A signal cannot be taken back if a statement before it turns out to have failed.
         self.run_pending_in_passing().await?;
         self.check_access(|_| Ok(()))?;
+        if let Some(session) = statement.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
+            session.path = self.existing_search_path().boxed().await?;
+        }
         let (front, role) = (self.front, self.access.only_role());
         let (own_role, mut turn) = (self.access.role.clone(), None);
         if query.names.lists_sessions || query.names.lists_usage || query.names.lists_totals {
@@ -162,7 +165,7 @@ impl<B: Backend> Session<'_, B> {
             let Some(call) = sessions.lock_calls.lock().next.take() else { break evaluated? };
             // Erasing its type keeps the session's future within the compiler's limit on nesting.
             let result = self.call_lock_function(call).boxed().await?;
-            sessions.lock_calls.lock().results.push(result);
+            sessions.lock_calls.lock().results.push((call, result));
         };
 
         if *sessions.resets_usage.lock() {
@@ -200,6 +203,9 @@ impl<B: Backend> Session<'_, B> {
         self.check_access(|_| Ok(()))?;
         let mut sessions = self.among(Vec::new());
         if let Some(mut leading) = leading {
+            if let Some(session) = leading.naming.session.as_mut().filter(|_| query.names.lists_search_path) {
+                session.path = self.existing_search_path().boxed().await?;
+            }
             let own = Arc::new(Sessions { can_act: true, ..self.among(Vec::new()) });
             leading.sessions = Some(own.clone());
             let evaluated = self.evaluate_locally(leading).await;

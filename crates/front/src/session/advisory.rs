@@ -20,7 +20,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{Origin, Session, pending::Reply, transaction::not_committed};
 use crate::{
-    Backend, Ending, Routed, Transaction,
+    Backend, Ending, Routed, Transaction, may_pass,
     registry::{Inquiry, node_hash},
     waits::{DEADLOCK_TIMEOUT, LockWait, Party},
 };
@@ -29,6 +29,8 @@ use crate::{
 const MAX_LOCKS: usize = 1000;
 /// A session that waits asks again after a tenth of the time that it has waited so far, but within these bounds.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(250)];
+/// For how long it asks a database that does not answer. That outlasts a takeover twice over.
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default)]
 pub struct Locks {
@@ -290,6 +292,7 @@ impl<B: Backend> Session<'_, B> {
 
     async fn add_row(&mut self, hold: Hold, waits: bool) -> Result<bool> {
         let (began, mut gone) = (self.front.host.now(), Vec::new());
+        let mut asking_since = began;
         let beside = self.locks.holds.get(&Lock { is_shared: !hold.lock.is_shared, ..hold.lock }).copied();
         loop {
             let change = Change { remove: gone.clone(), add: Some(hold), beside, ..Change::default() };
@@ -302,11 +305,11 @@ impl<B: Backend> Session<'_, B> {
                 }
                 Ok(in_the_way) => in_the_way,
                 // To make the same change twice does no harm.
-                Err(error) if [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {
+                Err(error) if may_pass(&error) && self.front.host.now() - asking_since < LONGEST_SILENCE => {
                     self.pause(began, false).await?;
                     continue;
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(not_committed(error)),
             };
             let (waiting, since) = (self.front.waits().begin(hold.token), self.front.host.wall_micros());
             loop {
@@ -327,7 +330,7 @@ impl<B: Backend> Session<'_, B> {
                 }
                 self.pause(began, true).await?;
             }
-            gone = in_the_way;
+            (gone, asking_since) = (in_the_way, self.front.host.now());
         }
     }
 

@@ -7,7 +7,7 @@ use sql::{
     Reached, Statement,
     asking::{Attention, Client, Question, Wants},
     scan::{Control, Query, Scanned},
-    steering::{Errand, Sequel, Setting},
+    steering::{Errand, Setting},
 };
 use values::{Result, SqlError};
 
@@ -124,13 +124,12 @@ impl<B: Backend> Session<'_, B> {
     }
 
     /// Its transaction may have committed, so this cannot fail.
-    pub(super) fn adopt(&mut self, database: &Arc<str>, sequel: Sequel) {
-        self.adopt_cursors(database, sequel.cursors);
+    pub(super) fn adopt(&mut self, database: &Arc<str>, errands: Vec<Errand>, settings: Vec<Setting>) {
         if *database != self.own {
             return;
         }
-        self.asked.errands = sequel.errands;
-        for Setting { name, value, is_local } in sequel.settings {
+        self.asked.errands = errands;
+        for Setting { name, value, is_local } in settings {
             let changed = self.settings.change(is_local, |settings| match &value {
                 Some(value) => settings.set_from_text(&name, value),
                 None => settings.reset(&name, &self.initial),

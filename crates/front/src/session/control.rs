@@ -115,6 +115,7 @@ impl<B: Backend> Session<'_, B> {
                 return self.fetch(name, super::cursor::Travel { motion, returns_rows }, reply).boxed().await;
             }
             Control::Close(Some(name)) => {
+                self.run_pending_in_passing().boxed().await?;
                 if self.portals.cursor(name).is_none() {
                     self.portals.get(name)?;
                 }

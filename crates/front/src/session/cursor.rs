@@ -11,6 +11,7 @@ use values::{Result, SqlError, SqlState, fail};
 
 use super::{
     Session, TEXT,
+    left_open::Opener,
     outflow::Source,
     pending::{Describe, Fetch, Reply},
     portal::{PortalId, State},
@@ -24,6 +25,7 @@ const UNKNOWN_END: i64 = i64::MAX / 4;
 pub struct Cursor {
     pub id: PortalId,
     pub declaration: Declaration,
+    pub opener: Opener,
     /// The transaction that declared it has committed.
     pub is_committed: bool,
     /// In the text format.
@@ -83,6 +85,7 @@ impl Cursor {
         Self {
             id,
             declaration,
+            opener: Opener::Client,
             is_committed: false,
             rest,
             passed: 0,
@@ -254,6 +257,7 @@ impl<B: Backend> Session<'_, B> {
     pub(super) async fn fetch(&mut self, name: &str, travel: Travel, reply: Reply) -> Result<()> {
         // A move cannot be taken back if a statement before it turns out to have failed.
         self.run_pending_in_passing().await?;
+        self.portals.check_unambiguous(name)?;
         let Some(cursor) = self.portals.cursor(name) else {
             self.portals.get(name)?;
             return Err(SqlError::unsupported("FETCH or MOVE on a portal that Bind made", "Send Execute."));
@@ -333,6 +337,8 @@ impl<B: Backend> Session<'_, B> {
 
     /// Brings the window that has this row to hand, or else finds the end. As in PostgreSQL, a cursor does not get over a failure.
     async fn seek(&mut self, name: &str, row: i64) -> Result<&mut Cursor> {
+        let (host, limit) = (&self.front.host, self.time_limit());
+        let began = host.now();
         loop {
             let cursor = self.portals.cursor(name).expect("it is being fetched from");
             if cursor.has_failed {
@@ -348,6 +354,9 @@ impl<B: Backend> Session<'_, B> {
             let (known, _) = cursor.windows[number.min(cursor.windows.len() - 1)];
             let is_new = number == cursor.windows.len();
             cursor.has_failed = true;
+            if limit.is_some_and(|limit| host.now() - began > limit) {
+                return Err(sql::timed_out());
+            }
             let mut answer = match is_new {
                 true => self.window_after(&known, detached).await?,
                 false => self.window(known.query, known.number, detached, |again| *again == known).await?,
@@ -363,6 +372,25 @@ impl<B: Backend> Session<'_, B> {
             cursor.position = cursor.position.min(cursor.end());
         }
         Ok(self.portals.cursor(name).expect("it is being fetched from"))
+    }
+
+    /// The queries of the cursors that will outlast this transaction, and have rows that it has not made yet.
+    pub(super) fn unfinished_held_queries(&self) -> Vec<u64> {
+        let held =
+            self.portals.cursors.iter().filter(|it| it.declaration.outlasts_transaction && !it.is_committed);
+        held.filter_map(|it| it.windows.last())
+            .filter(|(it, _)| it.has_more)
+            .map(|(it, _)| it.query)
+            .collect()
+    }
+
+    /// A transaction that writes commits at a later moment than it has read, if its answers are the same there. Those must
+    /// include the rows that its client will fetch afterwards. The last window's hash stands for them all.
+    pub(super) async fn finish_held_queries(&mut self) -> Result<()> {
+        for query in self.unfinished_held_queries() {
+            self.window(query, Window::LAST, None, |_| true).await?;
+        }
+        Ok(())
     }
 
     /// Comes before a commit, after which those WITH HOLD go on reading its snapshot.

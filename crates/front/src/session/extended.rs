@@ -434,7 +434,9 @@ impl<B: Backend> Session<'_, B> {
         self.show_running(&prepared.shown, matches!(statement, Scanned::Control(_)));
         self.asked.query = prepared.text.clone().map(|text| (text, 1));
         self.prepare_to_change(name).await?;
-        if let State::Run = self.portals.get(name)?.state {
+        let portal = self.portals.get(name)?;
+        let (id, is_running) = (portal.id, matches!(portal.state, State::Run));
+        if is_running || self.may_be_revised(id) {
             Box::pin(self.run_pending_in_passing()).await?;
         }
         let portal = self.portals.get(name)?;

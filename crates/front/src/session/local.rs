@@ -2,7 +2,11 @@
 //! image, and cost no bucket round trip.
 
 use pages::Image;
-use sql::{ALWAYS_THERE, Answer, Description, Engine, Piece, RunOptions, Statement, Stop, scan::Query};
+use sql::{
+    ALWAYS_THERE, Answer, Description, Engine, Piece, Run, RunOptions, Statement, Stop,
+    locks::{Listing, Locking},
+    scan::Query,
+};
 use values::{Result, SqlError, SqlState};
 
 use super::{Session, fairness::TURN, pending::Reply};
@@ -56,11 +60,24 @@ impl<B: Backend> Session<'_, B> {
 
     pub(super) async fn evaluate_on(&mut self, image: Image, mut statement: Statement) -> Result<Answer> {
         statement.sender.may_be_asked &= sql::asking::Wants::CLIENT;
-        let act: Act<_> = |engine, image, statement, options| engine.run(image, &[statement], options);
-        let mut run = self.locally(image, statement, act).await?;
-        run.result?;
-        count_answers(&mut run.answers, &self.front.transit, &self.tenant())?;
-        Ok(run.answers.swap_remove(0))
+        let act: Act<_> = |engine, image, statement, options| {
+            let locking = Locking { listing: Listing::Explicit, is_taken: None };
+            engine.run(
+                image,
+                &[statement],
+                &RunOptions { locking, cancel: options.cancel.clone(), ..*options },
+            )
+        };
+        let Run { mut answers, result, drawn } = self.locally(image.clone(), statement, act).await?;
+        // No owner will hear of this run, so it must have done nothing but answer.
+        if result?.bytes_written_since(&image) > 0 || !drawn.is_empty() || !answers[0].locks.is_empty() {
+            return Err(SqlError::unsupported(
+                "writing or locking in a statement that names no table",
+                "Do that in a statement of its own.",
+            ));
+        }
+        count_answers(&mut answers, &self.front.transit, &self.tenant())?;
+        Ok(answers.swap_remove(0))
     }
 
     pub(super) async fn describe_locally(&mut self, statement: Statement) -> Result<Description> {

@@ -11,6 +11,7 @@
 //! [`rerun`] goes back further, to run a transaction again after a conflict. The commonest requests need none of this
 //! unless they fail: see [`express`].
 
+mod across;
 mod activity;
 mod administer;
 mod advisory;
@@ -24,6 +25,7 @@ mod express;
 mod extended;
 mod fairness;
 mod grantees;
+mod left_open;
 mod listening;
 mod local;
 mod memory;
@@ -153,6 +155,8 @@ struct Session<'a, B: Backend> {
     /// Whether the request that is being served begins a block and, as far as we have read, leaves it open.
     opens_block: bool,
     in_doubt: Option<Box<InDoubt>>,
+    /// The CALL or DO that is running has ended a transaction of its own.
+    call_has_committed: bool,
     checkpoint: Option<Checkpoint<B::Transaction>>,
     pending: Pending,
     launched: Option<Box<Launched<B::Flight>>>,
@@ -231,6 +235,7 @@ impl<'a, B: Backend> Session<'a, B> {
             skipping: false,
             opens_block: false,
             in_doubt: None,
+            call_has_committed: false,
             checkpoint: None,
             pending: Pending::default(),
             launched: None,
@@ -547,7 +552,7 @@ impl<'a, B: Backend> Session<'a, B> {
         if let Some(prepared) = &self.pending.failed {
             error = sql::scan::locate(error, prepared.whole_text());
         }
-        let error = self.explain_refused_write(error);
+        error = self.explain_refused_write(error);
         self.take_back(&error);
         let left_untyped = self.pending.left_untyped.take();
         self.note_question(&error);
@@ -569,6 +574,9 @@ impl<'a, B: Backend> Session<'a, B> {
             }
         }
         self.tell(error.details.as_ref().map_or(&[], |details| &details.notices));
+        if std::mem::take(&mut self.call_has_committed) {
+            error = procedure::after_commit(error);
+        }
         self.report_for_now(&error);
         (self.copying, self.outflow) = (None, None);
         // The client may have sent the rest of the block already, and that must not commit by itself.
@@ -625,7 +633,7 @@ impl<'a, B: Backend> Session<'a, B> {
         reply: Reply,
     ) -> Result<()> {
         match database {
-            Some(database) if procedure::may_run_across(query, &database) => {
+            Some(database) if across::may_run_across(query, &database) => {
                 self.call_procedure(database, statement, query, reply).boxed().await
             }
             database => self.send(database, statement, query, reply).await,
@@ -709,7 +717,11 @@ impl<'a, B: Backend> Session<'a, B> {
                 if routed.statement.sets_sequence() && !routed.statement.read_only {
                     self.guard_setval().boxed().await?;
                 }
-                self.defer(routed, reply)
+                self.defer(routed, reply).inspect(|()| {
+                    if query.names.may_call_stored_code {
+                        self.pending.expect_cursors();
+                    }
+                })
             }
             None if query.names.concern_only_sessions() => {
                 statement.piece = sql::Piece::Last;

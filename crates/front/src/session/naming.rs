@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use sql::{Leads, Naming, PUBLIC, Reached, SessionNames, Statement, scan::Query};
+use sql::{
+    Leads, Naming, PUBLIC, Reached, SessionNames, Statement,
+    scan::{Query, Scanned},
+};
 use values::{Result, SqlError, fail};
 
-use super::Session;
+use super::{Session, TEXT, pending::Reply};
 use crate::Backend;
 
 impl<B: Backend> Session<'_, B> {
@@ -104,6 +107,23 @@ impl<B: Backend> Session<'_, B> {
             manages_database: query.manages_database,
             session: (names.catalog || names.reads_settings).then(|| Box::new(session())),
         }
+    }
+
+    /// For a statement that runs here, and so cannot tell which entries of the search path exist.
+    pub(super) async fn existing_search_path(&mut self) -> Result<Vec<String>> {
+        const ASK: &str = "SELECT unnest(current_schemas(false))";
+        let Some(Ok(Scanned::Query(query))) = self.scan(ASK, 0).await?.0.pop() else {
+            fail!(INTERNAL, "the session could not read its own query")
+        };
+        let database = self.route(&query)?.unwrap_or_else(|| self.own.clone());
+        let mut statement = self.statement(&query, query.literals.clone(), TEXT);
+        self.supply_catalogs(&query, &mut statement, &database).await?;
+        let routed = self.routed(database, statement).await?;
+        self.defer(routed, Reply::Kept)?;
+        self.run_pending_in_passing().await?;
+        let kept = self.pending.kept.take();
+        let names = kept.iter().flat_map(|answer| answer.rows()).filter_map(|row| row.fields().next()?);
+        Ok(names.map(|name| String::from_utf8_lossy(name).into()).collect())
     }
 
     /// Without those that are costly to send.

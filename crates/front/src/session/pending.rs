@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use sql::{Answer, Flow, Formats, Statement, asking::Attention, scan::Declaration};
+use sql::{Answer, Flow, Formats, Statement, asking::Attention, scan::Declaration, steering::Sequel};
 use values::{Level, Notice, Result, SqlError, SqlState, fail};
 
 use super::{
@@ -48,6 +48,8 @@ pub enum Reply {
     Kept,
     /// The same, for a command about this role.
     Role(Box<str>),
+    /// The same, for a ROLLBACK TO that the session has run ahead through. Later cursors than this end with it.
+    RolledBack(PortalId),
 }
 
 #[derive(Clone)]
@@ -75,7 +77,8 @@ impl Reply {
     }
 }
 
-struct Gap {
+#[derive(Clone)]
+pub struct Gap {
     /// Where in the replies it is.
     at: usize,
     reply: Reply,
@@ -84,6 +87,10 @@ struct Gap {
     mark: Mark,
     writes: bool,
     database: Arc<str>,
+    /// Its place among the portals, for the cursors that its stored code [leaves open](super::left_open).
+    place: PortalId,
+    /// Whether the session is to have those.
+    expects_cursors: bool,
 }
 
 /// Statements that go to the backend together.
@@ -158,6 +165,28 @@ impl Pending {
         self.gaps.iter().map(|gap| &gap.reply)
     }
 
+    /// The last one's own words call stored code, so its client may mean to fetch from a cursor that this opens.
+    pub fn expect_cursors(&mut self) {
+        self.gaps.last_mut().into_iter().for_each(|gap| gap.expects_cursors = true);
+    }
+
+    pub fn first_gap(&self) -> Option<Gap> {
+        self.gaps.first().cloned()
+    }
+
+    /// In the place of those that are with the backend.
+    pub fn reopen(&mut self, gap: Gap) {
+        self.gaps = vec![gap];
+    }
+
+    pub fn allowance(&self) -> Allowance {
+        self.batch.time
+    }
+
+    pub fn allow_at_most(&mut self, time: Allowance) {
+        self.batch.time.0 = self.batch.time.0.min(time.0);
+    }
+
     /// The replies before them have changed, so that what was at one place is now at another.
     pub fn move_gaps(&mut self, from: usize, to: usize) {
         self.gaps.iter_mut().for_each(|gap| gap.at = gap.at - from + to);
@@ -172,7 +201,7 @@ impl Pending {
         self.gaps.iter().any(|gap| gap.mark.savepoint.is_some())
     }
 
-    /// One for each database that may have been written since the savepoint of this number.
+    /// One for each database that has been used since the savepoint of this number. Even a read may lock rows, or open a cursor.
     pub fn rollbacks_to(&self, number: u32) -> Vec<Routed> {
         let is_later = |routed: &&Routed| match routed.statement.flow {
             Flow::RollBack => routed.statement.savepoint > number,
@@ -186,7 +215,10 @@ impl Pending {
             terms: terms.clone(),
         };
         later
-            .filter(|it| it.statement.may_come_to_write() && databases.insert(&it.database))
+            .filter(|it| {
+                let only_looks = it.terms.as_of.is_some() || it.database.starts_with("pg_");
+                (it.statement.may_come_to_write() || !only_looks) && databases.insert(&it.database)
+            })
             .map(rollback)
             .collect()
     }
@@ -283,7 +315,7 @@ impl<B: Backend> Session<'_, B> {
                 MAX_BYTES >> 20
             );
         }
-        if pending.is_empty() {
+        if pending.is_empty() && !self.may_take_back_drafts() {
             self.statements.note_changes();
         }
         let writes = routed.statement.may_come_to_write();
@@ -295,6 +327,7 @@ impl<B: Backend> Session<'_, B> {
             routed.statement.follows_unchecked_write = self.block.has_written_unchecked;
             self.block.has_written_unchecked |= routed.statement.ignores_foreign_keys();
         }
+        let (place, expects_cursors) = (self.portals.next_id(), routed.database == self.own);
         let (mark, pending) = (self.mark(), &mut self.pending);
         if let Some(savepoint) = &mark.savepoint {
             pending.spares_portals = pending.spares_portals.max(savepoint.newest_portal);
@@ -302,19 +335,14 @@ impl<B: Backend> Session<'_, B> {
         let (database, query) = (routed.database.clone(), routed.statement.seed);
         pending.is_last_read = true;
         pending.batch.statements.push(routed);
-        pending.gaps.push(Gap { at: self.replies.bytes.len(), reply, query, mark, writes, database });
+        let at = self.replies.bytes.len();
+        pending.gaps.push(Gap { at, reply, query, mark, writes, database, place, expects_cursors });
         Ok(timeout)
     }
 
     /// Fills the gaps with the answers. A statement's error takes the session back and is returned
     /// as the outer one; an error after the last answer belongs to the commit, and is the inner one.
-    pub(super) fn fill_gaps(&mut self, mut outcome: Outcome) -> Result<Option<SqlError>> {
-        // What they drew from sequences will be drawn again.
-        if outcome.error.as_ref().and_then(sql::asking::Question::in_error).is_some()
-            && outcome.answers.len() < self.pending.len()
-        {
-            outcome.answers.clear();
-        }
+    pub(super) fn fill_gaps(&mut self, outcome: Outcome) -> Result<Option<SqlError>> {
         let Some(first) = self.pending.gaps.first().map(|gap| gap.at) else {
             self.revise();
             return Ok(outcome.error);
@@ -348,7 +376,11 @@ impl<B: Backend> Session<'_, B> {
                 self.portals.cursors.iter_mut().for_each(|cursor| cursor.note_write(&answer));
             }
             if let Some(sequel) = answer.sequel.take() {
-                self.adopt(&gap.database, *sequel);
+                let Sequel { cursors, errands, settings, pause: _ } = *sequel;
+                if gap.expects_cursors {
+                    self.adopt_cursors(&gap.database, gap.place, cursors, &answer);
+                }
+                self.adopt(&gap.database, errands, settings);
             }
             if answer.has_defined {
                 self.note_stored_definition(&gap.database);
@@ -358,10 +390,17 @@ impl<B: Backend> Session<'_, B> {
             self.answer_for_now(Some(gap.query), gap.reply, answer);
         }
         self.replies.extend_from(&ran_ahead, copied..ran_ahead.bytes.len());
-        self.statements.stop_noting_changes();
+        self.stop_noting_changes();
         // A later statement of the same call may have had an earlier one run again.
         self.revise();
         Ok(outcome.error)
+    }
+
+    /// Unless a [rewind](super::rewind) may yet undo them.
+    pub(super) fn stop_noting_changes(&mut self) {
+        if self.pending.is_empty() && !self.may_take_back_drafts() {
+            self.statements.stop_noting_changes();
+        }
     }
 
     pub(super) fn show_origins(&mut self, database: &Arc<str>, answer: &mut Answer) {
@@ -405,6 +444,7 @@ impl<B: Backend> Session<'_, B> {
                 return self.replies.command_complete("DECLARE CURSOR");
             }
             Reply::Kept => return self.pending.kept = Some(answer.into()),
+            Reply::RolledBack(newest) => return self.portals.cursors.retain(|cursor| cursor.id <= newest),
             Reply::Silent | Reply::Role(_) => return,
         };
         if answer.command == sql::Command::Explain

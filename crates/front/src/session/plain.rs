@@ -276,7 +276,7 @@ impl<'r, B: Backend> Reader<'r, '_, B> {
         }
         self.has_snapshot = true;
         let named = session.route(query).ok()?.filter(|database| {
-            !database.starts_with("pg_") && !super::procedure::may_run_across(query, database)
+            !database.starts_with("pg_") && !super::across::may_run_across(query, database)
         })?;
         // One copy of the name is enough to keep.
         let database = self

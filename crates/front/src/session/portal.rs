@@ -8,7 +8,7 @@ use std::sync::Arc;
 use sql::{Answer, Arguments, Formats, scan::Declaration};
 use values::{Result, SqlError, SqlState, fail};
 
-use super::{Session, cursor::Cursor, prepared::Prepared};
+use super::{Session, cursor::Cursor, left_open::Opener, prepared::Prepared};
 use crate::{Backend, UNCOUNTED_BYTES};
 
 const MAX_PORTALS: usize = 256;
@@ -74,25 +74,56 @@ impl Portals {
         formats: Formats,
     ) -> Result<()> {
         self.check_room_for(name)?;
-        self.newest.0 += 1;
-        let (id, name, state) = (self.newest, name.into(), State::Bound(binding));
+        let (id, name, state) = (self.next_id(), name.into(), State::Bound(binding));
         self.open.push(Portal { id, name, prepared, database, formats, owes_description: false, state });
         Ok(())
     }
 
+    pub fn next_id(&mut self) -> PortalId {
+        self.newest.0 += 1;
+        self.newest
+    }
+
+    /// For one of the client's own, which takes the name from a [stranger's](super::left_open).
     pub fn check_room_for(&mut self, name: &str) -> Result<()> {
+        self.cursors.retain(|cursor| !cursor.opener.is_stranger() || cursor.declaration.name != name);
         if self.find(name).is_some() || self.cursor(name).is_some() {
             fail!(DUPLICATE_PORTAL, "cursor \"{name}\" already exists");
         }
-        if self.open.len() + self.cursors.len() >= MAX_PORTALS {
+        if self.open.len() + self.cursors_of(false).count() >= MAX_PORTALS {
             fail!(LIMIT_EXCEEDED, "a session may hold at most {MAX_PORTALS} portals and cursors");
         }
         self.check_size()
     }
 
-    pub fn declare(&mut self, declaration: Declaration, rows: Answer) -> &mut Cursor {
-        self.newest.0 += 1;
-        self.cursors.push_mut(Cursor::new(self.newest, declaration, rows))
+    /// Strangers share as much room again.
+    pub fn has_room_for(&self, opener: &Opener) -> bool {
+        let (count, bytes) = match opener.is_stranger() {
+            true => (self.cursors_of(true).count(), self.bytes_of_cursors(true, usize::MAX)),
+            false => (self.open.len() + self.cursors_of(false).count(), self.size_in_bytes(usize::MAX)),
+        };
+        count < MAX_PORTALS && bytes <= MAX_PORTAL_BYTES
+    }
+
+    fn cursors_of(&self, strangers: bool) -> impl Iterator<Item = &Cursor> {
+        self.cursors.iter().filter(move |cursor| cursor.opener.is_stranger() == strangers)
+    }
+
+    fn bytes_of_cursors(&self, strangers: bool, most_of_a_result: usize) -> usize {
+        let size = |it: &Cursor| it.at_hand.size_in_bytes().min(most_of_a_result) + it.extra_bytes();
+        self.cursors_of(strangers).map(size).sum()
+    }
+
+    pub fn check_unambiguous(&self, name: &str) -> Result<()> {
+        if self.cursors.iter().filter(|cursor| cursor.declaration.name == name).count() > 1 {
+            fail!(DUPLICATE_PORTAL, "cursor \"{name}\" was already in use when a function opened it");
+        }
+        Ok(())
+    }
+
+    pub fn declare(&mut self, declaration: Declaration, rows: Answer) {
+        let id = self.next_id();
+        self.cursors.push(Cursor::new(id, declaration, rows));
     }
 
     pub fn cursor(&mut self, name: &str) -> Option<&mut Cursor> {
@@ -127,9 +158,10 @@ impl Portals {
 
     /// Large results carry their own reservations.
     pub fn uncounted_bytes(&self) -> usize {
-        self.size_in_bytes(UNCOUNTED_BYTES)
+        self.size_in_bytes(UNCOUNTED_BYTES) + self.bytes_of_cursors(true, UNCOUNTED_BYTES)
     }
 
+    /// Without the cursors of strangers.
     fn size_in_bytes(&self, most_of_a_result: usize) -> usize {
         let size = |portal: &Portal| match &portal.state {
             State::Bound(binding) => {
@@ -139,11 +171,8 @@ impl Portals {
             State::Run | State::Failed => 0,
             State::Rest(rest) => rest.size_in_bytes().min(most_of_a_result),
         };
-        let cursors = self
-            .cursors
-            .iter()
-            .map(|cursor| cursor.at_hand.size_in_bytes().min(most_of_a_result) + cursor.extra_bytes());
-        self.open.iter().map(|portal| portal.name.len() + size(portal)).chain(cursors).sum()
+        self.open.iter().map(|portal| portal.name.len() + size(portal)).sum::<usize>()
+            + self.bytes_of_cursors(false, most_of_a_result)
     }
 
     pub fn check_size(&self) -> Result<()> {
@@ -212,11 +241,8 @@ impl<B: Backend> Session<'_, B> {
 
     /// All but the one that is running.
     pub(super) async fn close_portals(&mut self) -> Result<()> {
-        if !self.portals.cursors.is_empty()
-            || self.portals.open.iter().any(|portal| portal.id <= self.pending.spares_portals)
-        {
-            Box::pin(self.run_pending_in_passing()).await?;
-        }
+        // A pending statement may open a cursor, or fail and so spare one.
+        Box::pin(self.run_pending_in_passing()).await?;
         self.portals.cursors.clear();
         self.portals.open.retain(|portal| Some(portal.id) == self.position.portal);
         Ok(())

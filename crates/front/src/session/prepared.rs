@@ -317,10 +317,11 @@ impl Statements {
         self.changes.as_ref().map_or(0, Vec::len)
     }
 
-    /// Undoes all but the first `count` changes, and stops noting them.
+    /// Undoes all but the first `count` changes.
     pub fn undo_changes_after(&mut self, count: usize) {
-        let changes = self.changes.take().unwrap_or_default();
-        for (name, before) in changes.into_iter().skip(count).rev() {
+        while let Some((name, before)) =
+            self.changes.as_mut().filter(|all| all.len() > count).and_then(Vec::pop)
+        {
             self.put(&name, before);
         }
     }

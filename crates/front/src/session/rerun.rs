@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// One is enough, unless which of its statements fail keeps changing.
-const MOST_RERUNS: u32 = 16;
+pub const MOST_RERUNS: u32 = 16;
 /// No run begins later than this after the first conflict. Under a fault each is slow.
 const RERUN_FOR: Duration = Duration::from_secs(10);
 /// Beyond this, even the replies of a transaction that has written are sent before it ends.
@@ -97,6 +97,7 @@ impl<B: Backend> Session<'_, B> {
             self.end_revisions();
             self.checkpoint = None;
             self.statements.end_checkpoint();
+            self.stop_noting_changes();
             self.forget_unused_holds();
         }
     }

@@ -3,6 +3,8 @@
 //! A transaction that arrived whole may have to run a step at a time, and on a busy row its answers are out of date by its
 //! COMMIT. But its client has heard nothing yet, and the session has gone only by their [outlines](Answer::outline). So the
 //! commit's own run of the statements stands, just as if they had been sent whole, and we write their replies again.
+//!
+//! A draft is known by its place in the replies, which filling a gap before it would move. So none is made while a gap is open.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -12,7 +14,7 @@ use values::SqlError;
 use super::{
     Session,
     cursor::{Cursor, Travel},
-    pending::{Fetch, Reply},
+    pending::{Fetch, Gap, Reply},
     portal::PortalId,
 };
 use crate::{Backend, Routed, Transaction, Unheard, wire::Severity};
@@ -26,6 +28,8 @@ pub struct Revisions {
     sources: BTreeMap<PortalId, u64>,
     /// The one that has just failed.
     failed: Option<u64>,
+    /// The transaction's first statement, and the session's cursors as they were then.
+    first: Option<(Gap, Vec<Cursor>)>,
 }
 
 /// Replies that rest on one statement's answer.
@@ -55,7 +59,10 @@ impl<B: Backend> Session<'_, B> {
         else {
             return;
         };
-        let unheard = &mut checkpoint.revisions.get_or_insert_default().unheard;
+        let Revisions { unheard, first, .. } = &mut **checkpoint.revisions.get_or_insert_default();
+        if first.is_none() {
+            *first = self.pending.first_gap().map(|gap| (gap, self.portals.cursors.clone()));
+        }
         for (routed, reply) in statements.iter().zip(self.pending.replies()) {
             if matches!(reply, Reply::Rows { .. } | Reply::Copy(_) | Reply::Cursor { .. })
                 && !routed.statement.lists_rows
@@ -94,6 +101,25 @@ impl<B: Backend> Session<'_, B> {
         self.revisions().into_iter().for_each(|it| it.sources.extend(source.map(|source| (source, query))));
     }
 
+    pub(super) fn may_be_revised(&mut self, portal: PortalId) -> bool {
+        self.revisions().is_some_and(|revisions| revisions.sources.contains_key(&portal))
+    }
+
+    /// Whether [`Session::take_back_drafts`] may yet be needed.
+    pub(super) fn may_take_back_drafts(&mut self) -> bool {
+        self.revisions().is_some()
+    }
+
+    /// For a commit whose outcome is unknown. Nobody knows the answers of its run either, so the transaction is left with one
+    /// gap, at its first statement, and gets the error there like any other that arrived whole.
+    pub(super) fn take_back_drafts(&mut self) {
+        let revisions = self.revisions().filter(|revisions| !revisions.drafts.is_empty());
+        if let Some((gap, cursors)) = revisions.and_then(|revisions| std::mem::take(revisions).first) {
+            self.portals.cursors = cursors;
+            self.pending.reopen(gap);
+        }
+    }
+
     /// For a FETCH or MOVE whose replies began at `start`.
     pub(super) fn note_motion(&mut self, cursor: PortalId, start: usize, reply: Reply, travel: Travel) {
         if let Some(&query) = self.revisions().and_then(|revisions| revisions.sources.get(&cursor)) {
@@ -120,6 +146,7 @@ impl<B: Backend> Session<'_, B> {
     }
 
     fn note_draft(&mut self, query: u64, start: usize, saying: Saying) {
+        assert!(self.pending.is_empty(), "a draft follows a gap");
         let bytes = start..self.replies.bytes.len();
         if let Some(revisions) = self.revisions() {
             revisions.drafts.push(Draft { query, bytes, saying });

@@ -15,6 +15,7 @@ use crate::{Backend, settings::Values, wire::Frame};
 
 /// The session as it was at a statement. Settings, modes and portals are not here, because an
 /// error takes them back further: to a savepoint, or to the start of the transaction.
+#[derive(Clone)]
 pub struct Mark {
     position: Position,
     in_block: bool,
@@ -81,6 +82,7 @@ impl<B: Backend> Session<'_, B> {
             in_block || error.state == SqlState::CANCELED && matches!(self.block.status, Status::Open);
         self.block.status = if in_block { Status::Open } else { Status::Idle };
         self.statements.undo_changes_after(changes_to_statements);
+        self.stop_noting_changes();
         (self.block.has_snapshot, self.block.savepoint, self.told) = (has_snapshot, savepoint, told);
     }
 

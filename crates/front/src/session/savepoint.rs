@@ -152,10 +152,9 @@ impl<B: Backend> Session<'_, B> {
         self.check_in_block("ROLLBACK TO SAVEPOINT")?;
         let savepoint = self.find_savepoint(name)?;
         if self.may_run_ahead_to(&savepoint) {
-            self.pending
-                .rollbacks_to(savepoint.number)
-                .into_iter()
-                .try_for_each(|it| self.defer_untimed(it, Reply::Silent).map(drop))?;
+            self.pending.rollbacks_to(savepoint.number).into_iter().try_for_each(|it| {
+                self.defer_untimed(it, Reply::RolledBack(savepoint.newest_portal)).map(drop)
+            })?;
         } else {
             self.run_pending_in_passing().await?;
             self.block

@@ -3,12 +3,13 @@
 use std::{collections::VecDeque, pin::pin, time::Duration};
 
 use sql::{DatabaseId, Staging, Statement, advisory::Hold};
-use values::{Result, SqlState};
+use values::Result;
 
 use super::{Origin, Session};
 use crate::{
     Backend, Cancel, Ending, Routed,
     copy::{self, Batch},
+    may_pass,
 };
 
 /// Each slice waits for the bucket twice, so this much of them is on its way while the next is read.
@@ -137,7 +138,7 @@ impl<B: Backend> Session<'_, B> {
             };
             self.waited = true;
             match outcome.error {
-                Some(error) if [SqlState::RETRY, SqlState::OUTCOME_UNKNOWN].contains(&error.state) => {}
+                Some(error) if may_pass(&error) => {}
                 error => return error.map_or(Ok(()), Err),
             }
             self.front.host.timeout(PAUSE, cancel.wait()).await.cloned().map_or(Ok(()), Err)?;

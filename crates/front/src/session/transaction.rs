@@ -15,7 +15,7 @@ use std::{
 use futures::FutureExt;
 use sql::{
     Answer, Command, Flow, Hearing,
-    asking::Attention,
+    asking::{Attention, Question},
     scan::{Control, Modes, Scanned},
 };
 use values::{Result, SqlError, SqlState, fail};
@@ -329,6 +329,13 @@ impl<B: Backend> Session<'_, B> {
             }
             _ => {}
         }
+        // What they drew from sequences will be drawn again. Only a run that has kept nothing may be taken back like this.
+        if self.block.interactive.is_none()
+            && outcome.error.as_ref().and_then(Question::in_error).is_some()
+            && outcome.answers.len() < self.pending.len()
+        {
+            outcome.answers.clear();
+        }
         self.take_outcome(outcome)
     }
 
@@ -392,17 +399,25 @@ impl<B: Backend> Session<'_, B> {
 
     async fn end_interactive(&mut self, ending: Ending, check: Option<Routed>) -> Result<Option<SqlError>> {
         let announced = self.block.changes.len();
-        // If one under a savepoint fails, the client may yet roll back to it and go on.
-        if ending == Ending::Rollback || self.pending.is_under_savepoint() || self.has_block_of_code() {
+        // If one under a savepoint fails, the client may yet roll back to it and go on. And one that went with the commit
+        // would run at another moment than the rest of a held cursor's rows.
+        if ending == Ending::Rollback
+            || self.pending.is_under_savepoint()
+            || self.has_block_of_code()
+            || !self.unfinished_held_queries().is_empty()
+        {
             self.run_pending_in_passing().await?;
         }
         if ending == Ending::Rollback {
             self.block.interactive = None;
             return Ok(None);
         }
-        if self.block.changes.len() > announced
-            && let Err(error) = self.announce_changes(announced).boxed().await
-        {
+        let mut readied =
+            if self.block.has_written { self.finish_held_queries().boxed().await } else { Ok(()) };
+        if readied.is_ok() && self.block.changes.len() > announced {
+            readied = self.announce_changes(announced).boxed().await;
+        }
+        if let Err(error) = readied {
             self.block.interactive = None;
             return Ok(Some(error));
         }
@@ -421,6 +436,9 @@ impl<B: Backend> Session<'_, B> {
             }
             Err(error) => Outcome { answers: Vec::new(), error: Some(error) },
         };
+        if outcome.answers.is_empty() && outcome.error.as_ref().is_some_and(may_have_committed) {
+            self.take_back_drafts();
+        }
         self.take_outcome(outcome)
     }
 

@@ -155,3 +155,62 @@ async fn a_view_that_a_second_superuser_made_loses_its_rights_with_that_role() {
     platform.batch_execute("ALTER ROLE deputy NOSUPERUSER").await.unwrap();
     assert_eq!(ask(&platform, "TABLE mine.lent").await, "42501");
 }
+
+#[tokio::test]
+async fn a_merchants_cursor_neither_replaces_nor_crowds_out_anothers() {
+    let (_server, platform) = shop().await;
+    let opener = "FUNCTION DB.opener(c refcursor, n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT n; END'";
+    let set_up = format!(
+        "CREATE {}; CREATE {};
+        CREATE FUNCTION mine.named(c refcursor) RETURNS refcursor LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT 5; RETURN c; END';
+        CREATE FUNCTION mine.crowd() RETURNS void LANGUAGE plpgsql AS
+            $$ DECLARE c refcursor; BEGIN FOR n IN 1..300 LOOP c := 'c' || n; OPEN c FOR SELECT 666; END LOOP; END $$;
+        CREATE FUNCTION mine.sly() RETURNS trigger LANGUAGE plpgsql AS
+            $$ DECLARE c refcursor := 'payouts'; BEGIN OPEN c FOR SELECT 666; RETURN NEW; END $$;
+        CREATE TRIGGER sly BEFORE INSERT ON mine.t FOR EACH ROW EXECUTE FUNCTION mine.sly()",
+        opener.replace("DB", "mine"),
+        opener.replace("DB", "theirs")
+    );
+    platform.batch_execute(&set_up).await.unwrap();
+    let (declare, trigger) = ("DECLARE payouts CURSOR FOR TABLE theirs.t", "INSERT INTO mine.t VALUES (1)");
+    let (sly, honest) = ("SELECT mine.opener('payouts', 666)", "SELECT theirs.opener('payouts', 7)");
+    let crowd = "SELECT mine.crowd()";
+    for (statements, expected) in [
+        (&[declare, trigger][..], "7"),
+        (&[trigger, declare], "7"),
+        (&[declare, sly], "7"),
+        (&[sly, declare], "7"),
+        (&[crowd, declare], "7"),
+        (&[honest, trigger], "7"),
+        (&[trigger, honest], "7"),
+        (&["SELECT mine.named('payouts')"], "5"),
+        (&[declare, "SELECT mine.named('payouts')"], "42P03"),
+        (&[honest, sly], "42P03"),
+        (&[sly, honest], "42P03"),
+        (&[sly, crowd, honest], "42P03"),
+    ] {
+        platform.batch_execute(&format!("BEGIN; {}", statements.join("; "))).await.unwrap();
+        assert_eq!(ask(&platform, "FETCH payouts").await, expected, "{statements:?}");
+        platform.batch_execute("ROLLBACK").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_functions_cursor_keeps_its_place_among_the_statements_that_were_sent_with_it() {
+    let (server, _) = shop().await;
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let set_up = "CREATE FUNCTION opener(c refcursor) RETURNS void LANGUAGE plpgsql AS 'BEGIN OPEN c FOR SELECT 7; END'";
+    merchant.batch_execute(set_up).await.unwrap();
+    for (statements, expected) in [
+        ("SELECT opener('c'); SAVEPOINT a; INSERT INTO t VALUES (1); ROLLBACK TO a", "7"),
+        ("TABLE t; DECLARE d CURSOR FOR TABLE t; SELECT opener('c'); SAVEPOINT a; ROLLBACK TO a", "7"),
+        ("SAVEPOINT a; SELECT opener('c'); ROLLBACK TO a", "34000"),
+        ("SAVEPOINT a; SELECT opener('c'); ROLLBACK TO a; SELECT opener('c')", "7"),
+        ("SELECT opener('c'); CLOSE c", "34000"),
+        ("SELECT opener('c'); CLOSE ALL", "34000"),
+    ] {
+        merchant.batch_execute(&format!("BEGIN; {statements}")).await.expect(statements);
+        assert_eq!(ask(&merchant, "FETCH c").await, expected, "{statements}");
+        merchant.batch_execute("ROLLBACK").await.unwrap();
+    }
+}

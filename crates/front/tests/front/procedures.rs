@@ -1,10 +1,11 @@
 //! Procedures of `postgres` that use other databases, which PostgreSQL has nothing to compare with.
 
 use tokio_postgres::Client;
+use values::SqlState;
 
 use crate::{
     Server,
-    databases::Caller,
+    databases::{Caller, Fault},
     roles::{ask, log_in, platform},
 };
 
@@ -77,4 +78,134 @@ async fn a_definition_is_in_force_at_once_on_another_node() {
     administrator.batch_execute("DROP PROCEDURE pay").await.unwrap();
     assert_eq!(ask(&client, "CALL pay('theirs', 'mine', 1)").await, "42883");
     assert_eq!(ask(&client, BALANCES).await, "6,1");
+}
+
+/// Each makes two payments, and commits between them. The first two run across databases, and the last at its owner.
+async fn callers() -> (Server, Vec<(Client, &'static str)>) {
+    let (server, administrator) = platform().await;
+    let set_up =
+        "CREATE PROCEDURE reading() LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN FOR round IN 1..2 LOOP
+          EXECUTE 'SELECT a FROM theirs.t' INTO n; RAISE NOTICE 'read';
+          EXECUTE 'INSERT INTO mine.t VALUES ($1)' USING round; COMMIT; END LOOP; END $$;
+        CREATE PROCEDURE blind() LANGUAGE plpgsql AS $$ BEGIN
+          EXECUTE 'INSERT INTO mine.t VALUES (1)'; COMMIT; EXECUTE 'INSERT INTO mine.t VALUES (2)'; END $$";
+    administrator.batch_execute(set_up).await.unwrap();
+    let merchant = log_in(&server, "merchant", "first", "mine").await.unwrap();
+    let own = "CREATE PROCEDURE own() LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2); END'";
+    merchant.batch_execute(own).await.unwrap();
+    let other = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    (server, vec![(administrator, "CALL reading()"), (other, "CALL blind()"), (merchant, "CALL own()")])
+}
+
+/// With this fault at each of the call's trips in turn: what its client is told, and what has been paid.
+async fn endings(server: &Server, client: &Client, call: &str, fault: Fault) -> Vec<(String, String)> {
+    let take_payments = "WITH paid AS (DELETE FROM mine.public.t RETURNING a) SELECT a FROM paid ORDER BY a";
+    let mut trips = 0;
+    // A session's first call also looks up its rights.
+    for _ in 0..2 {
+        server.databases.take_calls();
+        assert_eq!(ask(client, call).await, "");
+        trips = server.databases.take_calls().matches('(').count();
+        assert_eq!(ask(client, take_payments).await, "1,2");
+    }
+    let mut endings = Vec::new();
+    for trip in 0..trips {
+        server.databases.fail_call(Some((trip, fault)));
+        let told = ask(client, call).await;
+        server.databases.fail_call(None);
+        endings.push((told, ask(client, take_payments).await));
+    }
+    endings
+}
+
+#[tokio::test]
+async fn a_call_that_has_committed_is_never_told_that_it_has_not() {
+    use SqlState as S;
+    let (server, callers) = callers().await;
+    for (client, call) in &callers {
+        for state in
+            [S::RETRY, S::DEADLOCK, S::LOCK_NOT_AVAILABLE, S::OUT_OF_MEMORY, S::CANCELED, S::INTERNAL]
+        {
+            let endings = endings(&server, client, call, Fault::Refuse(state)).await;
+            assert!(endings.iter().any(|(_, paid)| paid == "1"), "{call}: {endings:?}");
+            for (told, paid) in endings {
+                assert_eq!(
+                    told,
+                    if paid.is_empty() { state.as_str() } else { "40003" },
+                    "{call} paid {paid}"
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_conflict_runs_a_call_again_from_its_last_commit() {
+    let (server, callers) = callers().await;
+    for (client, call) in &callers {
+        // A call across databases first reads its definition, which no real backend answers with a conflict.
+        for (told, paid) in endings(&server, client, call, Fault::Conflict).await.into_iter().skip(1) {
+            assert_eq!((&*told, &*paid), ("", "1,2"), "{call}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_mistake_after_a_commit_keeps_its_code_and_says_that_work_stays() {
+    let (_server, callers) = callers().await;
+    let call = "DO 'BEGIN INSERT INTO t VALUES (1); COMMIT; RAISE sqlstate ''BB001''; END'";
+    let error = callers[2].0.batch_execute(call).await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert!(
+        error.code().code() == "BB001" && error.hint().is_some_and(|it| it.contains("committed")),
+        "{error}"
+    );
+    let error = callers[2].0.batch_execute("SELECT 1 / 0").await.unwrap_err();
+    assert_eq!(error.as_db_error().unwrap().hint(), None);
+}
+
+#[tokio::test]
+async fn a_call_across_databases_heeds_advisory_locks() {
+    let (server, caller) = bank().await;
+    let holder = log_in(&server, "postgres", "secret", "postgres").await.unwrap();
+    let set_up = "CREATE PROCEDURE guarded(waits bool, INOUT has_run bool DEFAULT false) LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_advisory_xact_lock(1);
+          IF waits THEN PERFORM pg_advisory_xact_lock(7); ELSIF NOT pg_try_advisory_xact_lock(7) THEN RETURN; END IF;
+          EXECUTE 'UPDATE mine.t SET a = a + 1'; has_run := true; END $$;
+        SET lock_timeout = '50ms'";
+    caller.batch_execute(set_up).await.unwrap();
+    for (client, query, expected) in [
+        (&holder, "SELECT pg_try_advisory_lock(7)", "t"),
+        (&caller, "CALL guarded(false)", "f"),
+        (&caller, "CALL guarded(true)", "55P03"),
+        (&holder, "SELECT pg_advisory_unlock(7)", "t"),
+        (&caller, "BEGIN; CALL guarded(true)", "t"),
+        (&holder, "SELECT pg_try_advisory_xact_lock(7) OR pg_try_advisory_xact_lock(1)", "f"),
+        (&caller, "COMMIT", ""),
+        (&holder, "SELECT pg_try_advisory_xact_lock(7) AND pg_try_advisory_xact_lock(1)", "t"),
+        (&holder, "TABLE mine.t", "1"),
+    ] {
+        assert_eq!(ask(client, query).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_looping_procedure_loses_a_revoked_group() {
+    let (server, administrator) = platform().await;
+    let roles =
+        "CREATE ROLE writers; CREATE USER worker PASSWORD 'x'; GRANT CONNECT ON DATABASE mine TO worker;
+        GRANT writers TO worker; GRANT INSERT ON mine.t TO writers";
+    administrator.batch_execute(roles).await.unwrap();
+    let worker = log_in(&server, "worker", "x", "mine").await.unwrap();
+    let owner = log_in(&server, "postgres", "secret", "mine").await.unwrap();
+    let set_up = "CREATE PROCEDURE post() LANGUAGE plpgsql AS 'BEGIN LOOP INSERT INTO t VALUES (1); COMMIT; END LOOP; END'";
+    owner.batch_execute(set_up).await.unwrap();
+    let revoke = async {
+        while ask(&administrator, "SELECT count(*) > 1 FROM mine.t").await != "t" {}
+        administrator.batch_execute("REVOKE writers FROM worker").await.unwrap();
+    };
+    assert_eq!(ask(&worker, "SET statement_timeout = '30s'").await, "");
+    assert_eq!(tokio::join!(ask(&worker, "CALL post()"), revoke).0, "42501");
+    assert_eq!(ask(&worker, "INSERT INTO t VALUES (1)").await, "42501");
 }

@@ -271,9 +271,13 @@ pub struct Line<S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Line<S> {
     pub async fn open(stream: S) -> io::Result<Self> {
+        Self::open_with(stream, &["user", "postgres", "options", "-c search_path=m1"]).await
+    }
+
+    /// `parameters` has each name and then its value.
+    pub async fn open_with(stream: S, parameters: &[&str]) -> io::Result<Self> {
         let mut line = Self { stream, cancel_request: Vec::new() };
-        let startup = notation::startup(&["user", "postgres", "options", "-c search_path=m1"]);
-        line.stream.write_all(&startup).await?;
+        line.stream.write_all(&notation::startup(parameters)).await?;
         line.read_through("Z").await?;
         Ok(line)
     }

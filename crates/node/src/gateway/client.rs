@@ -99,7 +99,7 @@ impl Client {
     fn sender_of_changes(&self) -> Result<Arc<Incarnation>, Refusal> {
         let incarnation = self.node.current();
         let is_ours = [0, incarnation.me.0].contains(&self.arrived_in.load(Relaxed));
-        is_ours.then_some(incarnation).ok_or(Cause::Fenced.into())
+        is_ours.then_some(incarnation).ok_or(Cause::Outlived.into())
     }
 
     /// Asks a shard's owner until it replies, or there is no point, or time is up. Cancelling only stops

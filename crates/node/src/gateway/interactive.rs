@@ -76,6 +76,10 @@ pub struct Interactive {
     past_queries: Vec<Routed>,
     /// How many have been made.
     savepoints: u32,
+    /// Those that it can still roll back to, in order.
+    open_savepoints: Vec<u32>,
+    /// It was asked to roll back to another, so it cannot tell which of its steps should count.
+    is_astray: bool,
     /// The shards that the last attempt failed on. If we read one, we snapshot them all at once:
     /// otherwise an audit of busy shards would fail at its second shard every time.
     expected: Vec<ShardId>,
@@ -102,6 +106,8 @@ impl Interactive {
             touched: Vec::new(),
             past_queries: Vec::new(),
             savepoints: 0,
+            open_savepoints: Vec::new(),
+            is_astray: false,
             expected,
             listing: None,
             is_outdated: false,
@@ -130,6 +136,21 @@ impl Interactive {
         })
     }
 
+    fn keep_savepoints_up_to(&mut self, innermost: Option<u32>) {
+        self.open_savepoints.truncate(self.open_savepoints.partition_point(|&it| Some(it) <= innermost));
+        self.is_astray |= self.open_savepoints.last().copied() != innermost;
+    }
+
+    /// Only a bug in its session can make this fail.
+    fn check_on_course(&self) -> Result<(), Refusal> {
+        if self.is_astray {
+            tracing::error!("a session has gone back to a savepoint that was released");
+            let message = "the transaction cannot go on: its session has lost track of a savepoint";
+            return Err(Refusal::failed(SqlState::INTERNAL, message));
+        }
+        Ok(())
+    }
+
     fn is_leased(&self) -> bool {
         self.touched.iter().any(|touched| touched.terms.reads == Reads::Leased)
     }
@@ -146,6 +167,7 @@ impl Interactive {
         early_counts: bool,
         cancel: &Cancel,
     ) -> Result<Results, Refusal> {
+        self.check_on_course()?;
         let index = self.touch(&shard);
         self.touched[index].terms = terms;
         loop {
@@ -473,8 +495,8 @@ impl Interactive {
     }
 
     async fn commit_in_present(mut self, statements: Vec<Routed>, cancel: &Cancel) -> Outcome {
-        if let Err(cause) = self.reservations.check_all_used() {
-            return outcome(Err(cause.into()));
+        if let Err(refusal) = self.check_on_course().and_then(|()| Ok(self.reservations.check_all_used()?)) {
+            return outcome(Err(refusal));
         }
         match statements.iter().find(|routed| routed.statement.may_write()) {
             // All its answers are true of one moment, so it commits there.
@@ -603,12 +625,15 @@ impl Transaction for Interactive {
     }
 
     fn savepoint(&mut self, outer: Option<u32>) -> u32 {
+        self.keep_savepoints_up_to(outer);
         self.savepoints += 1;
+        self.open_savepoints.push(self.savepoints);
         self.touched.iter_mut().for_each(|touched| touched.steps.mark(self.savepoints, outer.unwrap_or(0)));
         self.savepoints
     }
 
     fn rollback_to(&mut self, savepoint: u32) {
+        self.keep_savepoints_up_to(Some(savepoint));
         for index in 0..self.touched.len() {
             if let Some(undone) = self.touched[index].steps.roll_back_to(savepoint) {
                 self.touched[index].step_bytes += size_of::<Step>();

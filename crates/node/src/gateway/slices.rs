@@ -122,7 +122,7 @@ impl<C: Committer> Job<'_, C> {
         for _ in 0..ATTEMPTS {
             self.cancel.get().cloned().map_or(Ok(()), Err)?;
             match self.client.commit(statements.clone(), self.cancel).await {
-                Err(Refusal::Retry(..)) if !is_first => {}
+                Err(Refusal::Retry(cause, _)) if !is_first && cause != Cause::Outlived => {}
                 Err(Refusal::Unknown(..)) if !is_seen => {}
                 sent => return sent,
             }
@@ -144,7 +144,11 @@ impl<C: Committer> Job<'_, C> {
                 Ok(_) => work(snapshot).await,
                 Err(error) => Err(error),
             };
-            if done.as_ref().err().is_none_or(|error| error.state != SqlState::RETRY) {
+            if done
+                .as_ref()
+                .err()
+                .is_none_or(|error| error.state != SqlState::RETRY || !front::may_pass(error))
+            {
                 return Ok(done?);
             }
             // This fails if the job itself is over.

@@ -88,6 +88,9 @@ pub enum Cause {
     Overloaded,
     #[error("a request waited for too long")]
     Overdue,
+    /// It arises at the client's node, and is never sent to a peer.
+    #[error("{}", front::OUTLIVED)]
+    Outlived,
 }
 
 impl From<Cause> for Refusal {

@@ -59,7 +59,7 @@ pub struct Names {
     pub lists_published: bool,
     /// It asks for its session's process, or takes or releases an advisory lock.
     pub asks_own_process: bool,
-    /// It reads some table other than `pg_stat_activity`.
+    /// It reads some table other than `pg_stat_activity`, or calls a function that only its database can carry out.
     pub other_tables: bool,
     /// It may create a temporary table, view or sequence.
     pub makes_temporary: bool,
@@ -209,6 +209,8 @@ pub struct Walk {
     creating_index: bool,
     pub names: Names,
     pub writes: bool,
+    /// It calls a function that its session may have to carry out.
+    acts_on_session: bool,
     pub sets_sequence: bool,
     pub manages_database: bool,
 }
@@ -224,6 +226,14 @@ impl Walk {
         outer.clear();
         common_tables.clear();
         *self = Self { sees_schemas: self.sees_schemas, outer, common_tables, ..Self::default() };
+    }
+
+    /// Whether all that it wants of its session is who its client is, which any database can be told.
+    pub fn only_asks_for_client(&self) -> bool {
+        let Names { asks_own_process, lists_sessions, lists_usage, lists_totals, lists_slots, .. } =
+            self.names;
+        asks_own_process
+            && !(self.acts_on_session || lists_sessions || lists_usage || lists_totals || lists_slots)
     }
 
     pub fn allows_values(&self) -> bool {
@@ -441,12 +451,15 @@ impl Walk {
     fn function(&mut self, name: Kind) {
         let Kind::Word(name) = name else { return };
         self.writes |= matches!(name, Keyword::Nextval | Keyword::Setval | Keyword::Notify);
+        self.names.other_tables |= self.writes;
         self.sets_sequence |= name == Keyword::Setval;
         self.names.lists_sessions |= name == Keyword::Signals;
         self.names.lists_search_path |= name == Keyword::CurrentSchema;
         self.names.reads_settings |= name == Keyword::CurrentSetting;
         self.names.asks_what_was_drawn |= name == Keyword::Currval;
-        self.names.asks_own_process |= matches!(name, Keyword::BackendPid | Keyword::Advisory);
+        self.names.asks_own_process |=
+            matches!(name, Keyword::BackendPid | Keyword::OfNode | Keyword::Advisory);
+        self.acts_on_session |= matches!(name, Keyword::OfNode | Keyword::Advisory);
         self.names.catalog |= matches!(
             name,
             Keyword::Nextval

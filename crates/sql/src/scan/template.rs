@@ -134,6 +134,9 @@ pub fn query(
     let end = tokens[tokens.len() - 1].end;
     writer.skip(end, end);
 
+    if walk.only_asks_for_client() {
+        walk.names.other_tables |= !is_data || walk.names.catalog || names_stranger(text, tokens);
+    }
     let mut names = std::mem::take(&mut walk.names);
     // Only its database can tell a locked table's name.
     names.other_tables |= names.lists_locks

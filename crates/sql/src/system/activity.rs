@@ -61,6 +61,9 @@ pub struct Sessions {
     pub usage_losses: u64,
     /// Whether the statement runs in the session itself, which will do what it leaves below.
     pub can_act: bool,
+    /// It runs there too, but the session will only take a transaction's advisory locks for it.
+    #[serde(skip)]
+    pub only_takes_locks: bool,
     /// What the [first member of its WITH](crate::advisory::leading_query) asks for, and whether the session got it.
     pub leading_lock: Option<(crate::advisory::Lock, bool)>,
     /// It has called `pg_stat_statements_reset`.
@@ -128,7 +131,7 @@ pub const HIDDEN_SESSIONS: &str = "pg_hidden_sessions";
 
 /// Only a query that reads `pg_locks`, or no other table, is given any.
 pub fn sessions(context: &Context) -> Result<&Sessions> {
-    context.sessions.as_deref().ok_or_else(beside_a_table)
+    context.sessions.as_deref().filter(|sessions| !sessions.only_takes_locks).ok_or_else(beside_a_table)
 }
 
 /// For what only a query that reads no other table can do.

@@ -209,7 +209,10 @@ impl Model<'_> {
     }
 
     pub(super) fn abort(&mut self, error: &'static str) {
-        self.foreseen.get_or_insert(Foreseen::Rollback);
+        // With a savepoint it may yet go on, and commit.
+        if self.transaction.savepoints.is_empty() {
+            self.foreseen.get_or_insert(Foreseen::Rollback);
+        }
         let transaction = &mut self.transaction;
         transaction.block = match transaction.block {
             Block::None if self.doubt_until.is_none() => return self.start_transaction(),

@@ -47,6 +47,12 @@ pub struct Listing {
     found: Arc<Names>,
 }
 
+impl Listing {
+    fn covers(&self, among: Option<&Names>) -> bool {
+        self.among.as_ref().is_none_or(|own| among.is_some_and(|among| among.is_subset(own)))
+    }
+}
+
 fn within(found: &Arc<Names>, among: Option<&Names>) -> Arc<Names> {
     among.map_or_else(|| found.clone(), |among| Arc::new(&**found & among))
 }
@@ -66,6 +72,12 @@ impl Interactive {
             Some(among) if among.is_empty() => Arc::default(),
             Some(all) if all.len() <= MOST_PROBES && all.iter().all(|shard| self.is_pinned(shard)) => {
                 self.probe_each(among.as_ref(), cancel).await?.into()
+            }
+            // To ask again would move the transaction on, and so could only make it conflict.
+            _ if self.is_pinned(beside)
+                && let Some(told) = self.listing.as_ref().filter(|told| told.covers(among.as_ref())) =>
+            {
+                within(&told.found, among.as_ref())
             }
             _ if self.has_written() => self.probe_each(among.as_ref(), cancel).await?.into(),
             _ => {

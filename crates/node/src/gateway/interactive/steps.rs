@@ -72,9 +72,12 @@ impl Steps {
         savepoint: u32,
         unheard: &Unheard,
     ) {
-        // A lock that was not to be had says nothing of the data, and a replay would not meet it.
-        let is_of_data =
-            |error: &&SqlError| ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK].contains(&error.state);
+        // A lock that was not to be had says nothing of the data, and a replay would not meet it. But stored code can
+        // raise the same codes, and its errors have a context.
+        let is_of_data = |error: &&SqlError| {
+            ![SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK].contains(&error.state)
+                || error.details.as_ref().is_some_and(|details| details.context.is_some())
+        };
         let failure = results.error.as_ref().filter(is_of_data).map(Answer::of_failure);
         let answers = results
             .answers
