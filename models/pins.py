@@ -17,6 +17,7 @@ import search
 CASES = {"one-owner": (3, 0), "takeover": (2, 1)}  # Snapshots and takeovers.
 MISTAKES = {
     "pins-before-base": ("one-owner", "the pins are listed before the base is chosen"),
+    "pins-unlisted": ("one-owner", "a template that shows no uploads is taken to have no pins"),
     "no-second-look": ("one-owner", "a copy checks only that the horizon has not passed its moment"),
     "no-horizon": ("one-owner", "the owner vouches for the moment, whatever the horizon"),
     "horizon-before-pin": ("one-owner", "the owner vouches by the horizon that it knew when it lent"),
@@ -82,6 +83,8 @@ class Model:
     def expire(self, state, index, owner):
         if owner.pins is None and (owner.base is not None or self.mistake == "pins-before-base"):
             pins = frozenset([state.copy.snapshot] if state.copy and state.copy.is_pinned else [])
+            if self.mistake == "pins-unlisted":
+                yield "finds no uploads, which are all in packs", with_owner(state, index, owner._replace(pins=frozenset()))
             yield "lists the pins", with_owner(state, index, owner._replace(pins=pins))
         elif owner.base is None:
             for base in {read_from(state, owner, horizon) for horizon in range(state.horizon + 1)}:

@@ -239,6 +239,7 @@ impl Incarnation {
                     // The shard is ours to open, and the plan will open it along with the others.
                     (Err(Refusal::Unready(_)), Task::Coordinate(..)) => None,
                     (Err(Refusal::Failed(_)), Task::OpenToDrop) => {
+                        Box::pin(self.placement.leave_epoch_that_closed(shard)).await?;
                         Some(Box::pin(self.shards.open_to_drop(shard)).await?)
                     }
                     (opened, _) => Some(opened?),

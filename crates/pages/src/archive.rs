@@ -275,17 +275,20 @@ impl Archive {
             None => (self.shelf.clone(), image.clone()),
         };
         let (old_root, footing_root) =
-            futures::try_join!(root_of(previous.as_deref()), root_of(footing.as_deref()))?;
+            futures::join!(root_of(previous.as_deref()), root_of(footing.as_deref()));
+        // A database that has taken a dropped one's name needs nothing of that one's manifest, which may be damaged.
+        let has_every_page =
+            || image.0.changed_since(Generation::default()).len() >= image.0.stored_pages() as usize;
+        let footing_root = footing_root.or_else(|error| has_every_page().then_some(None).ok_or(error))?;
+        let old_root = old_root.ok().flatten();
         let before = footing.as_deref().zip(footing_root.as_deref());
         // If this snapshot fails, the next is an ordinary one, which reads less.
         let purge = self.purge.take();
         let Draft { mut root, superseded, purge, .. } =
             Draft::write(&shelf, &image, before, &self.staging, purge, past.stamp, packer.as_ref()).await?;
-        root.wide |= old_root.as_ref().is_some_and(|old| old.wide);
-        let chained = previous.as_ref().zip(old_root.as_ref());
-        root.ancestors = chained
-            .map(|(previous, root)| chain::ancestors(&root.ancestors, previous.link()))
-            .unwrap_or_default();
+        root.wide |= old_root.as_ref().map_or(previous.is_some(), |old| old.wide);
+        let earlier = old_root.as_ref().map_or(&[][..], |old| &old.ancestors);
+        root.ancestors = previous.as_ref().map(|it| chain::ancestors(earlier, it.link())).unwrap_or_default();
 
         let pages = image.read(&root.inline).await?;
         let (nonce, changes) = (shelf.store.host.random(), past.changes.clone());

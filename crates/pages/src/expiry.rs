@@ -124,13 +124,13 @@ impl Base {
                 None => {}
             }
         }
-        // Whatever can be pinned has uploads, so a small database saves the listing. But an earlier epoch's manifest
-        // may be off our chain, and have them all in lanes that we have not listed.
-        let is_ours = |(name, _): &(SnapshotName, String)| name.epoch == self.expiry.newest.name.epoch;
-        let is_small = uploads.is_empty() && manifests.iter().all(is_ours);
-        let pinned = if is_small { Vec::new() } else { store.list_pins(prefix).await };
         let needed: Set<_> = owned_by(&root, prefix).collect();
         uploads.retain(|key| !needed.contains(key));
+        if uploads.is_empty() && manifests.is_empty() {
+            return Ok(Garbage::default());
+        }
+        // Only the pins say that nothing is pinned. A shard that shows no uploads may have them all in packs.
+        let pinned = store.list_pins(prefix).await;
 
         let mut spared = Set::default();
         for snapshot in self.expiry.superseded.iter().filter_map(Weak::upgrade).collect::<Vec<_>>() {
@@ -152,6 +152,8 @@ impl Base {
             } else if store.has_receipt(prefix, *what).await {
                 // It may have been lost, and its forks can be read without it.
                 spared.extend(uploads.iter().filter(|key| may_need(*name, prefix, key)).cloned());
+                // A pack may still hold it.
+                spared.insert(name.key(prefix));
                 // Another stays in its place, to show a later owner that there is something to expire.
                 spared.extend(manifests.first().map(|(_, key)| key.clone()));
             }

@@ -57,7 +57,8 @@ async fn any_moment_in_a_day_of_snapshots_takes_a_few_round_trips_and_a_snapshot
     }
 
     let (_, cost) = world.cost(diarist.owner.expire(1001)).await;
-    assert!(cost.get <= 4 && cost.list <= 2, "{cost:?}");
+    // The manifests, the uploads and the pins.
+    assert!(cost.get <= 4 && cost.list <= 3, "{cost:?}");
     assert_eq!(world.manifests(PREFIX).len(), 576 - 499);
     assert_eq!(diarist.counter_at(&past, 1001).await.unwrap(), 1001);
     assert!(matches!(diarist.counter_at(&past, 1000).await, Err(PageError::Missing(_))));

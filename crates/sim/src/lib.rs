@@ -41,6 +41,7 @@ mod stories;
 mod storm;
 mod sweep;
 mod trap;
+mod verification;
 
 use std::time::Duration;
 

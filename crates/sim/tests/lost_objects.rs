@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, future::pending, pin::pin, sync::Arc};
 use bucket::Bucket;
 use bytes::Bytes;
 use futures::{FutureExt, future::select};
-use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart};
+use one_node::{SECOND, ask, on_one_node, on_the_first_of, restart, with_tuning};
 use protocol::{IncarnationId, Proposal, Sequencer, Stored, Tuning, TxnId, keys::DirectoryKey};
 use sim::{Cluster, Halt, Point, SimulatedBucket, Trap, Verb, back_up, leases_of, restore};
 use stores::{Latency, MemoryStore};
@@ -1112,4 +1112,131 @@ fn no_node_is_given_up_after_minutes_without_a_listing() {
             assert_eq!(incarnations(), before);
         });
     }
+}
+
+/// The template was made again since its last snapshot, so it publishes two manifests for a copy. The copy times out
+/// between them. Returns the trap that holds up the second.
+async fn cancel_a_copy_between_two_manifests(cluster: &Cluster) -> Trap {
+    // A load is soon followed by a snapshot.
+    let load = "CREATE TABLE shop.notes AS SELECT repeat('x', 900) FROM generate_series(1, 1500)";
+    assert_eq!(ask(cluster, load).await, "");
+    cluster.sleep(700 * SECOND).await;
+    for sql in [
+        "ALTER SYSTEM SET bucketbound.retention = '2s'",
+        "DROP DATABASE shop",
+        "CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents",
+        load,
+    ] {
+        assert_eq!(ask(cluster, sql).await, "");
+    }
+    let first = cluster.traps.stall(Point::after(Verb::Create, "/shop/image/"));
+    let hold_up_the_second = async {
+        first.sprung().await;
+        let second = cluster.traps.stall(Point::before(Verb::Create, "/shop/image/"));
+        drop(first);
+        second
+    };
+    let copy = async {
+        let mut connection = cluster.log_in(0).await.unwrap();
+        connection.query("SET statement_timeout = '2s'").await.unwrap();
+        connection.query("CREATE DATABASE branch TEMPLATE shop").await.unwrap_err()
+    };
+    let (second, refusal) = futures::join!(hold_up_the_second, copy);
+    assert_eq!(refusal.code(), Some("57014"));
+    second
+}
+
+#[test]
+fn no_history_expires_for_the_sake_of_half_a_snapshot() {
+    without_snapshots(async |cluster| {
+        let second = cancel_a_copy_between_two_manifests(cluster).await;
+        cluster.sleep(100 * SECOND).await;
+        crash(cluster, vec![second]).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "55");
+    });
+}
+
+#[test]
+fn a_snapshot_is_finished_though_whoever_asked_for_it_has_gone() {
+    without_snapshots(async |cluster| {
+        drop(cancel_a_copy_between_two_manifests(cluster).await);
+        cluster.sleep(100 * SECOND).await;
+        assert_eq!(cluster.bucket.keys("/shop/image/").len(), 1);
+    });
+}
+
+async fn drop_and_make_again(cluster: &Cluster) {
+    for sql in ["DROP DATABASE shop", "CREATE DATABASE shop; CREATE TABLE shop.balance AS SELECT 55 AS cents"]
+    {
+        assert_eq!(ask(cluster, sql).await, "");
+    }
+}
+
+/// Its record names a snapshot of the owner's own epoch. The node dies before the new database's snapshot or after it, and
+/// the lost object is put back or not.
+#[test]
+fn a_damaged_database_that_its_owner_had_closed_is_dropped_for_good() {
+    for (wait, is_restored) in [(0, false), (0, true), (20, false), (20, true)] {
+        let tuning = node::Tuning { snapshot_after: 2 * SECOND, most_open: Some(0), ..Default::default() };
+        with_tuning(Default::default(), 1, tuning, async |cluster| {
+            for _ in 0..5 {
+                assert_eq!(ask(cluster, "UPDATE shop.balance SET cents = cents + 1").await, "");
+                cluster.sleep(10 * SECOND).await;
+            }
+            let (whole, newest) = (cluster.bucket.content(), cluster.bucket.keys("/shop/image/").remove(0));
+            let before = cluster.status(0).unwrap().incarnation;
+            cluster.bucket.lose(&newest);
+            assert!(ask(cluster, BALANCE).await.contains(&newest));
+            drop_and_make_again(cluster).await;
+            assert_eq!(cluster.status(0).unwrap().incarnation, before);
+            cluster.sleep(wait * SECOND).await;
+            if is_restored {
+                put_back(cluster, &newest, &whole);
+            }
+            for _ in 0..2 {
+                restart(cluster).await;
+                assert_eq!(ask(cluster, BALANCE).await, "55");
+                cluster.sleep(60 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// Its owner had read the manifest before it was lost, so the drop is an ordinary one.
+#[test]
+fn a_new_database_needs_no_snapshot_of_the_one_that_had_its_name() {
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        cluster.bucket.lose(&cluster.bucket.keys("/shop/image/")[0]);
+        drop_and_make_again(cluster).await;
+        for _ in 0..3 {
+            restart(cluster).await;
+            assert_eq!(ask(cluster, BALANCE).await, "55");
+            cluster.sleep(15 * SECOND).await;
+        }
+    });
+}
+
+/// Nothing of it is in memory any more but the name of its manifest.
+#[test]
+fn an_open_database_whose_manifest_is_lost_can_be_dropped_and_made_again() {
+    on_one_node(5 * SECOND, async |cluster| {
+        cluster.sleep(20 * SECOND).await;
+        let newest = cluster.bucket.keys("/shop/image/").remove(0);
+        cluster.bucket.lose(&newest);
+        let notes =
+            "CREATE TABLE mill.notes AS SELECT repeat(md5(n::text), 20) FROM generate_series(1, 9000) n";
+        assert_eq!(ask(cluster, notes).await, "");
+        for _ in 0..3 {
+            cluster.sleep(20 * SECOND).await;
+            assert_eq!(ask(cluster, "SELECT count(DISTINCT repeat) FROM mill.notes").await, "9000");
+        }
+        assert!(ask(cluster, BALANCE).await.contains(&newest));
+        drop_and_make_again(cluster).await;
+        cluster.sleep(20 * SECOND).await;
+        withdraw(cluster).await;
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "70");
+    });
 }

@@ -4,7 +4,7 @@
 mod one_node;
 
 use futures::future::join_all;
-use one_node::{SECOND, ask, on_one_node, restart};
+use one_node::{SECOND, ask, on_one_node, restart, with_pages};
 use sim::{Cluster, Point, SimulatedBucket, Verb, back_up, neighbours_of, restore};
 
 const FORGET: &str = "ALTER SYSTEM SET bucketbound.retention = '2s'";
@@ -16,7 +16,11 @@ async fn run(cluster: &Cluster, sql: &str) {
 
 /// Five databases of one group, each too large for a manifest. Their newest snapshots are in packs, and hold three changes.
 fn with_packs(story: impl AsyncFnOnce(&Cluster, &[String])) {
-    on_one_node(10 * SECOND, async |cluster| {
+    with_packs_of(pages::Tuning::default(), story);
+}
+
+fn with_packs_of(pages: pages::Tuning, story: impl AsyncFnOnce(&Cluster, &[String])) {
+    with_pages(pages, 1, 10 * SECOND, async |cluster| {
         let names = Vec::from_iter(neighbours_of("shop").take(5));
         for name in &names {
             let rows = format!("SELECT n, 0 changes, md5(n::text) FROM generate_series(1, {ROWS}) n");
@@ -65,7 +69,9 @@ async fn let_packs_dissolve(cluster: &Cluster) {
 
 #[test]
 fn a_groups_snapshots_take_one_request_and_a_successor_reads_their_past() {
-    with_packs(async |cluster, names| {
+    // If its old pages happened to leave the cache, a change would be large enough to be staged, by a request of its own.
+    let never_staged = pages::Tuning { staged_bytes: 1 << 20, ..pages::Tuning::default() };
+    with_packs_of(never_staged, async |cluster, names| {
         let then = ask(cluster, "SELECT now()").await;
         let stored = || cluster.bucket.keys("/pack/").len() + cluster.bucket.keys("/db/").len();
         let before = stored();
@@ -255,5 +261,42 @@ fn packs_that_were_cut_short_are_erased_and_putting_them_back_mends_their_databa
         cluster.sleep(400 * SECOND).await;
         restart(cluster).await;
         expect_changes(cluster, names, 3).await;
+    });
+}
+
+/// No listing shows any of the template's page objects. The copy has only its entry, which names the template's manifest.
+#[test]
+fn a_copy_outlives_the_packs_that_held_all_of_its_template() {
+    on_one_node(60 * SECOND, async |cluster| {
+        run(cluster, FORGET).await;
+        for name in neighbours_of("shop").take(2) {
+            run(cluster, &format!("CREATE DATABASE {name}")).await;
+        }
+        run(cluster, "CREATE TABLE shop.t (n INT, note TEXT)").await;
+        cluster.sleep(100 * SECOND).await;
+        for _ in 0..8 {
+            let note = "md5(random()::text) || md5(random()::text)";
+            run(cluster, &format!("INSERT INTO shop.t SELECT n, {note} FROM generate_series(1, 250) n"))
+                .await;
+        }
+        let has_packed_pages = async || packed(cluster, "shop").iter().any(|key| key.contains("/pages/"));
+        assert!(cluster.until(100 * SECOND, has_packed_pages).await);
+
+        let _no_snapshot = cluster.traps.stall(Point::before(Verb::Create, "/branch/image/"));
+        for copy in ["earlier", "branch", ""] {
+            let packs = cluster.bucket.keys("/pack/");
+            run(cluster, "UPDATE shop.balance SET cents = cents + 1").await;
+            let has_another = async || cluster.bucket.keys("/pack/").last() > packs.last();
+            assert!(cluster.until(100 * SECOND, has_another).await);
+            cluster.sleep(SECOND).await;
+            assert_eq!(cluster.bucket.keys("/pages/").iter().find(|key| !key.contains(".pin/")), None);
+            if !copy.is_empty() {
+                run(cluster, &format!("CREATE DATABASE {copy} TEMPLATE shop")).await;
+            }
+        }
+        assert!(cluster.until(600 * SECOND, async || cluster.bucket.keys("/pack/").is_empty()).await);
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "SELECT count(DISTINCT note) FROM branch.t").await, "2000");
+        assert_eq!(ask(cluster, "SELECT cents FROM branch.balance").await, "102");
     });
 }

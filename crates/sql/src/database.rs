@@ -216,6 +216,11 @@ impl Management {
         })
     }
 
+    /// Whether it drops the database whatever that holds. It then reads no page, and so also removes a damaged one.
+    pub fn drops_anything(&self) -> bool {
+        matches!(self.command, Command::Drop(_)) && self.cascade
+    }
+
     pub fn apply(&self, image: &mut Image, name: &str, holds_objects: bool) -> Result<Answer> {
         if self.named.as_ref().is_some_and(|named| named != name) {
             return Err(misread());

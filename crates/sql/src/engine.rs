@@ -273,7 +273,8 @@ fn run_stretch(
             .split_off_first()
             .map(|statement| check(statement).and_then(|()| Management::parse(statement)));
         let mut holds_objects = false;
-        if !ordinary.is_empty() || (!image.is_empty() && (last || matches!(management, Some(Ok(_))))) {
+        let looks_inside = matches!(&management, Some(Ok(management)) if !management.drops_anything());
+        if !ordinary.is_empty() || (!image.is_empty() && (last || looks_inside)) {
             let is_missing = database::is_missing(&image, options.database);
             let before = match database::existing(&image, options.database, ordinary) {
                 Ok(before) => before,

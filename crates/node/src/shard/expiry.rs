@@ -12,8 +12,9 @@ use bucket::{Bucket, Class};
 use front::Cancel;
 use futures::{FutureExt, StreamExt, stream};
 use host::{Host, Instant, Set};
-use pages::{Garbage, Head, PageError, Pinned, SnapshotName};
+use pages::{Archive, Garbage, Head, PageError, Pinned, SnapshotName};
 use protocol::{Chores, Durability, Log, Policy, ShardId, Timestamp, keys};
+use tokio::sync::MutexGuard;
 
 use super::{
     group::Group, open::Shards, purge::Purger, snapshots::Snapshotter, state::Shard, storage::Snapshotted,
@@ -211,6 +212,11 @@ impl Expirer {
                 if newest.is_ok_and(|newest| newest.horizon == horizon) {
                     tracing::warn!(shard = %shard.id, %error, "history cannot be expired");
                 }
+                // A later horizon may need nothing of what is damaged.
+                let last_change = Timestamp(shard.past().stamp());
+                if last_change > horizon {
+                    shard.state.lock().expires.expect_at(last_change);
+                }
                 false
             }
         };
@@ -235,7 +241,9 @@ impl Expirer {
         packed: &[String],
         unneeded: &mut Set<String>,
     ) -> Result<bool, PageError> {
-        let Some(expiry) = shard.archive.lock().await.expiry() else { return Ok(true) };
+        let Some(archive) = self.named_archive(shard).await else { return Ok(false) };
+        let Some(expiry) = archive.expiry() else { return Ok(true) };
+        drop(archive);
         let is_inherited = expiry.is_inherited();
         let base = expiry.base(horizon.0).await?;
         base.lasts_until.inspect(|&stamp| shard.state.lock().expires.expect_at(Timestamp(stamp)));
@@ -257,6 +265,15 @@ impl Expirer {
         shard.state.lock().past().note_expiry(&base);
         stream::iter(spared_for).for_each_concurrent(SHARDS_AT_ONCE, |it| self.doubt(it)).await;
         Ok(is_done)
+    }
+
+    /// The shard's archive, between two snapshots. `None` if its record does not name the newest, since a successor
+    /// would then start from an older one. `None` too if a snapshot is stuck, which must not stop all other expiry.
+    async fn named_archive<'a>(&self, shard: &'a Shard) -> Option<MutexGuard<'a, Archive>> {
+        let archive = self.host.timeout(LOOK_AGAIN, shard.archive.lock()).await?;
+        let named = shard.group.state.lock().directory.records.get(&shard.id)?.snapshot;
+        let ours = archive.newest().map(Snapshotted::id).filter(|newest| newest.epoch == shard.epoch);
+        (ours.is_none() || ours == named).then_some(archive)
     }
 
     /// Sees to it that some copy knows of its pin on this. If the pin came late, that copy's expiry then deletes it.

@@ -63,9 +63,14 @@ impl Filer {
         holding: Holding,
         summary: Summary,
     ) {
-        self.compactor.hold(shard, holding, summary);
         let mut state = group.state.lock();
-        state.directory.records.entry(shard.clone()).or_default().note_snapshot(holding, Some(summary));
+        let record = state.directory.records.entry(shard.clone()).or_default();
+        assert!(
+            holding.snapshot > record.snapshot,
+            "the log would drop entries for a snapshot that nobody opens"
+        );
+        self.compactor.hold(shard, holding, summary);
+        record.note_snapshot(holding, Some(summary));
         state.unfiled_snapshots += u32::from(summary.packed.is_none());
         if state.unfiled_snapshots == MOST_UNFILED {
             state.unfiled_snapshots = 0;

@@ -7,7 +7,6 @@ use bucket::Bucket;
 use futures::future::join_all;
 use host::{Host, TICK};
 use protocol::{Arrival, Clock, IncarnationId, Lease, Log, Members, Settlement, VOTE_TIME};
-use tokio::sync::oneshot;
 
 use super::{
     group::Group,
@@ -153,7 +152,7 @@ impl Handovers {
         }
         let can_wait = !self.members.is_leaving() && reason != Reason::SlowLog;
         if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
-            self.snapshotter.snapshot(shard, false).await?;
+            self.snapshotter.snapshot(shard).await?;
             // The next snapshot would be late too, with nobody serving the group meanwhile.
             if can_wait && self.host.now() - began > time_for(dirty_bytes) {
                 return Err(Cause::BucketSlow.into());
@@ -219,10 +218,7 @@ impl Handovers {
 
     /// Nobody serves the group meanwhile, so the wait has a limit. The snapshot goes on after it, like any other.
     async fn snapshot_in_time(&self, shard: &Arc<Shard>) -> Result<(), Refusal> {
-        let (snapshotter, shard, (done, published)) =
-            (self.snapshotter.clone(), shard.clone(), oneshot::channel());
-        self.host.duty(async move { drop(done.send(snapshotter.snapshot(&shard, false).await)) });
-        self.health.within_deadline(published).await?.map_err(|_| Cause::Fenced)?.map(drop)
+        self.health.within_deadline(self.snapshotter.snapshot(shard)).await?.map(drop)
     }
 }
 

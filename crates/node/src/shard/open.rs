@@ -302,6 +302,10 @@ impl Shards {
             Err(trouble) => {
                 // A later owner may have deleted that object.
                 self.confirm(group).await?;
+                if aim == Aim::Drop && record.closed_at(group.epoch).is_some() {
+                    // Its caller has the group begin a new epoch first, and this one has had a snapshot meanwhile.
+                    return Err(Cause::Moving.into());
+                }
                 let stand_in = if aim == Aim::Drop { rebuild.abandon(&record).await } else { None };
                 let stand_in = stand_in.ok_or_else(|| unreadable(id, &trouble))?;
                 tracing::warn!(shard = %id, %trouble, "opening a damaged database only to drop it");

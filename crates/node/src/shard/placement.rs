@@ -14,18 +14,23 @@ use std::{
 use bucket::{Bucket, LONGEST_WAIT, Likeness};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use host::{Host, Instant, TICK, TenantThreads};
-use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, keys};
+use protocol::{Arrival, GroupId, IncarnationId, Log, Members, Roster, ShardId, keys};
 
 use super::{
     group::Group,
     handover::{Handovers, Reason, STALLS_LAST},
     open::Shards,
+    snapshots::seen_through,
     strain::{self, Capacity, STRAINED, Work},
 };
 use crate::{
     cluster::court::Court,
     health::Health,
-    rpc::{message::Request, peers::Peers},
+    rpc::{
+        message::Request,
+        peers::Peers,
+        refusal::{Cause, Refusal},
+    },
     shared::Context,
     times::{LATELY, LONGEST_OUTAGE, SETTLES_IN},
 };
@@ -201,6 +206,24 @@ impl Placement {
         {
             self.peers.cordon().await;
         }
+    }
+
+    /// Hands a shard's group to ourselves, if we have closed the shard with a snapshot of the present epoch. A stand-in for a
+    /// damaged database counts its versions and snapshots from the start, so it needs an epoch in which those are unused.
+    pub async fn leave_epoch_that_closed(self: &Arc<Self>, id: &ShardId) -> Result<(), Refusal> {
+        let has_closed_it = |group: &Arc<Group>| {
+            group.state.lock().directory.records.get(id).is_some_and(|it| it.closed_at(group.epoch).is_some())
+        };
+        let Some(group) = self.shards.groups.get(id.group()).filter(has_closed_it) else { return Ok(()) };
+        if self.shards.open_in(&group).iter().any(|neighbour| neighbour.state.lock().is_stuck_in_log()) {
+            self.log.end("a damaged database is being dropped, and another keeps its group from a handover");
+            return Err(Cause::Fenced.into());
+        }
+        let this = self.clone();
+        seen_through(&self.host, async move {
+            this.handovers.hand_over(&group, this.me, Reason::Membership).await
+        })
+        .await
     }
 
     fn active_groups(&self, now: Instant) -> Vec<Active> {

@@ -92,11 +92,11 @@ impl Purger {
             }
             self.host.sleep(PAUSE).await;
         }
-        self.snapshotter.snapshot(shard, false).await?;
+        self.snapshotter.snapshot(shard).await?;
         shard.archive.lock().await.begin_purge(&image);
         drop(image);
         while shard.archive.lock().await.is_purging() {
-            self.snapshotter.snapshot(shard, false).await?;
+            self.snapshotter.snapshot(shard).await?;
         }
         Ok(())
     }

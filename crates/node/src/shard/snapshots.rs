@@ -18,7 +18,7 @@ use host::{Host, Instant, TICK};
 use pages::{Archive, Head};
 use parking_lot::Mutex;
 use protocol::{Durability, Holding, Log, ShardId, Summary, Timestamp};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::{
     checkpoints,
@@ -195,7 +195,7 @@ impl Snapshotter {
             let this = self.clone();
             self.host.duty(async move {
                 let mut allowed = time_for(bytes);
-                let mut snapshot = pin!(this.snapshot(&shard, true));
+                let mut snapshot = pin!(this.snapshot_to_the_end(&shard, true));
                 let stuck_at = this.host.now() + allowed + STUCK;
                 while this.host.timeout(allowed, &mut snapshot).await.is_none() {
                     if this.host.now() > stuck_at {
@@ -264,12 +264,21 @@ impl Snapshotter {
             self.backlog.schedule(shard, &mut shard.state.lock(), self.host.now() + LOOK_AGAIN);
             return Err(Cause::Overloaded.into());
         }
-        Ok(Reply::Published(self.snapshot(shard, false).await?.into()))
+        Ok(Reply::Published(self.snapshot(shard).await?.into()))
     }
 
     /// Publishes the settled version, unless our newest snapshot holds it.
+    ///
+    /// The future may be dropped. A snapshot that has begun goes on, since it takes several steps to store and to name.
+    pub async fn snapshot(self: &Arc<Self>, shard: &Arc<Shard>) -> Result<Head, Refusal> {
+        // Callers who give up leave no queue of tasks behind one slow snapshot.
+        drop(shard.archive.lock().await);
+        let (this, shard) = (self.clone(), shard.clone());
+        seen_through(&self.host, async move { this.snapshot_to_the_end(&shard, false).await }).await
+    }
+
     /// A `scheduled` call stands for the shard's place in the backlog.
-    pub async fn snapshot(self: &Arc<Self>, shard: &Arc<Shard>, scheduled: bool) -> Result<Head, Refusal> {
+    async fn snapshot_to_the_end(&self, shard: &Arc<Shard>, scheduled: bool) -> Result<Head, Refusal> {
         let mut archive = shard.archive.lock().await;
         let published = self.publish(shard, &mut archive).await;
 
@@ -369,6 +378,16 @@ impl Snapshotter {
             }
         }
     }
+}
+
+/// Runs `work` in a task of its own, so that it is never left half done because its caller has gone.
+pub async fn seen_through<T: Send + 'static>(
+    host: &Host,
+    work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+) -> Result<T, Refusal> {
+    let (done, result) = oneshot::channel();
+    host.duty(async move { drop(done.send(work.await)) });
+    result.await.map_err(|_| Cause::Fenced)?
 }
 
 /// A snapshot of so many dirty bytes is late if it takes longer.

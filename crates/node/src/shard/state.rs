@@ -124,6 +124,12 @@ impl State {
         self.damage.as_ref().filter(|_| !delta.is_empty() && !image.is_empty()).cloned().map_or(Ok(()), Err)
     }
 
+    /// Whether it has logged something that no snapshot can hold, since it is damaged or a stand-in.
+    pub fn is_stuck_in_log(&self) -> bool {
+        self.history.newest().counter > 0
+            && (self.damage.is_some() || sql::is_condemned(&self.history.settled().state))
+    }
+
     pub fn awaits_snapshot_of_drop(&self) -> bool {
         self.dropped_by > self.covered
     }

@@ -74,7 +74,7 @@ impl Lending {
     pub async fn lend(&self, shard: &Arc<Shard>, part: &Part, cancel: &Cancel) -> Result<Reply, Refusal> {
         let (copying, as_of) = (part.copying()?, part.terms.as_of.map(Timestamp::from_micros));
         if as_of.is_none() && shard.state.lock().dirty_bytes > MOST_SENT_BYTES {
-            self.snapshotter.snapshot(shard, false).await?;
+            self.snapshotter.snapshot(shard).await?;
         }
         // The present is above every commit that we have acknowledged, and every moment that the copy's owner has read.
         let moment = as_of.unwrap_or_else(|| self.shared.clock.stamp());

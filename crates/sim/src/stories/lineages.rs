@@ -17,15 +17,16 @@ use crate::{Cluster, Halt, Setup, SimulatedBucket, millis, secs};
 const NAMES: [&str; 3] = ["ash", "birch", "cedar"];
 const STEPS: usize = 40;
 const BODY: &str = "repeat(md5(id || '.' || version), 30)";
-const LISTING: &str = "SELECT string_agg(datname, ' ' ORDER BY datname) FROM pg_database WHERE datname < 'd'";
+const LISTING: &str = "SELECT string_agg(datname, ' ' ORDER BY datname) FROM pg_database WHERE datname NOT IN ('d0', 'postgres')";
 
 /// For each database, the version of each row.
 type World = BTreeMap<&'static str, BTreeMap<usize, usize>>;
 
-struct Lineages<'a> {
+pub(super) struct Lineages<'a> {
     cluster: &'a Cluster,
-    present: World,
-    past: Vec<(Moment, World)>,
+    names: &'a [&'static str],
+    pub present: World,
+    pub past: Vec<(Moment, World)>,
     backed_up: Option<World>,
     target: Arc<SimulatedBucket>,
 }
@@ -36,19 +37,13 @@ pub fn prepare(setup: &mut Setup) {
 }
 
 pub async fn names_are_copied_and_restored_at_random(cluster: &Cluster) -> Step {
-    let (dice, latency) = (&cluster.dice, cluster.setup.bucket_latency);
-    let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, latency);
-    let mut lineages = Lineages { cluster, present: World::new(), past: Vec::new(), backed_up: None, target };
-    let retention = dice.pick(&["3 s", "10 s", "1 day"]);
-    lineages.run(None, &format!("ALTER SYSTEM SET bucketbound.retention = '{retention}'")).await?;
+    let (dice, mut lineages) = (&cluster.dice, Lineages::new(cluster, &NAMES));
+    lineages.keep_for(dice.pick(&["3 s", "10 s", "1 day"])).await?;
     for step in 0..STEPS {
         lineages.change(dice.pick(&NAMES), step).await?;
-        let now = lineages.run(None, "SELECT now()").await?.as_deref().and_then(Moment::parse);
-        lineages.past.push((now.ok_or(Halt::Astray)?, lineages.present.clone()));
-        lineages.disturb().await?;
-        let (moment, world) = &lineages.past[dice.within(0..step + 1)];
-        lineages.check(Some(*moment), world).await?;
-        lineages.check(None, &lineages.present).await?;
+        lineages.note_moment().await?;
+        lineages.disturb(true).await?;
+        lineages.check_a_moment_and_the_present().await?;
     }
     lineages.check_backup().await?;
     lineages.erase().await
@@ -65,32 +60,60 @@ fn questions(world: &World) -> Vec<(String, String)> {
     rows.chain([(LISTING.into(), Vec::from_iter(world.keys().copied()).join(" "))]).collect()
 }
 
-impl Lineages<'_> {
-    async fn change(&mut self, name: &'static str, version: usize) -> Step {
+pub(super) fn upsert(name: &str, first: usize, last: usize, version: usize) -> String {
+    format!(
+        "INSERT INTO {name}.t SELECT id, version, {BODY}
+         FROM (SELECT id, {version} AS version FROM generate_series({first}, {last}) id) new
+         ON CONFLICT (id) DO UPDATE SET version = excluded.version, body = excluded.body"
+    )
+}
+
+impl<'a> Lineages<'a> {
+    pub fn new(cluster: &'a Cluster, names: &'a [&'static str]) -> Self {
+        let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+        Self { cluster, names, present: World::new(), past: Vec::new(), backed_up: None, target }
+    }
+
+    pub async fn keep_for(&self, retention: &str) -> Step {
+        self.run(None, &format!("ALTER SYSTEM SET bucketbound.retention = '{retention}'")).await.map(drop)
+    }
+
+    pub async fn note_moment(&mut self) -> Step {
+        let now = self.run(None, "SELECT now()").await?.as_deref().and_then(Moment::parse);
+        self.past.push((now.ok_or(Halt::Astray)?, self.present.clone()));
+        Ok(())
+    }
+
+    pub async fn change(&mut self, name: &'static str, version: usize) -> Step {
         let dice = &self.cluster.dice;
-        let first = dice.within(0..100);
-        let last = first + dice.pick(&[0, 10, 100]);
+        let (first, more) = (dice.within(0..100), dice.pick(&[0, 10, 100]));
         match (self.present.get_mut(name), dice.within(0..10)) {
-            (None, _) => return self.create(name).await,
-            (Some(_), 0..4) => {
-                self.present.remove(name);
-                self.run(None, &format!("DROP DATABASE {name}")).await
-            }
+            (None, _) => self.create(name).await,
+            (Some(_), 0..4) => self.drop_database(name).await,
             (Some(rows), 4) => {
+                let last = first + more;
                 rows.retain(|id, _| !(first..=last).contains(id));
-                self.run(None, &format!("DELETE FROM {name}.t WHERE id BETWEEN {first} AND {last}")).await
+                let delete = format!("DELETE FROM {name}.t WHERE id BETWEEN {first} AND {last}");
+                self.run(None, &delete).await.map(drop)
             }
-            (Some(rows), _) => {
-                rows.extend((first..=last).map(|id| (id, version)));
-                let upsert = format!(
-                    "INSERT INTO {name}.t SELECT id, version, {BODY}
-                     FROM (SELECT id, {version} AS version FROM generate_series({first}, {last}) id) new
-                     ON CONFLICT (id) DO UPDATE SET version = excluded.version, body = excluded.body"
-                );
-                self.run(None, &upsert).await
-            }
+            (Some(_), _) => self.write(name, first, more, version).await,
         }
-        .map(drop)
+    }
+
+    pub async fn write(&mut self, name: &'static str, first: usize, more: usize, version: usize) -> Step {
+        self.present.entry(name).or_default().extend((first..=first + more).map(|id| (id, version)));
+        self.run(None, &upsert(name, first, first + more, version)).await.map(drop)
+    }
+
+    pub async fn drop_database(&mut self, name: &'static str) -> Step {
+        self.present.remove(name);
+        self.run(None, &format!("DROP DATABASE {name}")).await.map(drop)
+    }
+
+    pub async fn create_empty(&mut self, name: &'static str) -> Step {
+        self.present.insert(name, BTreeMap::new());
+        let table = format!("CREATE TABLE {name}.t (id int PRIMARY KEY, version int, body text)");
+        self.run(None, &format!("CREATE DATABASE {name}; {table}")).await.map(drop)
     }
 
     /// As a copy, unless the template that is drawn was not there.
@@ -99,27 +122,21 @@ impl Lineages<'_> {
         let recent = self.past.iter().rev().take(dice.pick(&[0, 3, 3, STEPS])).len();
         let then = (recent > 0).then(|| &self.past[self.past.len() - dice.within(1..recent + 1)]);
         let (as_of, world) = then.map_or((None, &self.present), |(moment, world)| (Some(*moment), world));
-        let template = dice.pick(&NAMES);
-        let create = match world.contains_key(template) {
-            true => self.run(as_of, &format!("CREATE DATABASE {name} TEMPLATE {template}")).await?,
-            false => {
-                let table = format!("CREATE TABLE {name}.t (id int PRIMARY KEY, version int, body text)");
-                self.run(None, &format!("CREATE DATABASE {name}; {table}")).await?
-            }
-        };
-        let rows = world.get(template).cloned().unwrap_or_default();
-        self.present.extend(create.map(|_| (name, rows)));
+        let template = dice.pick(self.names);
+        let Some(rows) = world.get(template).cloned() else { return self.create_empty(name).await };
+        let copied = self.run(as_of, &format!("CREATE DATABASE {name} TEMPLATE {template}")).await?;
+        self.present.extend(copied.map(|_| (name, rows)));
         Ok(())
     }
 
-    async fn disturb(&mut self) -> Step {
+    pub async fn disturb(&mut self, backs_up: bool) -> Step {
         let (cluster, dice) = (self.cluster, &self.cluster.dice);
         let node = dice.within(cluster.machines());
         match dice.within(0..12) {
             0 => cluster.kill(node),
             1 => cluster.shut_down(node).await,
             2 => cluster.machines().for_each(|node| cluster.kill(node)),
-            3 | 4 if back_up(cluster, &self.target, TO_THE_END).await? => {
+            3 | 4 if backs_up && back_up(cluster, &self.target, TO_THE_END).await? => {
                 self.backed_up = Some(self.present.clone())
             }
             _ => cluster.sleep(dice.any_scale(millis(1), secs(4))).await,
@@ -128,7 +145,14 @@ impl Lineages<'_> {
         Ok(())
     }
 
-    async fn check(&self, as_of: Option<Moment>, world: &World) -> Step {
+    pub async fn check_a_moment_and_the_present(&self) -> Step {
+        if let Some((moment, world)) = self.past.get(self.cluster.dice.within(0..self.past.len().max(1))) {
+            self.check(Some(*moment), world).await?;
+        }
+        self.check(None, &self.present).await
+    }
+
+    pub async fn check(&self, as_of: Option<Moment>, world: &World) -> Step {
         for (query, expected) in questions(world) {
             if let Some(found) = self.run(as_of, &query).await?.filter(|found| *found != expected) {
                 return Err(Halt::Wrong(format!("as of {as_of:?}, {query} gave {found}, not {expected}")));
@@ -137,7 +161,7 @@ impl Lineages<'_> {
         Ok(())
     }
 
-    async fn check_backup(&self) -> Step {
+    pub async fn check_backup(&self) -> Step {
         let Some(world) = &self.backed_up else { return Ok(()) };
         let (queries, expected): (Vec<_>, Vec<_>) = questions(world).into_iter().unzip();
         match restore(self.cluster, &self.target, &queries).await {
@@ -146,26 +170,31 @@ impl Lineages<'_> {
         }
     }
 
-    /// A name keeps its leases, and its last manifest.
-    async fn erase(&self) -> Step {
+    /// A name keeps its leases and its last manifest. A node that is killed while it times a request leaves an empty probe.
+    pub async fn erase(&self) -> Step {
         for name in self.present.keys() {
             self.run(None, &format!("DROP DATABASE {name}")).await?;
         }
-        self.run(None, "ALTER SYSTEM SET bucketbound.retention = '1 s'").await?;
+        self.keep_for("1 s").await?;
         let left_of = |name: &str| {
             let mut keys = self.cluster.bucket.keys("");
-            keys.retain(|key| key.contains(&format!("/{name}/")) && !key.contains("/lease/"));
+            keys.retain(|key| {
+                key.contains(&format!("/{name}/")) && !key.contains("/lease/") && !key.contains("/probe/")
+            });
             keys
         };
-        let is_erased = async || NAMES.iter().all(|name| left_of(name).len() <= 1);
+        let is_erased = async || self.names.iter().all(|name| left_of(name).len() <= 1);
         match self.cluster.until(secs(600), is_erased).await {
             true => Ok(()),
-            false => Err(Halt::Wrong(format!("these are still there: {:?}", NAMES.map(left_of)))),
+            false => Err(Halt::Wrong(format!(
+                "these are still there: {:?}",
+                Vec::from_iter(self.names.iter().copied().map(left_of))
+            ))),
         }
     }
 
     /// The first field of the answer, or `None` if the moment has expired.
-    async fn run(&self, as_of: Option<Moment>, sql: &str) -> Step<Option<String>> {
+    pub async fn run(&self, as_of: Option<Moment>, sql: &str) -> Step<Option<String>> {
         let cluster = self.cluster;
         let attempt = async || {
             let mut connection = cluster.log_in(cluster.dice.within(cluster.machines())).await?;

@@ -32,6 +32,7 @@ mod indexes;
 mod laggards;
 mod lineages;
 mod listings;
+mod lives;
 mod locks;
 mod losses;
 mod markers;
@@ -364,6 +365,7 @@ pub const STORIES: &[Story] = &stories![
     moments::a_clock_is_a_year_ahead in moments::prepare,
     moments::a_moment_expires_under_its_reader in moments::prepare_expiry,
     lineages::names_are_copied_and_restored_at_random in lineages::prepare,
+    lives::storm_of_lives in lives::prepare,
     listings::a_deposed_owner_is_asked_about_a_dropped_database in trio,
     listings::two_create_what_the_other_looked_for in trio,
     listings::the_first_grant_races_a_drop in trio,

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use host::Set;
 use pages::{Garbage, Member, PackName, PageError};
 use protocol::{ShardId, Timestamp, keys};
@@ -102,7 +102,11 @@ impl Expirer {
             let _ = self.shards.open(&id, false, false, Some(LOCK_PATIENCE)).await;
         }
         let (in_use, head) = match self.shards.get(&id) {
-            Some(shard) => shard.archive.lock().map(|archive| (archive.expiry(), archive.head())).await,
+            Some(shard) => {
+                let archive = self.named_archive(&shard).await;
+                let archive = archive.ok_or_else(|| PageError::Missing(keys::snapshots(&id)))?;
+                (archive.expiry(), archive.head())
+            }
             None => (None, None),
         };
         let record = record();
@@ -121,7 +125,7 @@ impl Expirer {
             Ok(shard) => {
                 // Nothing is garbage until we have published.
                 if shard.state.lock().covered.is_none() {
-                    self.host.timeout(LOOK_AGAIN, self.snapshotter.snapshot(&shard, false)).await;
+                    self.host.timeout(LOOK_AGAIN, self.snapshotter.snapshot(&shard)).await;
                 }
                 shard.state.lock().expires.take_if_due(horizon, self.host.now());
                 let keys = Vec::from_iter(members.iter().map(|it| it.key.clone()));

@@ -1,0 +1,27 @@
+# A database was lost because a damaged one had had its name
+
+Kind: bug. Area: ownership. Status: fixed.
+
+**Found by** an independent test of a3d88760, run by a model. A closed database lost its manifest, and was dropped and made again. After a restart the new one gave XX001, or the old one's rows if the manifest was put back.
+
+**Cause.** A damaged database is dropped through a stand-in, which counts its versions and snapshots from the start of the epoch. That was safe while a database could be opened only once in an epoch.
+Since idle databases are closed, the record may already name a higher count. It then ignored the new snapshots, while the log was truncated for their sake.
+
+**Fix.** The owner first hands the group to itself, which begins a new epoch. If a neighbour can have no snapshot, and so forbids a handover, the node ends its incarnation instead.
+`Rebuild::abandon` asserts that the epoch is unused, and `Filer::note_snapshot` that the record takes each snapshot.
+
+We could have let the stand-in go on with the old counts. But recovery knows a stand-in by its version 0, so that would have been a new format, and a restored manifest would have had two futures.
+
+**The same, for a database that is open.** `storm_of_lives` found this. If the manifest is lost after its owner has read it, the drop is an ordinary one, and the new database's entries follow the old one's snapshot.
+A restart before the next snapshot gave XX001. And once the old manifest had left the cache, there could be no next snapshot. Now:
+
+- DROP DATABASE reads no page. It used to read the catalog, and so failed for an open database whose catalog could not be read.
+- If a shard cannot be rebuilt, and its logs hold a drop that has committed, a stand-in takes the place of all before that drop.
+- A snapshot that needs no page of the one before is published though that one's manifest cannot be read.
+- An expiry that fails asks for the horizon to pass the shard's last change. An idle cluster used to leave it where the damage was.
+
+A DROP and a CREATE in one transaction leave no entry that is only a drop. Until the next snapshot, such a database still needs its predecessor's manifest.
+
+**Cost.** The group pauses for a handover, about a quarter of a second, at the first such drop in an epoch.
+
+**Tests.** `a_damaged_database_that_its_owner_had_closed_is_dropped_for_good`, `a_new_database_needs_no_snapshot_of_the_one_that_had_its_name`, `an_open_database_whose_manifest_is_lost_can_be_dropped_and_made_again`, the mistakes `stand-in-in-a-used-epoch` and `drop-needs-its-past`, and `models/records.py`.
