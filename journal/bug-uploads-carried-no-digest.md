@@ -15,6 +15,7 @@ and every database of that node stayed out.
 We did not time them. If a variable turns the signing of bodies off, uploads carry the CRC-64, so no setting leaves them bare.
 
 The local bucket checked no digest either, so no test could have shown the loss. It now checks every one that a request claims.
-A node does not try a damaged upload when it starts, so a server that checks nothing is still accepted.
+A server that checks nothing was still accepted, as an independent test of a3d88760, run by a model, pointed out. Now a node that starts, and a backup, send each server three uploads with a wrong bit,
+beside the other probes, and refuse the bucket if one is stored. See `a_node_refuses_a_bucket_that_checks_no_digest`.
 
 The test is `an_upload_that_is_damaged_on_its_way_is_sent_again_whatever_the_settings`, in `crates/lab/tests/unsound_buckets.rs`.

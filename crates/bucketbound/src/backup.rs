@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use bucket::{Class, FORMAT_KEY};
 use host::Host;
 use node::{Backup, BackupError, BackupReport, ClusterKey, Source, Target};
+use pages::Scrutiny;
 use serde_json::json;
 use values::Zone;
 
@@ -24,6 +25,9 @@ pub struct Args {
     #[arg(long, env = "BUCKETBOUND_CONCURRENCY", default_value_t = 64, value_name = "N",
         value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
+    /// Check only that the target's objects are there and whole in length. By default every byte of them is read back
+    #[arg(long, env = "BUCKETBOUND_SHALLOW")]
+    shallow: bool,
     /// Print JSON
     #[arg(long, env = "BUCKETBOUND_JSON")]
     json: bool,
@@ -32,7 +36,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let Args { location, to, concurrency, json, elsewhere } = args;
+    let Args { location, to, concurrency, shallow, json, elsewhere } = args;
     let host = Host::real();
     let from = location.open_cluster(&host).await?.for_class(Class::Bulk);
     let visitor = visitor(&host, &from).await?;
@@ -43,12 +47,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let target = target.with_context(|| format!("refusing {to}"))?;
 
     let (bar, began) = (progress::bar("Copying databases", "pos", 0), host.now());
-    let backup = Backup { host: host.clone(), source, target, concurrency: concurrency.into() };
+    let scrutiny = if shallow { Scrutiny::Length } else { Scrutiny::EveryByte };
+    let backup = Backup { host: host.clone(), source, target, concurrency: concurrency.into(), scrutiny };
     let advance = |done, total| {
         bar.set_length(total);
         bar.set_position(done);
     };
-    let BackupReport { moment, names, changed, bytes, left_out } = backup.run(advance).await?;
+    let BackupReport { moment, names, changed, bytes, mended, damaged } = backup.run(advance).await?;
     bar.finish_and_clear();
 
     let (moment, seconds) = (Zone::UTC.spell_moment(moment.micros()), (host.now() - began).as_secs_f64());
@@ -61,11 +66,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             "Databases that had changed: {changed} of {names}. Uploaded {bytes} bytes in {seconds:.1} s."
         );
     }
+    for (name, damage) in mended {
+        eprintln!("{name} was damaged in the target, and has been copied again: {damage}");
+    }
+    for (name, damage) in &damaged.kept {
+        eprintln!(
+            "{name} is damaged, and the target holds its last good copy, which is up to date: {damage}"
+        );
+    }
+    let left_out = damaged.left_out;
     left_out.iter().for_each(|(name, damage)| eprintln!("{name} is left out: {damage}"));
     ensure!(
         left_out.is_empty(),
         "the backup is incomplete. Damaged databases that it lacks: {}",
         left_out.len()
+    );
+    ensure!(
+        damaged.kept.is_empty(),
+        "the backup is complete, but the source has damaged databases: {}",
+        damaged.kept.len()
     );
     Ok(())
 }
@@ -74,7 +93,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn open_target(host: &Host, location: &Location, source: &ClusterKey) -> anyhow::Result<Target> {
     let bucket = location.open(host)?.for_class(Class::Bulk);
     location.reach(host, &bucket, bucket.get(FORMAT_KEY)).await?;
-    bucket.probe().await.map_err(anyhow::Error::msg)?;
+    location.probe(host, &bucket).await?;
     let target = Target::new(host, &bucket);
     target.reserve(source.fingerprint()).await?;
     bucket.raise_format(bucket::format::active()).await.map_err(anyhow::Error::msg)?;

@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow};
-use bucket::Bucket;
+use anyhow::{Context, anyhow, bail};
+use bucket::{Bucket, Store, spread};
+use futures::future::{join_all, try_join_all};
 use host::{Host, Outgoing};
 use node::{ClusterKey, Inspector, SecureNetwork, Visitor};
 use stores::{S3Store, Striped};
@@ -12,6 +13,10 @@ use crate::aws::{Elsewhere, Variables};
 
 /// A bucket is asked until it answers, but a person is waiting.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// One could fail for another reason than its damage.
+const DAMAGED_UPLOADS: usize = 3;
+/// One that is not answered must not hold up a restart.
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Location {
@@ -55,6 +60,14 @@ impl Location {
         Ok(Bucket::new(host.clone(), self.store()?).with_connections(self.bucket_connections))
     }
 
+    /// For whoever is about to write. Beyond what [`Bucket::probe`] tries, each server must refuse a damaged upload.
+    pub async fn probe(&self, host: &Host, bucket: &Bucket) -> anyhow::Result<()> {
+        let servers = self.servers()?;
+        let digests = try_join_all(servers.iter().map(|server| expect_digests(host, server)));
+        let (sound, digests) = tokio::join!(bucket.probe(), digests);
+        sound.map_err(anyhow::Error::msg).and(digests.map(drop))
+    }
+
     /// For a tool, which needs a cluster to be there already.
     pub async fn open_cluster(&self, host: &Host) -> anyhow::Result<Bucket> {
         let bucket = self.open(host)?;
@@ -79,6 +92,21 @@ impl Location {
     pub async fn inspector(&self, host: &Host) -> anyhow::Result<Inspector> {
         Ok(Inspector::new(host, self.store()?).finishing_backup().await?)
     }
+}
+
+/// A bucket that stored a damaged batch would have us acknowledge commits that nobody can read.
+async fn expect_digests(host: &Host, server: &S3Store) -> anyhow::Result<()> {
+    let name = format!("{:016x}", host.random());
+    let keys = Vec::from_iter((0..DAMAGED_UPLOADS).map(|it| format!("{}/probe/{name}/{it}", spread(&name))));
+    let uploads = keys.iter().map(|key| host.timeout(UPLOAD_PATIENCE, server.put_damaged(key)));
+    if join_all(uploads).await.iter().any(|upload| matches!(upload, Some(Ok(())))) {
+        host.timeout(PATIENCE, server.delete(keys)).await;
+        bail!(
+            "the bucket checks no digest: it stored an upload with a wrong bit. It must check signatures, and \
+             x-amz-checksum-crc64nvme if AWS_UNSIGNED_PAYLOAD or AWS_SKIP_SIGNATURE is set"
+        );
+    }
+    Ok(())
 }
 
 pub async fn visitor(host: &Host, bucket: &Bucket) -> anyhow::Result<Visitor> {

@@ -125,7 +125,7 @@ async fn start(args: Args) -> anyhow::Result<(Arc<Node>, TcpListener)> {
     );
 
     let bucket = args.location.open(&host)?.with_resends(!args.no_resends);
-    let key = adopt(&host, &bucket).await.context("refusing this bucket")?;
+    let key = adopt(&host, &args.location, &bucket).await.context("refusing this bucket")?;
     let advertise = args.advertise.unwrap_or_else(|| peers.address().to_string());
     let config = Config {
         id: node_id(args.cache_dir.clone(), &advertise).await,
@@ -230,8 +230,8 @@ impl Args {
 
 /// Checks that the bucket can referee and is in our format, and gets the cluster's key from it.
 /// If it holds a backup, that becomes the cluster.
-async fn adopt(host: &Host, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
-    bucket.probe().await.map_err(anyhow::Error::msg)?;
+async fn adopt(host: &Host, location: &Location, bucket: &Bucket) -> anyhow::Result<ClusterKey> {
+    location.probe(host, bucket).await?;
     refuse_a_lost_key(host, bucket).await?;
     let target = Target::new(host, bucket);
     let (format, key, backup) =

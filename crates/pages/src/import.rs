@@ -2,6 +2,8 @@
 //!
 //! It is a snapshot like any other, whose predecessor happens to be elsewhere. So the objects that it still needs are
 //! copied as they are, and the next import finds most of them here already. Borrowed ones become the shard's own.
+//!
+//! Nothing that is here already is counted on until it has been [checked](PageStore::check_import).
 
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use host::{Map, Set};
 
 use crate::{
-    Expiry, Image, PageError, PageStore, Staging,
+    Expiry, Head, Image, PageError, PageStore, Staging,
     archive::root_of,
     changes::Stamp,
     check_object,
@@ -32,13 +34,55 @@ pub fn imported_as(epoch: u64) -> SnapshotName {
     SnapshotName { epoch, count: 1 }
 }
 
+/// How closely the objects of an earlier import are looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scrutiny {
+    EveryByte,
+    /// That finds an object that is lost or cut short, but no other damage.
+    Length,
+}
+
 impl PageStore {
-    /// Uploads all that `image` needs, as the holder of `epoch`, and returns its manifest. The import of the epoch
-    /// before has been [installed](Self::install). `stamp` is that of the image's last change.
+    /// Checks all that an import needs, given its manifest. Returns whether it holds a database.
+    pub async fn check_import(
+        &self,
+        prefix: &str,
+        epoch: u64,
+        manifest: &[u8],
+        scrutiny: Scrutiny,
+    ) -> Result<bool, PageError> {
+        let Manifest { root, page_count, .. } = Manifest::decode(&imported_as(epoch).key(prefix), manifest)?;
+        let checks = Vec::from_iter(root.needs().map(|object| self.check_stored(prefix, object, scrutiny)));
+        stream::iter(checks).buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await?;
+        Ok(page_count > 0)
+    }
+
+    async fn check_stored(&self, prefix: &str, object: &Object, scrutiny: Scrutiny) -> Result<(), PageError> {
+        let _turn = self.copying.acquire().await;
+        let (address, bytes) = (Address::of(object.key(prefix)), u64::from(object.bytes));
+        if scrutiny == Scrutiny::EveryByte {
+            return self.read_sound(self, address, object).await.map(drop);
+        }
+        let end = self.bucket.get_range(&address.key, bytes.saturating_sub(1)..bytes + 1).await;
+        match end.ok_or_else(|| address.missing())?.len() {
+            1 => Ok(()),
+            _ => Err(Corrupt::new(&address.key, "it has the wrong length").into()),
+        }
+    }
+
+    /// Fails unless a snapshot's manifest can be read. Caches nothing.
+    pub async fn check_manifest(&self, prefix: &str, head: Head) -> Result<(), PageError> {
+        let address = head.address(prefix);
+        Manifest::decode(&address.key, &self.read_head(&address, head.bytes.into(), Urgency::Bulk).await?)?;
+        Ok(())
+    }
+
+    /// Uploads all that `image` needs, as the holder of `epoch`, and returns its manifest. `stamp` is that of the image's
+    /// last change. If it `builds_on_last`, the import of the epoch before has been [installed](Self::install) and checked.
     pub async fn import(
         self: &Arc<Self>,
         prefix: &str,
-        epoch: u64,
+        (epoch, builds_on_last): (u64, bool),
         image: &Image,
         stamp: Stamp,
         note: Bytes,
@@ -49,9 +93,11 @@ impl PageStore {
         origin.inspect(|origin| staging.number_above(origin.number));
         let draft =
             Draft::write(&shelf, image, origin.zip(origin_root.as_deref()), &staging, None, stamp, None);
-        let (Draft { mut root, .. }, last) = futures::try_join!(draft, self.last_import(prefix, epoch))?;
+        let last = self.import_of(prefix, epoch.checked_sub(1).filter(|_| builds_on_last));
+        let (Draft { mut root, .. }, last) = futures::try_join!(draft, last)?;
         root.ancestors.clear();
-        root.wide |= last.as_ref().is_some_and(|last| last.wide);
+        // An import that we know nothing of may have left objects in any lane.
+        root.wide |= last.as_ref().map_or(epoch > 0, |last| last.wide);
         if let Some(origin) = origin {
             self.copy_objects(prefix, epoch, origin, last.as_deref(), &mut root).await?;
         }
@@ -73,10 +119,8 @@ impl PageStore {
         Ok(body)
     }
 
-    async fn last_import(&self, prefix: &str, epoch: u64) -> Result<Option<Arc<Root>>, PageError> {
-        let Some(key) = epoch.checked_sub(1).map(|last| imported_as(last).key(prefix)) else {
-            return Ok(None);
-        };
+    async fn import_of(&self, prefix: &str, epoch: Option<u64>) -> Result<Option<Arc<Root>>, PageError> {
+        let Some(key) = epoch.map(|epoch| imported_as(epoch).key(prefix)) else { return Ok(None) };
         let head = self.download(&Address::of(&key), Wanted::Whole(0), Urgency::Bulk).await?;
         Ok(Some(Manifest::decode(&key, &head)?.root))
     }
@@ -108,34 +152,38 @@ impl PageStore {
         );
         let listings = join_all(folders.iter().map(|folder| self.bucket.list(folder, None))).await;
         let present: Set<_> = listings.into_iter().flatten().map(|listed| listed.key).collect();
-        wanted.retain(|(_, object)| !present.contains(&object.key(prefix)));
 
-        let from = &origin.shelf.store;
-        let copies = Vec::from_iter(
-            wanted.into_iter().map(|(source, object)| self.copy(from, source, object, prefix)),
-        );
+        let (from, present) = (&origin.shelf.store, &present);
+        let copy = async |(source, object): (Address, Object)| {
+            let key = object.key(prefix);
+            if present.contains(&key) && self.check_stored(prefix, &object, Scrutiny::EveryByte).await.is_ok()
+            {
+                return Ok(());
+            }
+            let _turn = self.copying.acquire().await;
+            // Damage must be found while the source can still be mended, and not on the day that the backup is needed.
+            let body = self.read_sound(from, source, &object).await?;
+            self.count(|totals| totals.bucket_bytes_written += body.len() as u64);
+            self.bucket.put(&key, body).await;
+            Ok(())
+        };
+        let copies = Vec::from_iter(wanted.into_iter().map(copy));
         stream::iter(copies).buffer_unordered(COPIES_AT_ONCE).try_collect().await
     }
 
-    async fn copy(
+    async fn read_sound(
         &self,
         from: &PageStore,
-        source: Address,
-        object: Object,
-        prefix: &str,
-    ) -> Result<(), PageError> {
-        let _turn = self.copying.acquire().await;
-        let body = from.download(&source, Wanted::Whole(object.bytes.into()), Urgency::Bulk).await?;
-        let key = source.key;
-        // Damage must be found while the source can still be mended, and not on the day that the backup is needed.
-        let check = move || match check_object(&key, &body)? && body.len() == object.bytes as usize {
+        address: Address,
+        object: &Object,
+    ) -> Result<Bytes, PageError> {
+        let bytes = object.bytes as usize;
+        let body = from.download(&address, Wanted::Whole(object.bytes.into()), Urgency::Bulk).await?;
+        let check = move || match check_object(&address.key, &body)? && body.len() == bytes {
             true => Ok(body),
-            false => Err(Corrupt::new(&key, "it has the wrong length")),
+            false => Err(Corrupt::new(&address.key, "it has the wrong length")),
         };
-        let body = self.compute(object.bytes as usize, check).await?;
-        self.count(|totals| totals.bucket_bytes_written += body.len() as u64);
-        self.bucket.put(&object.key(prefix), body).await;
-        Ok(())
+        Ok(self.compute(bytes, check).await?)
     }
 
     /// Makes an import the shard's newest snapshot, and deletes what only earlier ones needed. It may be repeated, and

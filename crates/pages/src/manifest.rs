@@ -113,7 +113,12 @@ pub fn parse_object(name: &str) -> Option<[u64; 3]> {
 
 /// Whether `key` is that of an upload by the shard under `prefix`.
 pub fn is_upload(prefix: &str, key: &str) -> bool {
-    (0..LANES).any(|lane| upload_order(&lane_prefix(prefix, lane), key).is_some())
+    upload_epoch(prefix, key).is_some()
+}
+
+/// If so, the epoch of its uploader.
+pub fn upload_epoch(prefix: &str, key: &str) -> Option<u64> {
+    (0..LANES).find_map(|lane| upload_order(&lane_prefix(prefix, lane), key)).map(|(epoch, _)| epoch)
 }
 
 /// Whether the page object at `key` could only have been uploaded once its database had committed.

@@ -5,7 +5,7 @@ mod one_node;
 
 use std::cell::Cell;
 
-use futures::{future::join_all, join};
+use futures::{FutureExt, future::join_all, join};
 use one_node::{SECOND, ask, on_one_node, restart, with_tuning};
 use sim::{Cluster, Point, SimulatedBucket, Verb, back_up, leases_of, neighbours_of, restore};
 
@@ -114,9 +114,12 @@ fn a_backup_opens_only_the_databases_that_have_changed() {
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
         run(cluster, WITHDRAW).await;
         let_it_close(cluster).await;
-        let before = requests(cluster, Verb::Get, "/image/");
+        // The backup itself reads each manifest. The node must read none of these.
+        let unopened = names.iter().map(|name| Point::before(Verb::Get, format!("/{name}/image/")).by(0));
+        let stalls = Vec::from_iter(unopened.map(|point| cluster.traps.stall(point)));
         assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
-        assert!(requests(cluster, Verb::Get, "/image/") - before < 5);
+        assert!(stalls.iter().all(|stall| stall.sprung().now_or_never().is_none()));
+        drop(stalls);
         let queries = [BALANCE.into(), format!("TABLE {}.t", names[0])];
         assert_eq!(restore(cluster, &target, &queries).await.unwrap(), ["70", "7"]);
     });

@@ -175,8 +175,6 @@ async fn a_damaged_database_is_left_out_unless_that_would_lose_its_last_good_cop
     insist(sql, "CREATE DATABASE sound; CREATE DATABASE small").await?;
     create_large(sql, "large").await?;
     printed(&source, &["backup", "--to", OLDER]).await?;
-    // A backup does not read a database that its target has as it is.
-    insist(sql, "CREATE TABLE small.later (n INT)").await?;
     for name in ["small", "large"] {
         printed(&source, &["export", name]).await?;
     }

@@ -66,3 +66,16 @@ async fn each_unsound_habit_is_named_and_fails_it() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_bucket_that_checks_no_digest() -> Result<()> {
+    let unsigned: Meddle =
+        |it| it.headers_mut().insert("x-amz-content-sha256", "UNSIGNED-PAYLOAD".parse().unwrap()).and(None);
+    let proxied = Proxied::start(unsigned).await;
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["node", "--bucket=s3://test/prefix", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"]);
+    let node = command.envs(lab::bucket::variables(&proxied.url, "operator")).kill_on_drop(true).output();
+    let output = tokio::time::timeout(std::time::Duration::from_secs(60), node).await??;
+    assert!(!output.status.success() && String::from_utf8(output.stderr)?.contains("checks no digest"));
+    Ok(())
+}

@@ -32,7 +32,8 @@ async fn back_up_on(
         [&cluster.bucket, target].map(|it| Bucket::new(host.clone(), it.store(machine, &process)));
     let network = cluster.wires.listen(machine, &process, "backup:0");
     let source = Source::new(&host, &from, Visitor::new(&host, &from, network));
-    let backup = Backup { host: host.clone(), source, target: Target::new(&host, &to), concurrency: 2 };
+    let (target, scrutiny) = (Target::new(&host, &to), pages::Scrutiny::EveryByte);
+    let backup = Backup { host: host.clone(), source, target, concurrency: 2, scrutiny };
     let (done, ended) = oneshot::channel();
     host.spawn(async move {
         let _ = done.send(async { backup.target.reserve(1).await.and(backup.run(|_, _| {}).await) }.await);

@@ -6,14 +6,16 @@
 //! one that was cut short loses little. We hold nothing in the source: the retention keeps what we need, and if that
 //! runs out we take a later moment.
 //!
-//! A damaged database is left out, so that the others still get a backup. But a target holds only one moment, so a run
-//! that would have to give up that database's last good copy fails instead.
+//! A run first reads back what the target holds, and copies again whatever database is not sound there.
+//!
+//! A database that is damaged in the source is left out, so that the others still get a backup. But a target holds only one
+//! moment, so a run that would have to give up that database's last good copy fails instead.
 
 mod source;
 mod target;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -21,7 +23,7 @@ use bucket::envelope;
 use front::ROLES_DATABASE;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Host;
-use pages::{Image, PageError};
+use pages::{Image, PageError, Scrutiny};
 use protocol::{Epoch, ShardId, Timestamp, Version, keys};
 
 pub(super) use self::target::Unserved;
@@ -40,12 +42,42 @@ struct Staged {
     exists: bool,
 }
 
+/// The target's newest backup, as we have found it.
+struct Last {
+    record: Record,
+    /// The names for which it holds no database.
+    absent: BTreeSet<ShardId>,
+    /// Those of which the target has lost or damaged something.
+    unsound: BTreeMap<ShardId, PageError>,
+}
+
+impl Last {
+    /// The stamp of the version that the target can serve. Zero if there is none.
+    fn known(&self, shard: &ShardId) -> Timestamp {
+        if self.unsound.contains_key(shard) {
+            Timestamp::default()
+        } else {
+            self.record.last_change_of(shard)
+        }
+    }
+}
+
+/// The databases that are damaged in the source, with the damage to each.
+#[derive(Debug, Default)]
+pub struct Damaged {
+    /// The backup lacks these.
+    pub left_out: BTreeMap<ShardId, String>,
+    /// It has these from an earlier run, and they have not changed since.
+    pub kept: BTreeMap<ShardId, String>,
+}
+
 pub struct Backup {
     pub host: Host,
     pub source: Source,
     pub target: Target,
     /// How many databases are worked on at once.
     pub concurrency: usize,
+    pub scrutiny: Scrutiny,
 }
 
 /// What the target holds now.
@@ -57,8 +89,9 @@ pub struct BackupReport {
     pub changed: usize,
     /// What this run has uploaded.
     pub bytes: u64,
-    /// The databases that it lacks, with the damage to each.
-    pub left_out: BTreeMap<ShardId, String>,
+    /// The databases that were damaged in the target and have been copied again, with the damage to each.
+    pub mended: BTreeMap<ShardId, PageError>,
+    pub damaged: Damaged,
 }
 
 impl Backup {
@@ -68,11 +101,14 @@ impl Backup {
         if last.is_served {
             return Err(BackupError::Served);
         }
+        let last = self.examine(last).await?;
         let mut attempts = 1..;
-        let (record, left_out) = loop {
+        let (record, damaged) = loop {
             match self.copy_a_moment(&last, &progress).await {
                 // A rival that has committed deletes what we were building on.
-                Err(_) if self.target.has_record_after(&last).await => return Err(BackupError::Overtaken),
+                Err(_) if self.target.has_record_after(&last.record).await => {
+                    return Err(BackupError::Overtaken);
+                }
                 Err(error @ BackupError::Expired(_)) if attempts.next() < Some(MOMENTS) => {
                     tracing::warn!(%error, "going on with a later moment");
                 }
@@ -85,18 +121,43 @@ impl Backup {
             names: record.databases.len(),
             changed: record.databases.values().filter(|copied| copied.record == record.number).count(),
             bytes: self.target.pages.stats().bucket_bytes_written,
-            left_out,
+            mended: last.unsound,
+            damaged,
         })
     }
 
-    /// Returns the record that would commit it, and what that leaves out.
+    /// This comes before we take a moment, since it may be long.
+    async fn examine(&self, record: Record) -> Result<Last, BackupError> {
+        let check = async |(shard, copied): (ShardId, Copied)| {
+            (self.target.check(&shard, &copied, self.scrutiny).await, shard)
+        };
+        let checks = stream::iter(record.databases.clone()).map(check).buffer_unordered(self.concurrency);
+        let mut last = Last { record, absent: BTreeSet::new(), unsound: BTreeMap::new() };
+        for (exists, shard) in checks.collect::<Vec<_>>().await {
+            match exists {
+                Ok(exists) => last.absent.extend((!exists).then_some(shard)),
+                Err(damage) => drop(last.unsound.insert(shard, damage)),
+            }
+        }
+        let is_overtaken = !last.unsound.is_empty() && self.target.has_record_after(&last.record).await;
+        if is_overtaken { Err(BackupError::Overtaken) } else { Ok(last) }
+    }
+
+    /// Returns the record that would commit it.
     async fn copy_a_moment(
         &self,
-        last: &Record,
+        last: &Last,
         progress: &impl Fn(u64, u64),
-    ) -> Result<(Record, BTreeMap<ShardId, String>), BackupError> {
-        let (moment, retention, mut names) = self.source.survey().await?;
-        names.retain(|(shard, changed_at)| *changed_at != Some(last.last_change_of(shard)));
+    ) -> Result<(Record, Damaged), BackupError> {
+        let (moment, retention, names) = self.source.survey().await?;
+        // A name stays in its directory for ever. Without it, the backup would mix two clusters or lose a last copy.
+        let listed = BTreeSet::from_iter(names.iter().map(|(shard, _)| shard));
+        let is_unknown = |shard: &&ShardId| !listed.contains(shard) && !last.absent.contains(shard);
+        if let Some(shard) = last.record.databases.keys().find(is_unknown) {
+            return Err(BackupError::Unknown(shard.clone()));
+        }
+        let (unchanged, names): (Vec<_>, Vec<_>) =
+            names.into_iter().partition(|(shard, changed_at)| *changed_at == Some(last.known(shard)));
         let (total, done) = (names.len() as u64, AtomicU64::new(0));
         let copy = async |(shard, _): (ShardId, _)| {
             let (copied, damage) = match self.insist(&shard, moment, last).await {
@@ -113,8 +174,8 @@ impl Backup {
         };
         let outcomes: Vec<_> =
             stream::iter(names).map(copy).buffer_unordered(self.concurrency).try_collect().await?;
-        let mut record = Record { number: last.number + 1, moment, retention, ..last.clone() };
-        let mut left_out = BTreeMap::new();
+        let mut record = Record { number: last.record.number + 1, moment, retention, ..last.record.clone() };
+        let mut damaged = Damaged::default();
         for (shard, copied, damage) in outcomes {
             if let Some(Staged { copied, exists }) = copied {
                 record.databases.insert(shard.clone(), copied);
@@ -124,22 +185,54 @@ impl Backup {
                     record.present.remove(&shard)
                 };
             }
-            left_out.extend(damage.map(|damage| (shard, damage)));
+            damaged.left_out.extend(damage.map(|damage| (shard, damage)));
         }
-        Ok((record, left_out))
+        if let Some((_, damage)) =
+            last.unsound.iter().find(|(it, _)| record.databases[it].record < record.number)
+        {
+            return Err(damage.clone().into());
+        }
+        let unchanged = unchanged.into_iter().map(|(shard, _)| shard).filter(|it| !last.absent.contains(it));
+        damaged.kept = self.damaged_among(unchanged.collect(), moment, last).await;
+        Ok((record, damaged))
+    }
+
+    /// Of databases that have not changed. Their owners open only those whose manifests we cannot read.
+    async fn damaged_among(
+        &self,
+        names: Vec<ShardId>,
+        moment: Timestamp,
+        last: &Last,
+    ) -> BTreeMap<ShardId, String> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        names.into_iter().for_each(|shard| groups.entry(shard.group()).or_default().push(shard));
+        let look = async |(group, names)| {
+            let mut damaged = Vec::new();
+            for shard in self.source.doubted(group, names).await {
+                if let Err(BackupError::Unreadable(damage)) =
+                    self.source.fork(&shard, moment, last.known(&shard)).await
+                {
+                    damaged.push((shard, damage));
+                }
+            }
+            damaged
+        };
+        BTreeMap::from_iter(stream::iter(groups).map(look).buffer_unordered(self.concurrency).concat().await)
     }
 
     /// Stages a damaged database as absent, unless the last backup has it so. Some of its pages may have been copied.
     async fn leave_out(
         &self,
         shard: &ShardId,
-        last: &Record,
+        last: &Last,
         damage: &BackupError,
     ) -> Result<Option<Staged>, BackupError> {
-        match last.databases.get(shard) {
-            None => self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some),
-            Some(before) if before.changed_at == Timestamp::default() => Ok(None),
-            Some(_) => Err(BackupError::LastGoodCopy(shard.clone(), damage.to_string())),
+        if last.absent.contains(shard) {
+            Ok(None)
+        } else if last.record.last_change_of(shard) == Timestamp::default() {
+            self.stage(shard, Timestamp::default(), Image::empty(), last).await.map(Some)
+        } else {
+            Err(BackupError::LastGoodCopy(shard.clone(), damage.to_string()))
         }
     }
 
@@ -148,7 +241,7 @@ impl Backup {
         &self,
         shard: &ShardId,
         moment: Timestamp,
-        last: &Record,
+        last: &Last,
     ) -> Result<Option<Staged>, BackupError> {
         let mut missed = Vec::new();
         loop {
@@ -166,9 +259,9 @@ impl Backup {
         &self,
         shard: &ShardId,
         moment: Timestamp,
-        last: &Record,
+        last: &Last,
     ) -> Result<Option<Staged>, BackupError> {
-        let known = last.last_change_of(shard);
+        let known = last.known(shard);
         let Some(Forked { moment: changed_at, fork, .. }) = self.source.fork(shard, moment, known).await?
         else {
             return Ok(None);
@@ -183,17 +276,26 @@ impl Backup {
         shard: &ShardId,
         changed_at: Timestamp,
         image: Image,
-        last: &Record,
+        last: &Last,
     ) -> Result<Staged, BackupError> {
         let exists = !image.is_empty();
-        let epoch = last.databases.get(shard).map_or(Epoch(0), |copied| copied.epoch.next());
-        let copied = Copied { changed_at, epoch, nonce: self.host.random(), record: last.number + 1 };
+        let epoch = last.record.databases.get(shard).map_or(Epoch(0), |copied| copied.epoch.next());
+        let copied = Copied { changed_at, epoch, nonce: self.host.random(), record: last.record.number + 1 };
         if let Some(nonce) = self.target.staged_before(shard, &copied).await {
             return Ok(Staged { copied: Copied { nonce, ..copied }, exists });
         }
         let note = envelope::wrap(&Version { epoch, counter: 1 });
-        let manifest =
-            self.target.pages.import(&keys::shard(shard), epoch.0, &image, changed_at.0, note).await?;
+        let manifest = self
+            .target
+            .pages
+            .import(
+                &keys::shard(shard),
+                (epoch.0, !last.unsound.contains_key(shard)),
+                &image,
+                changed_at.0,
+                note,
+            )
+            .await?;
         self.target.stage(shard, &copied, manifest).await;
         Ok(Staged { copied, exists })
     }

@@ -1,6 +1,6 @@
 //! What a backup asks of the running cluster.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use bucket::Bucket;
 use front::Terms;
@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use host::{Host, Map, TICK};
 use pages::PageStore;
 use parking_lot::Mutex;
-use protocol::{GroupId, IncarnationId, Members, ShardId, Timestamp};
+use protocol::{Directory, GroupId, IncarnationId, Members, ShardId, Timestamp, keys};
 use values::SqlState;
 
 use super::target::{BackupError, page_store};
@@ -19,12 +19,15 @@ use crate::{
         plan::Part,
         refusal::{Cause, Refusal},
     },
+    shard::storage::Snapshotted,
     times::LONGEST_OUTAGE,
 };
 
 /// Nodes hold a backup's requests back under overload, and charge its memory, as they would one merchant's.
 const TENANT: &str = "pg_backup";
 const LISTINGS_AT_ONCE: usize = 256;
+/// In one group.
+const MANIFESTS_AT_ONCE: usize = 4;
 
 /// With the stamp of its last change by the backup's moment, if its group's owner could tell that at once.
 type Name = (ShardId, Option<Timestamp>);
@@ -87,6 +90,18 @@ impl Source {
             Reply::Done => Ok(None),
             _ => Err(BackupError::Source(format!("the owner of {shard} did not give it"))),
         }
+    }
+
+    /// Those of a group's `names` whose manifests cannot be read from here. Only their owner can say whether that is
+    /// damage, since the directory may be behind.
+    pub(super) async fn doubted(&self, group: GroupId, names: Vec<ShardId>) -> Vec<ShardId> {
+        let Ok(Some(directory)) = Directory::newest(&self.bucket, group).await else { return names };
+        let doubt = async |shard: ShardId| {
+            let head = Snapshotted::head(&shard, directory.records.get(&shard)?)?;
+            self.pages.check_manifest(&keys::shard(&shard), head).await.err().map(|_| shard)
+        };
+        let checks = Vec::from_iter(names.into_iter().map(doubt));
+        stream::iter(checks).buffer_unordered(MANIFESTS_AT_ONCE).filter_map(ready).collect().await
     }
 
     /// Asks any node, and whichever it sends us to. The request is told whether we have been sent on.

@@ -4,7 +4,8 @@
 //! where no node looks. It commits by creating the next numbered *record*, which names those manifests. Only then does
 //! it *install* them, one by one. Whoever finds a record that is not installed finishes that first, and needs no source
 //! for it. Before a node serves the target, it takes the next number itself, so no backup can commit under it.
-//! It then stores a directory for each group, and one more record, without databases, to say that it has.
+//! It then deletes what runs that never committed have left, stores a directory for each group, and one more record,
+//! without databases, to say that it has.
 //! `models/backup.py` checks all this.
 //!
 //! ```text
@@ -27,7 +28,7 @@ use bucket::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Host;
-use pages::{CacheConfig, PageError, PageStore};
+use pages::{CacheConfig, PageError, PageStore, Scrutiny};
 use protocol::{Epoch, Retention, ShardId, SnapshotId, Summary, Timestamp, keys};
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +44,9 @@ const MANIFEST_BYTES: u32 = 64 << 10;
 pub enum BackupError {
     #[error("the target holds a cluster that is not a backup")]
     NotABackup,
-    #[error("the target holds backups of another cluster")]
+    #[error(
+        "the target holds backups of another cluster, or of this one before its key was changed: back up to another place"
+    )]
     AnotherSource,
     #[error("nodes have served the target, so it takes no more backups")]
     Served,
@@ -66,6 +69,11 @@ pub enum BackupError {
          the other databases to another place ({1})"
     )]
     LastGoodCopy(ShardId, String),
+    #[error(
+        "the target holds {0}, of which the source has no record, so it stays as it was. If the source has gone back to an \
+         earlier copy of its bucket, back up to another place. Otherwise run `bucketbound verify` on the source"
+    )]
+    Unknown(ShardId),
     #[error(transparent)]
     Damage(#[from] PageError),
 }
@@ -198,6 +206,7 @@ impl Target {
                 if record.databases.is_empty() {
                     break;
                 }
+                self.delete_uncommitted(&record).await;
                 let records = record
                     .databases
                     .iter()
@@ -213,6 +222,47 @@ impl Target {
             }
         }
         Ok(())
+    }
+
+    /// Deletes what runs have staged and uploaded beyond the `served` record, since no node would ever look for it.
+    async fn delete_uncommitted(&self, served: &Record) {
+        let is_uncommitted = |key: &String| {
+            let is_of_later_epoch = |shard: ShardId| {
+                let epoch = pages::upload_epoch(&keys::shard(&shard), key);
+                epoch > served.databases.get(&shard).map(|copied| copied.epoch.0)
+            };
+            installed_as(key).is_some() || keys::uploader_of(key).is_some_and(is_of_later_epoch)
+        };
+        let list = async |folder: String| {
+            let listed = self.bucket.list(&folder, None).await.into_iter().map(|it| it.key);
+            Vec::from_iter(listed.filter(is_uncommitted))
+        };
+        let folders =
+            (0..=u8::MAX).flat_map(|hash| ["backup", "pages"].map(|it| format!("{hash:02x}/{it}/")));
+        let listings = Vec::from_iter(folders.map(list));
+        let left = stream::iter(listings).buffer_unordered(INSTALLS_AT_ONCE).concat().await;
+        // Nodes upload in those later epochs too, but none does before the next record exists.
+        if self
+            .read_newest()
+            .await
+            .is_ok_and(|it| it.is_some_and(|(newest, _)| newest.number == served.number))
+        {
+            self.bucket.delete(left).await;
+        }
+    }
+
+    /// Checks all that an installed copy needs, and returns whether it holds a database.
+    pub(super) async fn check(
+        &self,
+        shard: &ShardId,
+        copied: &Copied,
+        scrutiny: Scrutiny,
+    ) -> Result<bool, PageError> {
+        let prefix = keys::shard(shard);
+        let key = pages::imported_as(copied.epoch.0).key(&prefix);
+        let manifest =
+            self.bucket.get_sized(&key, MANIFEST_BYTES.into()).await.ok_or(PageError::Missing(key))?;
+        self.pages.check_import(&prefix, copied.epoch.0, &manifest, scrutiny).await
     }
 
     /// Reserves an empty bucket for the backups of `source`, or checks that it is reserved so.
@@ -308,7 +358,11 @@ impl Target {
         let staged = self.bucket.first(&begins, |key| installed_as(key).is_some()).await;
         // To commit a damaged one would spoil the backup that the target holds.
         let key = &staged?.key;
-        check_staged(key, &self.bucket.get(key).await?).ok()?;
+        let manifest = self.bucket.get(key).await?;
+        self.pages
+            .check_import(&keys::shard(shard), copied.epoch.0, &manifest, Scrutiny::EveryByte)
+            .await
+            .ok()?;
         u64::from_str_radix(&key[begins.len()..], 16).ok()
     }
 
