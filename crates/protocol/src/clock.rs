@@ -29,7 +29,7 @@ const MOST_LEAD: Duration = Duration::from_secs(7);
 /// leapt cannot be told from a bucket that is out, so the time then stands still, and so do commits.
 const MOST_EXTRAPOLATION: Duration = Duration::from_secs(5);
 /// How far apart that leaves two nodes' clocks.
-const MOST_SKEW: Duration = Duration::from_secs(15);
+pub(crate) const MOST_SKEW: Duration = Duration::from_secs(15);
 const UNKNOWN: i64 = i64::MIN;
 
 pub struct Clock {

@@ -21,7 +21,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::following::Following;
 use self::following::Roll;
-use crate::{clock::Clock, keys, names::Timestamp, tuning::Tuning};
+use crate::{
+    clock::{Clock, MOST_SKEW},
+    keys,
+    names::Timestamp,
+    tuning::Tuning,
+};
 
 /// How long a reader goes by what we last read. At worst it tries a moment that has expired, and finds an object gone.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -221,12 +226,22 @@ impl Retention {
         Ok(self.change(advance).await?.horizon)
     }
 
-    /// `None` stands for the default. What has passed the horizon does not come back.
+    /// `None` stands for the default. No moment comes back that was too old under the period before.
     /// It returns once every node's readers go by the new period too.
     pub async fn set_period(&self, period: Option<Duration>) -> Result<(), Corrupt> {
         // What we know may say so already, and be out of date.
         self.newest().await?;
-        self.change(|record| Record { period, ..record }).await?;
+        let replace = |record: Record| {
+            let (before, after) = (self.policy(record), self.policy(Record { period, ..record }));
+            // Readers have gone by our clock. But one that is far ahead must not take history with it.
+            let refused = self.oldest(before).min(self.due_under(before).plus(MOST_SKEW));
+            Record {
+                period,
+                horizon: if after.period > before.period { refused } else { record.horizon },
+                ..record
+            }
+        };
+        self.change(replace).await?;
         self.host.sleep(FRESH_FOR).await;
         Ok(())
     }

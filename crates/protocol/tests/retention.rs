@@ -20,11 +20,20 @@ fn two_nodes() -> [(Arc<Retention>, Arc<Clock>); 2] {
 #[tokio::test]
 async fn nobody_moves_the_horizon_by_a_period_that_has_been_replaced() {
     let [(administered, _), (stale, _)] = two_nodes();
-    let horizon = stale.advance_horizon().await.unwrap();
+    let earlier = stale.advance_horizon().await.unwrap();
     administered.set_period(Some(DAY)).await.unwrap();
+    let horizon = administered.known().horizon;
     assert!(stale.due_horizon() > horizon);
     assert_eq!(stale.advance_horizon().await, Ok(horizon));
-    assert_eq!(administered.known().horizon, horizon, "what has expired does not come back");
+    assert!(horizon >= earlier, "what has expired does not come back");
+}
+
+#[tokio::test]
+async fn a_longer_period_brings_back_no_moment_that_was_too_old() {
+    let [(retention, _), (other, _)] = two_nodes();
+    let oldest = retention.oldest(retention.known());
+    retention.set_period(Some(DAY)).await.unwrap();
+    assert!(other.oldest(other.newest().await.unwrap()) >= oldest);
 }
 
 #[tokio::test]
@@ -55,8 +64,9 @@ async fn a_lost_record_does_not_hide_the_later_ones() {
     let bucket = Bucket::new(host.clone(), Arc::new(store.clone()));
     let [administered, reader, expirer] =
         [(); 3].map(|()| Retention::new(&host, &bucket, &Clock::new(&host), &tuning));
-    let horizon = administered.advance_horizon().await.unwrap();
+    administered.advance_horizon().await.unwrap();
     administered.set_period(Some(DAY)).await.unwrap();
+    let horizon = administered.known().horizon;
     store.objects().pop_last();
     assert_eq!(reader.newest().await.unwrap().period, DAY);
     assert_eq!(expirer.advance_horizon().await, Ok(horizon));
