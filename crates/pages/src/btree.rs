@@ -23,10 +23,10 @@ pub fn is_interior(number: PageNumber, page: &Page) -> bool {
     matches!(page[start(number)], INDEX_INTERIOR | TABLE_INTERIOR)
 }
 
-/// Any other page in use begins with a page number, whose first byte cannot be a b-tree's in a file under 128 GiB. SQLite
-/// may have allocated pages that it has yet to write, hence the margin.
-pub fn shows_kinds(page_count: u32) -> bool {
-    page_count < 3 << 23
+/// Any other page in use begins with a page number. That can pass for an index's interior page in a file of 128 GiB, but for a
+/// leaf only from 640 GiB. SQLite may have allocated pages that it has yet to write, hence the margin.
+pub fn shows_its_kind(number: PageNumber, page: &[u8], page_count: u32) -> bool {
+    page_count.saturating_add(1 << 23) < u32::from(page[start(number)]) << 24
 }
 
 /// Zeroes what lies between the cell pointers and the cells of a b-tree page, in a file of `page_count` pages. SQLite's
@@ -34,7 +34,7 @@ pub fn shows_kinds(page_count: u32) -> bool {
 pub fn clear_gap(number: PageNumber, page: &mut [u8; PAGE_SIZE], page_count: u32) {
     let header = &page[start(number)..];
     let header_bytes = match header[0] {
-        _ if !shows_kinds(page_count) => return,
+        _ if !shows_its_kind(number, page, page_count) => return,
         INDEX_INTERIOR | TABLE_INTERIOR => 12,
         INDEX_LEAF | TABLE_LEAF => 8,
         _ => return,
@@ -62,7 +62,7 @@ fn cells(number: PageNumber, page: &Page) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The first overflow page of each cell that has any, and how many of its bytes lie in such pages. The page must be in use,
-/// in a file that [shows kinds](shows_kinds).
+/// if it [shows its kind](shows_its_kind).
 pub fn long_values(number: PageNumber, page: &Page) -> Vec<(PageNumber, usize)> {
     let kind = page[start(number)];
     // These bounds on what stays in the cell are those of SQLite's file format.
@@ -136,4 +136,25 @@ pub fn stand_in(number: PageNumber, parent: &Page) -> Page {
     page[..10].copy_from_slice(&[kind, 0, 0, 0, 1, high, low, 0, high, low]);
     page[at..].copy_from_slice(&cell);
     page.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_is_cleared_unless_the_page_could_be_part_of_a_long_value() {
+        let pages_in = |gibibytes: u32| gibibytes << 18;
+        for (kind, size, is_cleared) in [
+            (TABLE_LEAF, 700, true),
+            (INDEX_LEAF, 500, true),
+            (INDEX_LEAF, 700, false),
+            (INDEX_INTERIOR, 130, false),
+        ] {
+            let mut page = [1; PAGE_SIZE];
+            page[..7].copy_from_slice(&[kind, 0, 0, 0, 1, 8, 0]);
+            clear_gap(2, &mut page, pages_in(size));
+            assert_eq!(page[100] == 0, is_cleared, "kind {kind} in {size} GiB");
+        }
+    }
 }

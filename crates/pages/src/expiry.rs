@@ -66,12 +66,11 @@ pub struct Garbage {
 }
 
 impl Garbage {
-    /// A pin goes before its receipt, which is the only way to find it. Returns false if a receipt had to stay for that.
+    /// A pin goes before its receipt, which is the only way to find it. Returns false if anything is left.
     pub async fn delete(mut self, bucket: &Bucket) -> bool {
         let pins_left = bucket.delete(self.keys.iter().filter_map(|key| pin_of_receipt(key)).collect()).await;
         self.keys.retain(|key| pin_of_receipt(key).is_none_or(|pin| !pins_left.contains(&pin)));
-        bucket.delete(self.keys).await;
-        pins_left.is_empty()
+        bucket.delete(self.keys).await.is_empty() && pins_left.is_empty()
     }
 }
 

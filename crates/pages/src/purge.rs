@@ -143,9 +143,6 @@ impl Version {
     /// back, by that transaction, and SQLite does either only at the head of the free list. So its trunk is `written`
     /// too, as is each before that.
     pub fn clear_long_values(&mut self, mut written: BTreeMap<PageNumber, Page>) -> bool {
-        if !btree::shows_kinds(self.page_count) {
-            return false;
-        }
         written.retain(|&number, _| number <= self.page_count);
         let (mut number, mut free) = (btree::first_free_trunk(&self.header), BTreeSet::new());
         while let Some(trunk) = written.remove(&number) {
@@ -163,7 +160,10 @@ impl Version {
                 (1..pages).try_fold(first, |number, _| next(number)).filter(|&it| next(it) == Some(0))?;
             Some((last, 4 + bytes - (pages - 1) * btree::OVERFLOW_BYTES))
         };
-        let values = written.iter().flat_map(|(&number, page)| btree::long_values(number, page));
+        let page_count = self.page_count;
+        let of_trees =
+            written.iter().filter(|(number, page)| btree::shows_its_kind(**number, &page[..], page_count));
+        let values = of_trees.flat_map(|(&number, page)| btree::long_values(number, page));
         let mut has_changed = false;
         for (last, used) in values.filter_map(end) {
             if let Some(cleared) = cleared_after(&written[&last], used) {

@@ -244,6 +244,7 @@ impl Audit {
             need(keys::position(owner, next), "a later batch says that it was stored");
         }
         if let Some(point) = &trace.newest_point {
+            need(keys::truncation_point(owner, point.number), "it has a copy");
             point
                 .segments
                 .iter()

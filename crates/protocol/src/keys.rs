@@ -18,7 +18,7 @@
 //! <hash>/pages/<hash>/db/<shard>/...    the pages of snapshots (the page store again)
 //! <hash>/pack/<group>/...               both of those, of several snapshots together, while they are young
 //! <hash>/log/<incarnation>/<position>   batches and seals
-//! <hash>/truncation/<incarnation>/<number>   truncation points
+//! <hash>/truncation/<incarnation>/<number>   truncation points; from format 13 each has a copy, .copy
 //! <hash>/roll/<incarnation>/<number>    what several points have in common; each is stored twice
 //! <hash>/milestone/<incarnation>/<position>   roughly where a log begins, should its point be lost
 //! <hash>/segment/<incarnation>/<id>     compacted stretches of log
@@ -45,6 +45,7 @@ pub(crate) const GROUPS_FOUNDED: &str = "cluster/groups";
 pub(crate) const RETENTION: &str = "cluster/retention/";
 /// No escaped name has this in it.
 const WITNESS: &str = "!witness";
+const COPY: &str = ".copy";
 const LAST_EPOCH: u64 = 9_999_999_999;
 /// A takeover reads one chunk per shard from each segment. Object stores limit the request rate per prefix,
 /// so a log's segments are spread over this many.
@@ -86,7 +87,8 @@ pub(crate) fn parse(key: &str) -> Option<(&str, IncarnationId, u64)> {
     let [_, kind, owner, name] = key.split('/').collect::<Vec<_>>()[..] else { return None };
     let owner = IncarnationId::parse(owner)?;
     let number = match kind {
-        "log" | "truncation" | "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
+        "log" | "milestone" | "roll" => number_in(&folder(kind, owner, 0), key),
+        "truncation" => number_in(&folder(kind, owner, 0), key.strip_suffix(COPY).unwrap_or(key)),
         _ => u64::from_str_radix(name, 16).ok().filter(|&id| segment(owner, id) == key),
     };
     Some((kind, owner, number?))
@@ -170,6 +172,11 @@ pub(crate) fn truncation_points(writer: IncarnationId) -> String {
 
 pub(crate) fn truncation_point(writer: IncarnationId, number: u64) -> String {
     numbered(truncation_points(writer), number)
+}
+
+/// It is listed right after the point itself.
+pub(crate) fn copy_of_point(writer: IncarnationId, number: u64) -> String {
+    truncation_point(writer, number) + COPY
 }
 
 pub(crate) fn milestones(writer: IncarnationId) -> String {

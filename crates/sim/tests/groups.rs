@@ -244,7 +244,7 @@ fn a_name_is_listed_though_the_log_that_created_it_is_damaged() {
     on_one_node(3600 * SECOND, async |cluster| {
         create_neighbours(cluster, 3).await;
         cluster.sleep(10 * SECOND).await;
-        cluster.bucket.plant(&cluster.bucket.keys("/truncation/").pop().unwrap());
+        cluster.bucket.keys("/truncation/").iter().for_each(|key| cluster.bucket.plant(key));
         restart(cluster).await;
         assert_eq!(listed(cluster).await, "6");
     });

@@ -120,14 +120,40 @@ fn a_lost_newest_lease_undoes_nothing() {
 fn a_lost_truncation_point_is_missed() {
     without_snapshots(async |cluster| {
         cluster.sleep(10 * SECOND).await;
-        let point = cluster.bucket.keys("/truncation/").pop().unwrap();
+        let [point, copy] = cluster.bucket.keys("/truncation/").try_into().unwrap();
+        cluster.bucket.lose(&copy);
         restart_without(cluster, &point).await;
         expect_refusal(cluster, folder(&point)).await;
     });
 }
 
+/// The writer's last point is harmed, or the final one that its successor has made.
 #[test]
-fn a_lost_batch_is_named_even_if_it_was_empty() {
+fn either_copy_of_a_truncation_point_is_enough() {
+    for (back, is_lost, is_final) in (0..8).map(|case| (case % 2, case & 2 > 0, case & 4 > 0)) {
+        without_snapshots(async |cluster| {
+            withdraw(cluster).await;
+            cluster.sleep(10 * SECOND).await;
+            let points = format!("/truncation/{}/", cluster.status(0).unwrap().incarnation);
+            if is_final {
+                restart(cluster).await;
+                assert_eq!(ask(cluster, BALANCE).await, "70");
+                cluster.sleep(SECOND).await;
+            }
+            let key = cluster.bucket.keys(&points).into_iter().nth_back(back).unwrap();
+            if is_lost {
+                _ = cluster.bucket.lose(&key)
+            } else {
+                cluster.bucket.plant(&key)
+            }
+            restart(cluster).await;
+            assert_eq!(ask(cluster, BALANCE).await, "70", "without {key}");
+        });
+    }
+}
+
+#[test]
+fn a_lost_batch_that_was_empty_undoes_nothing_and_stops_nobody() {
     without_snapshots(async |cluster| {
         cluster.sleep(10 * SECOND).await;
         let compaction = cluster.traps.stall(Point::before(Verb::Put, "/segment/"));
@@ -139,7 +165,11 @@ fn a_lost_batch_is_named_even_if_it_was_empty() {
         let empty = &cluster.bucket.keys("/log/")[2];
         restart_without(cluster, empty).await;
         drop(compaction);
-        expect_refusal(cluster, empty).await;
+        for _ in 0..2 {
+            assert_eq!([balance(cluster, "shop").await, balance(cluster, "mill").await], ["70", "0"]);
+            cluster.sleep(120 * SECOND).await;
+            restart(cluster).await;
+        }
     });
 }
 
@@ -152,6 +182,7 @@ fn a_lost_batch_is_named_if_the_next_had_seen_it_stored() {
         assert_eq!(ask(cluster, "SELECT cents FROM mill.balance").await, "100");
         restart_without(cluster, &batch).await;
         expect_refusal(cluster, &batch).await;
+        assert_eq!(balance(cluster, "mill").await, "100");
     });
 }
 
@@ -814,9 +845,10 @@ fn a_drop_fences_an_owner_whose_truncation_point_is_damaged() {
         }
         cluster.sleep(10 * SECOND).await;
         cluster.pause(1);
-        let point = cluster.bucket.keys(&log.replace("log", "truncation")).pop().unwrap();
+        let [point, copy] = cluster.bucket.keys(&log.replace("log", "truncation")).try_into().unwrap();
         assert!(cluster.bucket.keys(&log).is_empty(), "a batch would show where the log goes on");
         cluster.bucket.plant(&point);
+        cluster.bucket.plant(&copy);
         cluster.sleep(30 * SECOND).await;
         assert!(balance(cluster, &name).await.contains(&point));
         assert_eq!(ask(cluster, &format!("DROP DATABASE {name}")).await, "");
@@ -881,7 +913,8 @@ fn whichever_object_is_lost_or_damaged_a_database_is_right_or_names_it_and_can_b
     });
 }
 
-/// A node is started on it at once, or after one more backup, which must not build on a moment that the target has left.
+/// A node is started on it at once, or after one more backup. That must not build on a moment that the target has left, and
+/// must mend the damage.
 #[test]
 fn whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object() {
     on_one_node(20 * SECOND, async |cluster| {
@@ -902,6 +935,7 @@ fn whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object
                 target.plant(key)
             }
             let has_moved_on = backs_up && matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true));
+            assert_eq!(has_moved_on, backs_up, "without {key}");
             let content = target.content();
             for (query, right) in [
                 (BALANCE, ["70"; 2]),
@@ -914,7 +948,10 @@ fn whichever_object_a_backup_loses_it_serves_its_last_moment_or_names_the_object
                     Ok(heard) => assert_eq!(heard, [right[usize::from(has_moved_on)]], "without {key}"),
                     Err(error) => {
                         let is_named = error.contains("XX001") && error.contains(folder(key));
-                        assert!(is_named && !key.starts_with("cluster/"), "without {key}: {error}")
+                        assert!(
+                            is_named && !has_moved_on && !key.starts_with("cluster/"),
+                            "without {key}: {error}"
+                        )
                     }
                 }
                 cluster.sleep(SECOND).await;
@@ -1238,5 +1275,93 @@ fn an_open_database_whose_manifest_is_lost_can_be_dropped_and_made_again() {
         withdraw(cluster).await;
         restart(cluster).await;
         assert_eq!(ask(cluster, BALANCE).await, "70");
+    });
+}
+
+async fn a_target_with_one_backup(cluster: &Cluster) -> Arc<SimulatedBucket> {
+    let target = SimulatedBucket::new(&cluster.executor, &cluster.traps, cluster.setup.bucket_latency);
+    assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+    target
+}
+
+#[test]
+fn a_damaged_database_is_left_out_if_the_backup_has_only_the_drop_of_its_name() {
+    on_one_node(SECOND, async |cluster| {
+        assert_eq!(ask(cluster, "DROP DATABASE shop").await, "");
+        let target = a_target_with_one_backup(cluster).await;
+        assert_eq!(ask(cluster, "CREATE DATABASE shop; UPDATE mill.balance SET cents = 7").await, "");
+        lose_newest_snapshot(cluster).await;
+        assert!(matches!(back_up(cluster, &target, 300 * SECOND).await, Ok(true)));
+        assert_eq!(restore(cluster, &target, &["TABLE mill.balance".into()]).await.unwrap(), ["7"]);
+    });
+}
+
+#[test]
+fn a_backup_refuses_a_source_that_has_gone_back_to_before_one_of_its_databases() {
+    on_one_node(SECOND, async |cluster| {
+        crash(cluster, Vec::new()).await;
+        let earlier = cluster.bucket.content();
+        restart(cluster).await;
+        assert_eq!(ask(cluster, "CREATE DATABASE farm").await, "");
+        let target = a_target_with_one_backup(cluster).await;
+        crash(cluster, Vec::new()).await;
+        cluster.bucket.restore(&earlier);
+        restart(cluster).await;
+        let refused = back_up(cluster, &target, 300 * SECOND).await;
+        assert!(matches!(refused, Err(Halt::Wrong(error)) if error.contains("holds farm")));
+    });
+}
+
+/// The run is killed as it commits. It has uploaded a database that the target has never had, and more of one that it has.
+#[test]
+fn what_a_killed_backup_has_left_goes_when_its_target_is_served() {
+    without_snapshots(async |cluster| {
+        let notes =
+            |name| format!("CREATE TABLE {name} AS SELECT md5(random()::text) FROM generate_series(1, 5000)");
+        assert_eq!(ask(cluster, &notes("mill.notes")).await, "");
+        let target = a_target_with_one_backup(cluster).await;
+        for sql in ["CREATE DATABASE farm", &notes("farm.notes"), &notes("shop.notes")] {
+            assert_eq!(ask(cluster, sql).await, "");
+        }
+        let commit = cluster.traps.stall(Point::before(Verb::Create, "cluster/backup/"));
+        let committed = target.keys("/db/");
+        assert!(matches!(back_up(cluster, &target, 20 * SECOND).await, Ok(false)));
+        assert!(target.keys("/db/").len() >= committed.len() + 4);
+
+        let content = target.content();
+        drop(commit);
+        cluster.sleep(SECOND).await;
+        target.restore(&content);
+        let count = "SELECT count(DISTINCT md5) FROM mill.notes".into();
+        assert_eq!(restore(cluster, &target, &[count]).await.unwrap(), ["5000"]);
+        assert_eq!(target.keys("/db/"), committed);
+    });
+}
+
+/// Both databases have entries in the dead node's log. The one that cannot be opened still has its own in the end.
+#[test]
+fn a_damaged_database_keeps_no_rows_of_its_neighbours_in_a_dead_log() {
+    const CARD: &str = "q7Zr4Kx9Wm2Tb8Vd5Hn3";
+    on_one_node(20 * SECOND, async |cluster| {
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(ask(cluster, "ALTER SYSTEM SET bucketbound.retention = '2s'").await, "");
+        withdraw(cluster).await;
+        assert_eq!(ask(cluster, &format!("CREATE TABLE mill.cards AS SELECT '{CARD}' AS card")).await, "");
+        let is_stored = || {
+            let holds_it = |body: &Bytes| body.windows(CARD.len()).any(|it| it == CARD.as_bytes());
+            cluster.bucket.content().values().any(holds_it)
+        };
+        assert!(is_stored());
+        let (whole, newest) = (cluster.bucket.content(), cluster.bucket.keys("/shop/image/").remove(0));
+        restart_without(cluster, &newest).await;
+        assert_eq!(ask(cluster, "DROP DATABASE mill").await, "");
+        assert!(cluster.until(900 * SECOND, async || !is_stored()).await, "the card stays");
+
+        put_back(cluster, &newest, &whole);
+        restart(cluster).await;
+        assert_eq!(ask(cluster, BALANCE).await, "70");
+        cluster.sleep(300 * SECOND).await;
+        crash(cluster, Vec::new()).await;
+        cluster.verify().await.unwrap();
     });
 }

@@ -41,7 +41,9 @@ fn a_running_node_deletes_everything_else_and_the_key_too_once_it_can() {
             work(cluster, 30).await;
             let earlier = kinds.map(|kind| cluster.bucket.keys(kind)).concat();
             work(cluster, 60).await;
-            let left = Vec::from_iter(earlier.iter().filter(|key| !cluster.bucket.keys(key).is_empty()));
+            let mut left = Vec::from_iter(earlier.iter().filter(|key| !cluster.bucket.keys(key).is_empty()));
+            // A truncation point's copy has a key that begins with the point's, and so is stuck with it.
+            left.retain(|other| **other != format!("{key}.copy"));
             assert_eq!(left, [&key], "{effect:?}");
             assert_eq!(cluster.status(0).unwrap().incarnation, incarnation);
 

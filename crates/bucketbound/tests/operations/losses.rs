@@ -115,15 +115,15 @@ async fn a_commit_stays_without_either_copy_of_the_newest_lease() -> Result<()> 
 }
 
 #[tokio::test]
-async fn the_truncation_point_is_missed() -> Result<()> {
+async fn a_lost_truncation_point_is_made_up_for_by_its_copy() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let cluster = shop(dir.path(), "1h").await?;
     run(&cluster, SPEND).await?;
     let count = async |part| anyhow::Ok(stored_keys(&cluster, part).await?.len());
-    let is_compacted = async || Ok((count("/log/").await?, count("/truncation/").await?) == (0, 1));
+    let is_compacted = async || Ok((count("/log/").await?, count("/truncation/").await?) == (0, 2));
     eventually("only segments hold the commits", is_compacted).await?;
     let point = stored_keys(&cluster, "/truncation/").await?.remove(0);
-    assert!(!does_without(&cluster, point, BALANCE, "700").await?);
+    assert!(does_without(&cluster, point, BALANCE, "700").await?);
     Ok(())
 }
 

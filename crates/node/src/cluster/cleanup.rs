@@ -20,6 +20,8 @@ use crate::{
 const FEW_DEAD: usize = 8;
 /// These only wait for an owner's next truncation point, which serves them all.
 const QUESTIONS_AT_ONCE: usize = 1024;
+/// A shard that has no snapshot after so many requests is probably damaged, and the others cease to wait for it.
+const ROUNDS_BEFORE_TRIMMING: u64 = 10;
 
 /// Cleans up after the dead nodes whose recovery we own.
 pub struct Cleanup {
@@ -87,7 +89,9 @@ impl Cleanup {
         let (groups, its_groups) = (self.groups.clone(), sealed.groups().collect());
         self.host.duty(async move { groups.read_ahead(dead, its_groups).await });
         let mut waiting: Vec<_> = sealed.shards().map(|(shard, epoch)| (shard.clone(), epoch)).collect();
-        loop {
+        // How many were waiting when we last trimmed the log.
+        let mut trimmed_to = usize::MAX;
+        for round in 1.. {
             self.host.sleep(self.host.jitter(self.shared.config.tuning.clean_up_after)).await;
             // The rest is for one node alone, and that may have changed since we began.
             if !self.is_recovery_owner(dead) {
@@ -104,6 +108,11 @@ impl Cleanup {
             waiting = secured.filter_map(std::future::ready).collect().await;
             if waiting.is_empty() {
                 break;
+            } else if round % ROUNDS_BEFORE_TRIMMING == 0 && waiting.len() < trimmed_to {
+                let kept = waiting.iter().map(|(shard, _)| shard.clone()).collect();
+                if self.recovery.logs.trim(&sealed, &kept).await {
+                    trimmed_to = waiting.len();
+                }
             }
         }
         self.recovery.logs.collect(&sealed).await?;

@@ -272,6 +272,10 @@ impl<S: Snapshots, P: RecoveryPeers> Rebuild<'_, S, P> {
         let entries = sealed.entries(self.bucket, self.shard, epoch, after).await;
         if let Err(Damage::Missing(_)) = entries {
             self.recovery.forget(sealed.writer);
+            let trimmed = Box::pin(self.recovery.index_after(sealed)).await;
+            if let Some(trimmed) = trimmed.filter(|it| it.last_of(self.shard).is_some()) {
+                return Box::pin(trimmed.entries(self.bucket, self.shard, epoch, after)).await;
+            }
         }
         entries
     }

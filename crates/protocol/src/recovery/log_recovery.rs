@@ -1,4 +1,4 @@
-//! The steps that recover a dead incarnation's log, and later delete it. `mod.rs` explains their order.
+//! The steps that recover a dead incarnation's log. `mod.rs` explains their order.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,7 +8,7 @@ use std::{
 };
 
 use bucket::{
-    Bucket, Class, Created, Listed,
+    Bucket, Class, Created,
     envelope::{self, Corrupt},
 };
 use futures::{
@@ -26,13 +26,13 @@ use super::{
 };
 use crate::{
     clock::Clock,
-    commit::{self, Resolver},
+    commit::Resolver,
     keys,
     names::{Decision, IncarnationId, Position, ShardId, Term, TxnId},
     stored::{Damage, Stored, Terms},
     wal::{
-        Entry, WINDOW,
-        entry::{Batch, seal_body},
+        Entry,
+        entry::Batch,
         read_lease, rolls,
         segment::{self, Chunk},
         truncation::{self, TruncationPoint, Unread},
@@ -62,10 +62,10 @@ pub trait RecoveryPeers: Send + Sync {
 type Slot = Arc<OnceCell<Result<Arc<SealedLog>, Corrupt>>>;
 
 pub struct LogRecovery {
-    host: Host,
-    bucket: Bucket,
+    pub(super) host: Host,
+    pub(super) bucket: Bucket,
     pub(crate) clock: Arc<Clock>,
-    me: IncarnationId,
+    pub(super) me: IncarnationId,
     resolver: Arc<Resolver>,
     known: Mutex<Map<IncarnationId, (Slot, Instant)>>,
 }
@@ -117,7 +117,7 @@ impl LogRecovery {
         peers: &impl RecoveryPeers,
     ) -> Result<Arc<SealedLog>, Corrupt> {
         let named = match peers.delegate(writer).await {
-            Some(number) => truncation::read(&self.bucket, &keys::truncation_point(writer, number)).await?,
+            Some(number) => truncation::read(&self.bucket, &keys::truncation_point(writer, number)).await,
             None => None,
         };
         let mut point = match named {
@@ -247,7 +247,11 @@ impl LogRecovery {
             ..TruncationPoint::default()
         };
         let key = keys::truncation_point(writer, last.number);
-        let Created::Taken(body) = self.bucket.create(&key, envelope::wrap(&last)).await else {
+        let (bucket, ours) = (self.bucket.clone(), envelope::wrap(&last));
+        let Created::Taken(body) = self.bucket.create(&key, ours.clone()).await else {
+            // No takeover waits for it, since nothing is deleted for this point's sake.
+            let number = last.number;
+            self.host.duty(async move { truncation::store_copy(&bucket, writer, number, ours).await });
             tracing::info!(%writer, seal = seal.0, tail = seal.0 - point.position.0, "recovered a log");
             return Ok(Some(last));
         };
@@ -337,77 +341,5 @@ impl LogRecovery {
             found.insert(txn, decision);
         }
         found
-    }
-
-    /// Deletes a dead incarnation's log, except for the seals that fence it, and trims its decision logs.
-    /// The caller must ensure that each of the log's [shards](SealedLog::shards) has a snapshot from a later epoch,
-    /// which a stored truncation point leads to.
-    pub async fn collect(&self, sealed: &SealedLog) -> Result<(), Corrupt> {
-        let (bucket, writer) = (&self.bucket.for_class(Class::Background), sealed.writer);
-        assert_ne!(writer, self.me, "a node must not delete the log that it is writing");
-        let position = sealed.seal;
-        if !sealed.chunks.is_empty() || !sealed.unread.is_empty() {
-            let number = sealed.point_number + 1;
-            let holdings = sealed.holdings_without_entries();
-            let bare = TruncationPoint {
-                summaries: holdings.keys().map(|shard| sealed.holding(shard)?.1).collect(),
-                filed: sealed.filed.clone(),
-                number,
-                position,
-                segments: Vec::new(),
-                holdings,
-                has_read_lease: false,
-                clock: sealed.clock,
-                sealed_index: Some(BTreeMap::new()),
-                stored: Stored::default(),
-                terms: sealed.terms.clone(),
-                undecided: Vec::new(),
-                needs: Vec::new(),
-                ..TruncationPoint::default()
-            };
-            // We can ignore the result, because any other node that took this number wrote the same point.
-            bucket.create(&keys::truncation_point(writer, number), envelope::wrap(&bare)).await;
-        }
-        delete_all_but_seals(bucket, writer, position).await;
-        self.forget(writer);
-        commit::log::trim(bucket, &keys::terms(writer), None).await;
-        Ok(())
-    }
-
-    /// Deletes what has landed in logs since they were collected, among those whose hash is that of a folder of groups.
-    /// Writers that are `listed` as members are passed over, to save requests.
-    pub async fn collect_again(&self, folder: &str, is_listed: impl Fn(IncarnationId) -> bool) {
-        let (bucket, mut writers) = (&self.bucket.for_class(Class::Background), BTreeSet::new());
-        for prefix in keys::logs_beside(folder) {
-            let listed = bucket.list(&prefix, None).await;
-            let objects = listed.iter().filter(|object| object.size != seal_body().len() as u64);
-            writers.extend(objects.filter_map(|object| Some(keys::parse(&object.key)?.1)));
-        }
-        for writer in writers.into_iter().filter(|&writer| !is_listed(writer)) {
-            if let Ok(point) = truncation::newest(bucket, writer, 0).await
-                && point.unread.is_empty()
-                && point.sealed_index.is_some_and(|chunks| chunks.is_empty())
-            {
-                delete_all_but_seals(bucket, writer, point.position).await;
-            }
-        }
-    }
-}
-
-/// For a log whose newest truncation point is a final one at `position`, and names no entries.
-async fn delete_all_but_seals(bucket: &Bucket, writer: IncarnationId, position: Position) {
-    // Batches among the seals can go. Their writer has sent them already, so a retry that finds its key free
-    // again confirms nothing new, and acknowledges only what we have recovered.
-    let fence = keys::position(writer, position)..keys::position(writer, Position(position.0 + WINDOW));
-    let seal_size = seal_body().len() as u64;
-    let is_garbage = |object: &Listed| !(fence.contains(&object.key) && object.size == seal_size);
-    for folder in keys::segment_folders(writer).chain([
-        keys::log(writer),
-        keys::milestones(writer),
-        keys::rolls(writer),
-    ]) {
-        let ours = bucket.list(&folder, None).await.into_iter().filter(|it| keys::parse(&it.key).is_some());
-        let garbage = ours.filter(is_garbage);
-        bucket.delete(garbage.map(|object| object.key).collect()).await;
     }
 }

@@ -31,6 +31,7 @@
 //! Once every shard in the log has a later snapshot, [`LogRecovery::collect`] deletes the log. The seals
 //! and the final truncation points stay for ever, so that a writer that wakes up still finds them.
 
+mod collection;
 mod log_recovery;
 mod losses;
 mod preview;

@@ -6,6 +6,9 @@
 //! a batch or create a seal.
 //!
 //! The same rule shows a loss: a batch that lies beyond the end was sent when some position held the first seal's batch.
+//!
+//! A seal ends nothing if a later batch had seen its position stored. The bucket has then lost a batch, and if the next says
+//! whose entries were in that, we go on as we would past a damaged one. Everyone reads the same batches, and so agrees.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -70,7 +73,15 @@ pub(super) async fn seal(bucket: &Bucket, writer: IncarnationId, start: Position
                 Ok(None) => seals.push(Position(position)),
                 Err(corrupt) => damaged.push((Position(position), corrupt)),
             }
-            first_seal = seals.iter().find(|seal| !carried.contains_key(*seal)).map(|seal| seal.0);
+            loop {
+                first_seal = seals.iter().find(|seal| !carried.contains_key(*seal)).map(|seal| seal.0);
+                let Some(lost) = first_seal.map(Position).filter(|&it| contents_of(it, &batches).is_some())
+                else {
+                    break;
+                };
+                seals.retain(|&seal| seal != lost);
+                damaged.push((lost, Corrupt::new(&keys::position(writer, lost), "it is missing")));
+            }
             if let Some(seal) = first_seal.filter(|seal| position + 1 == seal + WINDOW) {
                 seals.retain(|later| later.0 >= seal);
                 batches.extend(carried.into_values());
@@ -107,9 +118,13 @@ fn account_for(
     if first_seal < position {
         return Err(corrupt);
     }
+    Ok((position, contents_of(position, batches).cloned().ok_or(corrupt)?))
+}
+
+/// Whose entries a position held, if later batches say so and had seen it stored.
+fn contents_of(position: Position, batches: &[Arc<Batch>]) -> Option<&Contents> {
     let was_stored = batches.iter().any(|batch| batch.stored.contains(position));
-    let next = batches.iter().find(|batch| batch.position == position.next()).filter(|_| was_stored);
-    Ok((position, next.and_then(|next| next.previous.clone()).ok_or(corrupt)?))
+    batches.iter().find(|batch| batch.position == position.next()).filter(|_| was_stored)?.previous.as_ref()
 }
 
 /// Stops the writer of a log that cannot be read, so no object is believed. Its next position is within one step of its

@@ -23,7 +23,7 @@ pub struct SealedLog {
     pub(crate) writer: IncarnationId,
     /// The number of that truncation point. It was once the newest, so its seal is not void, and it is
     /// never deleted. A node that is told this number can read the point without listing, because a later
-    /// point can only hold less.
+    /// point can only hold less. If it then misses a segment, it looks for a later one.
     pub point_number: u64,
     pub(super) seal: Position,
     pub(super) clock: Timestamp,
@@ -100,15 +100,30 @@ impl SealedLog {
         Some((*self.holdings.get(shard)?, self.summaries.get(shard).copied()))
     }
 
-    /// What the log relies on once all its entries are deleted: a snapshot of a later epoch for each of its shards.
-    pub(super) fn holdings_without_entries(&self) -> Holdings {
+    /// The next final point, with no segments yet. For each shard that is not `kept`, it relies on a snapshot of a later epoch.
+    pub(super) fn point_keeping(&self, kept: &BTreeSet<ShardId>) -> TruncationPoint {
         let mut holdings = self.holdings.clone();
-        for (shard, epoch) in self.shards() {
+        for (shard, epoch) in self.shards().filter(|(shard, _)| !kept.contains(shard)) {
             let unknown = Holding { epoch, snapshot: None, snapshot_bytes: 0, covered: Version::default() };
             let holding = holdings.entry(shard.clone()).or_insert(unknown);
             holding.snapshot = holding.snapshot.max(Some(SnapshotId::bound(epoch.next())));
         }
-        holdings
+        let mut unread = self.unread.clone();
+        unread.iter_mut().for_each(|(_, contents)| contents.retain(|shard, _| kept.contains(shard)));
+        unread.retain(|(_, contents)| !contents.is_empty());
+        TruncationPoint {
+            number: self.point_number + 1,
+            position: self.seal,
+            summaries: holdings.keys().map(|shard| self.holding(shard)?.1).collect(),
+            holdings,
+            clock: self.clock,
+            sealed_index: Some(BTreeMap::new()),
+            terms: self.terms.clone(),
+            undecided: if kept.is_empty() { Vec::new() } else { self.undecided.clone() },
+            unread,
+            filed: self.filed.clone(),
+            ..TruncationPoint::default()
+        }
     }
 
     pub(crate) fn first_seal(&self) -> String {

@@ -21,7 +21,7 @@ use super::{
     log::Log,
     rolls::Rolls,
     segment::{self, Frames, SegmentName},
-    truncation::{Holding, Summary, TruncationPoint, milestone},
+    truncation::{self, Holding, Summary, TruncationPoint, milestone},
 };
 use crate::{
     keys,
@@ -194,18 +194,23 @@ impl Compactor {
             }
             let dropped = point.segments.iter().filter(|name| !next.segments.contains(name));
             let dropped: Vec<_> = dropped.map(|name| keys::segment(writer, name.id)).collect();
-            if self.bucket.create(&keys::truncation_point(writer, next.number), envelope::wrap(&next)).await
+            let body = envelope::wrap(&next);
+            if self.bucket.create(&keys::truncation_point(writer, next.number), body.clone()).await
                 != Created::Ours
             {
                 return self.log.end("a successor recovered our log");
             }
+            truncation::store_copy(&self.bucket, writer, next.number, body).await;
             *self.named.lock() = all.count;
             self.named_more.notify_waiters();
             self.snapshotted.lock().forget(&all, position, &rolls.lines);
             let passed =
                 (point.position.0..position.0).map(|passed| keys::position(writer, Position(passed)));
             let mut garbage: Vec<_> = passed.chain(dropped).collect();
-            garbage.extend((point.number > 0).then(|| keys::truncation_point(writer, point.number)));
+            if point.number > 0 {
+                garbage.push(keys::truncation_point(writer, point.number));
+                garbage.extend(truncation::has_copies().then(|| keys::copy_of_point(writer, point.number)));
+            }
             let merged = point.rolls.iter().filter(|number| !next.rolls.contains(number));
             garbage.extend(merged.flat_map(|&number| keys::roll(writer, number)));
             let (old, new) = (milestone(point.position), milestone(position));

@@ -6,7 +6,7 @@
 //! [fuses](fuse) them. Aborted prepares are left out, so the reader of a segment needs no decisions,
 //! but for those that a final truncation point calls undecided.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{borrow::Borrow, collections::BTreeMap, ops::Range, sync::Arc};
 
 use bucket::{
     Bucket,
@@ -58,6 +58,13 @@ pub(crate) struct Frame {
     bytes: Bytes,
 }
 
+impl Frame {
+    /// There is one at least.
+    pub fn of<E: Borrow<Entry> + Serialize>(entries: &[E]) -> Self {
+        Self { last: entries[entries.len() - 1].borrow().version, bytes: envelope::wrap(entries) }
+    }
+}
+
 pub(crate) type Frames = BTreeMap<ShardId, Vec<Frame>>;
 
 pub(crate) fn frames(batches: &[Arc<Batch>], keep: impl Fn(&Entry) -> bool) -> Frames {
@@ -65,11 +72,7 @@ pub(crate) fn frames(batches: &[Arc<Batch>], keep: impl Fn(&Entry) -> bool) -> F
     for entry in batches.iter().flat_map(|batch| &batch.entries).filter(|entry| keep(entry)) {
         by_shard.entry(&entry.shard).or_default().push(entry);
     }
-    let frame = |entries: &[&Entry]| Frame {
-        last: entries[entries.len() - 1].version,
-        bytes: envelope::wrap(entries),
-    };
-    by_shard.into_iter().map(|(shard, entries)| (shard.clone(), vec![frame(&entries)])).collect()
+    by_shard.into_iter().map(|(shard, entries)| (shard.clone(), vec![Frame::of(&entries)])).collect()
 }
 
 /// Makes one tight frame of a shard's several. A quiet shard has an entry or two in each, which hardly compress.

@@ -5,6 +5,8 @@
 //! anything that it makes unnecessary is deleted. The writer and the nodes that recover its log compete for
 //! the same next number. So if a point turns out to be the newest, its predecessor stayed the newest while
 //! it was being built, and nobody was deleting the objects that it was built from.
+//!
+//! Every database of the log depends on the point. So whoever has won a number stores a *copy* before deleting anything.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +14,7 @@ use bucket::{
     Bucket, Listed,
     envelope::{self, Corrupt},
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -107,7 +110,7 @@ pub(crate) struct TruncationPoint {
     pub amendments: Roll,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Unread {
     Batch(Position),
     Segment(SegmentName),
@@ -149,16 +152,15 @@ pub(crate) async fn newest(
     known: u64,
 ) -> Result<TruncationPoint, Corrupt> {
     let folder = keys::truncation_points(writer);
-    let last_of =
-        |listed: Vec<Listed>| listed.into_iter().rfind(|it| keys::number_in(&folder, &it.key).is_some());
     // Points are deleted slowly, so we need not wait for the signpost before we try from the first.
     let from = known.max(1);
     loop {
-        let Some(last) = last_of(signpost::list_end(bucket, &folder, from, |_| true).await) else {
+        let mut listed = signpost::list_end(bucket, &folder, from, |_| true).await;
+        let Some(last) = listed.iter().filter_map(number_of).max() else {
             return Ok(TruncationPoint::default());
         };
-        let Some(found) = bucket.get_sized(&last.key, last.size).await else { continue };
-        let point = TruncationPoint::decode(&last.key, &found)?;
+        listed.retain(|it| number_of(it) == Some(last));
+        let Some(point) = read_either(bucket, &listed).await? else { continue };
         // Between our LIST and our GET, the writer may have deleted this point, and a slow recovery may
         // have reused the key for a final point with a void seal. So we trust a final point only if a
         // second listing shows nothing newer.
@@ -168,11 +170,39 @@ pub(crate) async fn newest(
     }
 }
 
+fn number_of(listed: &Listed) -> Option<u64> {
+    keys::parse(&listed.key).map(|(.., number)| number)
+}
+
+/// Reads a point, or its copy if it is lost or damaged. `None` if both have gone.
+async fn read_either(bucket: &Bucket, listed: &[Listed]) -> Result<Option<TruncationPoint>, Corrupt> {
+    let mut damage = None;
+    for Listed { key, size, .. } in listed {
+        match bucket.get_sized(key, *size).await.map(|body| TruncationPoint::decode(key, &body)) {
+            Some(Ok(point)) => return Ok(Some(point)),
+            found => damage = damage.or(found.and_then(Result::err)),
+        }
+    }
+    damage.map_or(Ok(None), Err)
+}
+
+/// Whether points have copies. Format 12 has none.
+pub(crate) fn has_copies() -> bool {
+    bucket::format::active() >= 13
+}
+
+/// For whoever has created the point with this `body`.
+pub(crate) async fn store_copy(bucket: &Bucket, writer: IncarnationId, number: u64, body: Bytes) {
+    if has_copies() {
+        bucket.put(&keys::copy_of_point(writer, number), body).await;
+    }
+}
+
 /// Whether no point comes after this one, which we have read or stored before the call.
 pub(crate) async fn is_newest(bucket: &Bucket, writer: IncarnationId, number: u64) -> bool {
     let folder = keys::truncation_points(writer);
     let later = bucket.list(&folder, Some(&keys::truncation_point(writer, number))).await;
-    later.iter().all(|it| keys::number_in(&folder, &it.key).is_none())
+    later.iter().filter_map(number_of).all(|later| later == number)
 }
 
 /// The key after which to list what is left of `writer`'s log.
@@ -180,6 +210,7 @@ pub async fn key_before_log(bucket: &Bucket, writer: IncarnationId) -> Option<St
     keys::before(&keys::log(writer), newest(bucket, writer, 0).await.ok()?.position.0)
 }
 
-pub(crate) async fn read(bucket: &Bucket, key: &str) -> Result<Option<TruncationPoint>, Corrupt> {
-    bucket.get(key).await.map(|found| TruncationPoint::decode(key, &found)).transpose()
+/// `None` if it is not there or is damaged.
+pub(crate) async fn read(bucket: &Bucket, key: &str) -> Option<TruncationPoint> {
+    TruncationPoint::decode(key, &bucket.get(key).await?).ok()
 }

@@ -158,7 +158,8 @@ pub async fn a_void_truncation_point_takes_a_freed_key(cluster: &Cluster) -> Ste
     let ([owner, ..], Cluster { traps, bucket, .. }) = (cluster.cast()?, cluster);
     cluster.sleep(secs(2)).await;
     let points = format!("/truncation/{}/", cluster.incarnation(owner)?);
-    let newest = bucket.keys(&points).pop().and_then(|key| key.rsplit('/').next()?.parse::<u64>().ok());
+    let newest =
+        bucket.keys(&points).iter().filter_map(|key| key.rsplit('/').next()?.parse::<u64>().ok()).max();
     let point = |ahead| Ok(format!("{points}{:012}", newest.ok_or(Halt::Astray)? + ahead));
     let (current, next, after_next) = (point(0)?, point(1)?, point(2)?);
 
