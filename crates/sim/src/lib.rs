@@ -10,6 +10,7 @@
 //!   [`STORIES`] steer towards one race each, with [`Traps`].
 //! - [`Cluster::keep_serving`] checks that clients are answered while a fault lasts.
 //! - A [`Forecast`] times the month-end mix, and prices its requests.
+//! - A [`Restart`] of every node under that mix shows where an outage's seconds go.
 //! - `mistakes/` holds deliberate mistakes, each of which some story must catch.
 
 // To see that a node is `Sync`, the compiler follows its plans down into the syntax trees.
@@ -32,6 +33,7 @@ mod network;
 mod overload;
 mod partial;
 mod past;
+mod restart;
 mod run;
 mod setup;
 mod sickness;
@@ -51,6 +53,7 @@ pub use executor::{Executor, polling};
 pub use forecast::{Figures, Forecast};
 pub use impairment::{Effect, Impaired, Requests};
 pub use liveness::Harm;
+pub use restart::{Restart, Timeline};
 pub use run::{Failure, Halt, Report, Story};
 pub use setup::Setup;
 pub use store::{Census, SimulatedBucket, Weather};

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use host::{Host, Instant};
-use lab::bucket::{Capacity, Habits};
+use lab::bucket::{Capacity, Habits, is_in_slow_sixth};
 use parking_lot::Mutex;
 use stores::Method;
 use tokio::sync::Notify;
@@ -35,8 +35,8 @@ pub struct Link {
 #[derive(Default)]
 struct State {
     capacity: Capacity,
-    /// For each way.
-    booked_until: [Instant; 2],
+    /// For the whole link and for the slow sixth's, each way.
+    booked_until: [[Instant; 2]; 2],
 }
 
 /// Open until it is dropped.
@@ -87,26 +87,42 @@ impl Link {
         }
     }
 
-    /// Returns whether all of the message crossed. A long one does not, once it `is_abandoned`.
-    pub async fn carry(&self, way: Way, body_bytes: usize, is_abandoned: impl Fn() -> bool) -> bool {
+    /// Returns whether all of a message about `keys` crossed. A long one does not, once it `is_abandoned`.
+    pub async fn carry(
+        &self,
+        way: Way,
+        keys: &[String],
+        body_bytes: usize,
+        is_abandoned: impl Fn() -> bool,
+    ) -> bool {
         let (mut left, mut is_whole) = (HEADER_BYTES + body_bytes, true);
-        while let Some(bandwidth) = limit(self.capacity().bandwidth).filter(|_| left > 0) {
+        let is_slow =
+            keys.first().and_then(|key| key.split_once('/')).is_some_and(|it| is_in_slow_sixth(it.0));
+        loop {
+            let Capacity { bandwidth, slow_sixth, .. } = self.capacity();
+            let links = [limit(bandwidth), limit(slow_sixth).filter(|_| is_slow)];
+            let Some(narrowest) = links.into_iter().flatten().min().filter(|_| left > 0) else {
+                return is_whole;
+            };
             if left > SOCKET_BYTES && is_abandoned() {
                 (left, is_whole) = (SOCKET_BYTES, false);
             }
             // A millisecond's worth, since each quantum costs a timer.
-            let quantum = left.min((bandwidth as usize / 1000).max(1500));
-            let wait = self.book(way, Duration::from_secs_f64(quantum as f64 / bandwidth as f64));
-            self.world.timeout(wait, self.resized.notified()).await;
+            let quantum = left.min((narrowest as usize / 1000).max(1500));
+            self.world.timeout(self.book(way, links, quantum), self.resized.notified()).await;
             left -= quantum;
         }
-        is_whole
     }
 
-    fn book(&self, way: Way, time: Duration) -> Duration {
-        let (now, booked_until) = (self.world.now(), &mut self.state.lock().booked_until[way as usize]);
-        *booked_until = now.max(*booked_until) + time;
-        *booked_until - now
+    /// Returns how long `bytes` take to cross all of the `links`.
+    fn book(&self, way: Way, links: [Option<u64>; 2], bytes: usize) -> Duration {
+        let (now, mut state) = (self.world.now(), self.state.lock());
+        let waits = links.into_iter().zip(&mut state.booked_until).filter_map(|(bandwidth, booked_until)| {
+            let (time, booked_until) = (bytes as f64 / bandwidth? as f64, &mut booked_until[way as usize]);
+            *booked_until = now.max(*booked_until) + Duration::from_secs_f64(time);
+            Some(*booked_until - now)
+        });
+        waits.max().unwrap_or_default()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use clap::Parser;
 use indicatif::ProgressBar;
-use sim::{Census, Forecast, Report, STORIES, Story};
+use sim::{Census, Forecast, Report, Restart, STORIES, Story};
 use tracing_subscriber::{EnvFilter, fmt::format::Writer};
 
 /// Simulates clusters of real nodes under faults, and checks what their clients saw.
@@ -35,6 +35,8 @@ struct Args {
 enum Command {
     /// Times the month-end mix in fair weather, and prices its requests
     Forecast(Forecast),
+    /// Restarts every node under the month-end mix, on a narrow bucket, and shows where the time goes
+    Restart(Restart),
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -138,10 +140,13 @@ fn log(filter: EnvFilter) {
 
 fn main() -> ExitCode {
     let Args { seeds, seed, threads, story, command } = Args::parse();
-    if let Some(Command::Forecast(forecast)) = command {
+    if let Some(command) = command {
         EnvFilter::try_from_default_env().into_iter().for_each(log);
-        let shown =
-            forecast.run().map(|figures| println!("{figures}")).map_err(|problem| println!("{problem}"));
+        let shown = match command {
+            Command::Forecast(forecast) => forecast.run().map(|figures| println!("{figures}")),
+            Command::Restart(restart) => restart.run().map(|timeline| println!("{timeline}")),
+        };
+        let shown = shown.map_err(|problem| println!("{problem}"));
         return if shown.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);

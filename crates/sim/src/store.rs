@@ -62,6 +62,10 @@ pub type Census = BTreeMap<(Verb, &'static str), u64>;
 pub const KINDS: [&str; 8] =
     ["/log/", "/truncation/", "/segment/", "/decision/", "/lease/", "/image/", "nodes/", "/db/"];
 
+fn kind_of(key: &str) -> &'static str {
+    KINDS.into_iter().find(|kind| key.contains(kind)).unwrap_or_default()
+}
+
 #[derive(Default)]
 struct Conditions {
     weather: Weather,
@@ -73,8 +77,8 @@ struct Conditions {
     effort: Duration,
     busy_until: Instant,
     census: Census,
-    bytes_read: usize,
-    bytes_written: usize,
+    /// In the bodies of requests and of their answers.
+    bytes: Census,
 }
 
 pub struct SimulatedBucket {
@@ -162,11 +166,21 @@ impl SimulatedBucket {
 
     /// What the answers to all GETs and LISTs have held.
     pub fn bytes_read(&self) -> usize {
-        self.conditions.lock().bytes_read
+        self.bytes().iter().filter(|((verb, _), _)| *verb < Verb::Put).map(|(_, &bytes)| bytes as usize).sum()
     }
 
     pub fn bytes_written(&self) -> usize {
-        self.conditions.lock().bytes_written
+        self.bytes().values().sum::<u64>() as usize - self.bytes_read()
+    }
+
+    /// What has been read and written, by verb and by the kind of object.
+    pub fn bytes(&self) -> Census {
+        self.conditions.lock().bytes.clone()
+    }
+
+    fn count_bytes(&self, Event { verb, keys, .. }: Event, bytes: usize) {
+        let kind = keys.first().map_or("", |key| kind_of(key));
+        *self.conditions.lock().bytes.entry((verb, kind)).or_default() += bytes as u64;
     }
 
     fn draw_fate(&self, node: usize, verb: Verb, keys: &[String]) -> Fate {
@@ -199,8 +213,7 @@ impl SimulatedBucket {
         let census = &mut self.conditions.lock().census;
         for key in event.keys {
             tracing::trace!(node = event.node, "{:?} {key}", event.verb);
-            let kind = KINDS.into_iter().find(|kind| key.contains(kind)).unwrap_or_default();
-            *census.entry((event.verb, kind)).or_default() += 1;
+            *census.entry((event.verb, kind_of(key))).or_default() += 1;
         }
     }
 
@@ -298,8 +311,9 @@ impl Access {
             }
             let (answer, answered) = oneshot::channel();
             if !matches!(fate, Fate::Fails | Fate::Throttled) {
+                let keys = keys.clone();
                 bucket.world.spawn(async move {
-                    if !access.bucket.link.carry(Way::Up, bytes, || answer.is_closed()).await {
+                    if !access.bucket.link.carry(Way::Up, &keys, bytes, || answer.is_closed()).await {
                         return;
                     }
                     let event = Event { node, verb, keys: &keys };
@@ -309,13 +323,13 @@ impl Access {
             let reply = match fate {
                 Fate::Answered { .. } => answered.await.expect("the world outlives its nodes"),
                 Fate::Throttled => {
-                    bucket.link.carry(Way::Up, bytes, || false).await;
+                    bucket.link.carry(Way::Up, &keys, bytes, || false).await;
                     Err(Fault::Throttled)
                 }
                 _ if dice.chance(0.5) => Err(Fault::Unknown("500 Internal Server Error".into())),
                 _ => std::future::pending().await,
             };
-            bucket.link.carry(Way::Down, reply.as_ref().map_or(0, T::bytes), || false).await;
+            bucket.link.carry(Way::Down, &keys, reply.as_ref().map_or(0, T::bytes), || false).await;
             bucket.world.sleep(back).await;
             reply
         })
@@ -333,13 +347,13 @@ impl Access {
         traps.stall_if_due(Side::Before, event).await;
         world.sleep(delay).await;
         if !is_read {
-            self.bucket.conditions.lock().bytes_written += body_bytes;
+            self.bucket.count_bytes(event, body_bytes);
             impairments.apply(event, body_bytes).await?;
         }
         let reply = effect.await;
         if is_read {
             let answer_bytes = reply.as_ref().map_or(0, T::bytes);
-            self.bucket.conditions.lock().bytes_read += answer_bytes;
+            self.bucket.count_bytes(event, answer_bytes);
             impairments.apply(event, answer_bytes).await?;
         }
         self.bucket.count(event);

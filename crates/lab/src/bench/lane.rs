@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     meter::{Ending, Meter},
-    pool::{Pool, backoff, is_transient},
+    pool::{Pool, backoff},
     read::{integer, only_row},
     stage::Stage,
     workload::{Job, Kind, Workload},
@@ -129,7 +129,7 @@ impl Lane {
             if matches!(&result, Err(failure) if failure.code() == Some("40001")) {
                 self.meter.lock().refused(sent, Instant::now());
             }
-            match self.judge(&order.job, result, success) {
+            match order.job.judge(&self.stage.ledger, result, success) {
                 Some(ending) => break ending,
                 None if clients.retries == Some(retries) || Instant::now() >= give_up => {
                     break Ending::Failed;
@@ -206,41 +206,6 @@ impl Lane {
         }
         connection.query("COMMIT").await?;
         Ok(answers)
-    }
-
-    /// Checks what one try was told. `None` means that it should be tried again.
-    fn judge(&self, job: &Job, result: Result<Vec<Answer>, Failure>, success: Ending) -> Option<Ending> {
-        let ledger = &self.stage.ledger;
-        let complain = |wrong: String| {
-            let statements: Vec<_> = job.statements(ledger, &[]).iter().map(Statement::to_string).collect();
-            ledger.violation(format!("{wrong}, in: {}", statements.join("; ")));
-        };
-        match (result, job) {
-            (Ok(answers), _) => {
-                let checked = match job {
-                    Job::Read(read) => read.check(ledger, &answers),
-                    Job::Write(write) => write.committed(ledger, &answers),
-                };
-                checked.unwrap_or_else(|wrong| complain(format!("{wrong}: {answers:?}")));
-                Some(success)
-            }
-            (Err(Failure::Unknown(_)), Job::Write(write)) => {
-                write.doubt();
-                None
-            }
-            (Err(failure), _) if is_transient(&failure) => None,
-            (Err(failure), Job::Write(write)) if write.overdraws() && failure.code() == Some("23514") => {
-                Some(Ending::Declined)
-            }
-            (Err(failure), Job::Write(write)) if !write.overdraws() && failure.code() == Some("23505") => {
-                write.acknowledge(ledger);
-                Some(success)
-            }
-            (Err(failure), _) => {
-                complain(failure.to_string());
-                Some(Ending::Failed)
-            }
-        }
     }
 }
 

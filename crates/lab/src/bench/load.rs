@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     archive,
-    ledger::{AccountId, Ledger, OPENING_CENTS},
+    ledger::{AccountId, Ledger, Merchant, OPENING_CENTS},
     pool::{Dialect, Pool},
 };
 
@@ -145,6 +145,14 @@ async fn load_batch(
     } else {
         pool.insist(&rows).await.map(drop)
     }
+}
+
+/// The transactions that create and fill one merchant, to be sent one after another.
+pub fn script(ledger: &Ledger, merchant: usize) -> Result<Vec<String>> {
+    let Merchant { database, numbers, .. } = &ledger.merchants[merchant];
+    let definitions = [format!("CREATE DATABASE {database}"), SCHEMA.replace("{db}", database)];
+    let batches = ledger.batches(numbers.clone(), ROWS_PER_TRANSACTION);
+    definitions.into_iter().map(Ok).chain(batches.map(|numbers| inserts(ledger, merchant, numbers))).collect()
 }
 
 fn inserts(ledger: &Ledger, merchant: usize, numbers: Range<i64>) -> Result<String> {

@@ -22,6 +22,7 @@ pub(crate) mod pool;
 mod read;
 pub mod report;
 mod rival;
+mod script;
 mod service;
 mod stage;
 mod target;
@@ -47,7 +48,12 @@ use self::{
     report::{Audit, Report, StageReport, Tick},
     target::Target,
 };
-pub use self::{merge::merge, options::Options, workload::Kind};
+pub use self::{
+    merge::merge,
+    options::Options,
+    script::{Order, Script},
+    workload::Kind,
+};
 use crate::{bucket::Faults, client::Login, cluster::Cluster};
 
 /// Between the stages of generators that start together, for the last answers and new connections.

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::{
     archive::OldInvoice,
     ledger::{AccountId, Ledger, Leg, OPENING_CENTS},
+    meter::Ending,
     options::Options,
+    pool::is_transient,
     read::{Page, Read},
     write::{Body, Write},
 };
-use crate::client::Statement;
+use crate::client::{Answer, Failure, Statement};
 
 const FEE_CENTS: i64 = 30;
 
@@ -47,6 +49,45 @@ impl Job {
         match self {
             Self::Read(read) => read.statements(ledger),
             Self::Write(write) => write.statements(ledger, totals),
+        }
+    }
+
+    /// Checks what one try was told. `None` means that it should be tried again.
+    pub fn judge(
+        &self,
+        ledger: &Ledger,
+        result: Result<Vec<Answer>, Failure>,
+        success: Ending,
+    ) -> Option<Ending> {
+        let complain = |wrong: String| {
+            let statements: Vec<_> = self.statements(ledger, &[]).iter().map(Statement::to_string).collect();
+            ledger.violation(format!("{wrong}, in: {}", statements.join("; ")));
+        };
+        match (result, self) {
+            (Ok(answers), _) => {
+                let checked = match self {
+                    Job::Read(read) => read.check(ledger, &answers),
+                    Job::Write(write) => write.committed(ledger, &answers),
+                };
+                checked.unwrap_or_else(|wrong| complain(format!("{wrong}: {answers:?}")));
+                Some(success)
+            }
+            (Err(Failure::Unknown(_)), Job::Write(write)) => {
+                write.doubt();
+                None
+            }
+            (Err(failure), _) if is_transient(&failure) => None,
+            (Err(failure), Job::Write(write)) if write.overdraws() && failure.code() == Some("23514") => {
+                Some(Ending::Declined)
+            }
+            (Err(failure), Job::Write(write)) if !write.overdraws() && failure.code() == Some("23505") => {
+                write.acknowledge(ledger);
+                Some(success)
+            }
+            (Err(failure), _) => {
+                complain(failure.to_string());
+                Some(Ending::Failed)
+            }
         }
     }
 

@@ -7,6 +7,11 @@ use crate::units;
 /// Too wide to matter. But a bucket that starts with a link gives its sockets a link's small buffers.
 pub const WIDE_LINK: u64 = 10_000_000_000;
 
+/// Whether the keys in a top folder are behind [`Capacity::slow_sixth`].
+pub fn is_in_slow_sixth(folder: &str) -> bool {
+    u8::from_str_radix(folder, 16).is_ok_and(|hash| hash % 6 == 0)
+}
+
 /// A limit that is absent or zero is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]

@@ -26,6 +26,7 @@ use tokio::{
     time::{Instant, Timeout, timeout_at},
 };
 
+use super::is_in_slow_sixth;
 use super::{Capacity, Stats};
 
 /// Timers fire late, by a millisecond or more. The link makes up for this much lost time.
@@ -66,8 +67,7 @@ impl Link {
     /// Carries bytes of a request for a key in `folder`, or of its answer, to or from the slow sixth if it lies there.
     pub async fn reach_server(&self, folder: &str, is_answer: bool, bytes: u64) {
         let direction = &self.slow_sixth[usize::from(is_answer)];
-        let is_slow = u8::from_str_radix(folder, 16).is_ok_and(|hash| hash % 6 == 0);
-        let mut left = if is_slow { bytes as usize } else { 0 };
+        let mut left = if is_in_slow_sixth(folder) { bytes as usize } else { 0 };
         while let Some(quantum) = direction.quantum().filter(|_| left > 0) {
             let mut booking = direction.book(quantum.min(left));
             std::future::poll_fn(|context| booking.poll(context)).await;

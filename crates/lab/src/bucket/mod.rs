@@ -28,7 +28,7 @@ use std::{
 };
 
 use anyhow::Context;
-pub use capacity::{Capacity, WIDE_LINK};
+pub use capacity::{Capacity, WIDE_LINK, is_in_slow_sixth};
 pub use census::Census;
 pub(crate) use control::plain_http;
 pub use control::{Control, Stats};
