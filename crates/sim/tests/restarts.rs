@@ -10,7 +10,8 @@ use std::{
 use futures::future::{LocalBoxFuture, join_all, try_join_all};
 use lab::bucket::Capacity;
 use node::NodeId;
-use sim::{Cluster, Effect, Halt, Requests, Setup, Story, Verb};
+use protocol::keys::DirectoryKey;
+use sim::{Cluster, Effect, Halt, Requests, Setup, Story, leases_of};
 
 type Play = fn(&Cluster) -> LocalBoxFuture<'_, Result<(), Halt>>;
 
@@ -138,18 +139,25 @@ fn a_takeover_reads_no_lease_of_the_epochs_that_it_replays() {
     holds(prepare, 10, |cluster| {
         Box::pin(async move {
             create(cluster, "m", 10).await?;
-            let leases_read = || cluster.bucket.census().get(&(Verb::Get, "/lease/")).copied().unwrap_or(0);
-            let mut read = 0;
-            for _ in 0..4 {
+            for restarts in 0..4 {
                 cluster.sleep(5 * SECOND).await;
                 restart_all(cluster).await;
                 cluster.sleep(5 * SECOND).await;
-                let before = leases_read();
+                let mut earlier = cluster.bucket.keys(&leases_of("m"));
+                let epoch = |key: &String| DirectoryKey::parse(key).unwrap().epoch;
+                let newest = earlier.iter().map(epoch).max();
+                earlier.retain(|key| Some(epoch(key)) < newest);
+                expect(earlier.len() >= restarts, format!("the earlier epochs have only {earlier:?}"))?;
+                let watch = |key: String| {
+                    let reads = Requests { about: key.leak(), reads: Some(true), ..Requests::default() };
+                    cluster.bucket.impairments.add(reads, Effect::Delay(Duration::ZERO))
+                };
+                let watched = Vec::from_iter(earlier.into_iter().map(watch));
                 ask(cluster, "UPDATE m.notes SET id = id + 1").await?;
-                read = leases_read() - before;
+                let read: usize = watched.iter().map(|it| it.hits()).sum();
+                expect(read == 0, format!("it read {read} leases of earlier epochs"))?;
             }
-            // Our own claim may be read back, if it was hedged.
-            expect(read < 3, format!("it read {read} leases"))
+            Ok(())
         })
     });
 }
@@ -254,7 +262,7 @@ async fn nothing_moves_after_an_outage(cluster: &Cluster, afterwards: Option<Eff
     cluster.sleep(5 * SECOND).await;
     let leases = || {
         let mut keys = cluster.bucket.keys("/lease/");
-        keys.retain(|key| protocol::keys::DirectoryKey::parse(key).unwrap().number == 0);
+        keys.retain(|key| DirectoryKey::parse(key).unwrap().number == 0);
         keys
     };
     let before = leases();
