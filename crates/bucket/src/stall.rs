@@ -184,6 +184,16 @@ impl Bucket {
         self.send_trial(like, limit).await
     }
 
+    /// The bucket's date for an object that we store beside `key`, in microseconds. Like a trial, it is tried only once.
+    pub async fn date_beside(&self, key: &str) -> Option<i64> {
+        let scratch = Scratch::beside(self, &format!("{key}date"));
+        let date = async {
+            self.store.put(&scratch.key, Bytes::new()).await.ok()?;
+            self.store.list(&scratch.key, None, 1).await.ok()?.first()?.modified
+        };
+        self.host.timeout(crate::LONGEST_WAIT, date).await?
+    }
+
     /// It is sent once, and at once: a retry or a wait in the scheduler would say more about us than about the bucket.
     pub(crate) async fn send_trial(&self, like: &Likeness, limit: Duration) -> Option<Duration> {
         let (Likeness { verb, key, .. }, store) = (like, &self.store);

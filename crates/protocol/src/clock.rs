@@ -25,8 +25,8 @@ use crate::names::Timestamp;
 /// How far the wall clock may be ahead of our estimate of the bucket's. That estimate is up to three seconds late,
 /// since a listing counts whole seconds and we make one every 1.4 s.
 const MOST_LEAD: Duration = Duration::from_secs(7);
-/// How far the estimate runs on from the last heartbeat that we saw. They come every four seconds. A clock that has
-/// leapt cannot be told from a bucket that is out, so the time then stands still, and so do commits.
+/// How far the estimate runs on from the last date that we saw. Heartbeats bring one every four seconds, and if they stop we
+/// ask for one. A clock that has leapt cannot be told from a bucket that is out, so the time then stands still, and so do commits.
 const MOST_EXTRAPOLATION: Duration = Duration::from_secs(5);
 /// How far apart that leaves two nodes' clocks.
 pub(crate) const MOST_SKEW: Duration = Duration::from_secs(15);
@@ -93,6 +93,12 @@ impl Clock {
         if self.bucket_time.swap(modified.0, Relaxed) != modified.0 {
             self.bucket_time_at_boot.store(modified.micros() - self.uptime_micros(), Relaxed);
         }
+    }
+
+    /// How long ago we last saw the bucket's time move.
+    pub(crate) fn age_of_bucket_time(&self) -> Duration {
+        let seen_at = self.bucket_time().micros().saturating_sub(self.bucket_time_at_boot.load(Relaxed));
+        Duration::from_micros(self.uptime_micros().saturating_sub(seen_at).max(0) as u64)
     }
 
     fn wall(&self) -> Timestamp {

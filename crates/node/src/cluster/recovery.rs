@@ -14,6 +14,7 @@ use protocol::{
 };
 use tokio::sync::oneshot;
 
+use super::watchdog::SLOW;
 use crate::{
     health::Health,
     rpc::{
@@ -81,6 +82,21 @@ impl Recovery {
             );
         });
         Ok(reply.await.map_err(|_| Cause::Fenced)?)
+    }
+
+    /// Whether a lease's holder is dead. If we have never heard of it, that takes a listing of the nodes, which the bucket
+    /// may refuse for hours. But a node's marks are deleted only once its log is sealed, and that can be seen too.
+    pub async fn is_dead(&self, holder: IncarnationId) -> bool {
+        let is_sealed = async {
+            self.host.sleep(SLOW).await;
+            self.logs.finds_sealed(holder).await
+        };
+        self.logs.has_recovered(holder)
+            || tokio::select! {
+                biased;
+                is_gone = self.members.is_gone(holder) => is_gone,
+                true = is_sealed.boxed() => true,
+            }
     }
 
     fn is_requested(&self, dead: IncarnationId) -> bool {

@@ -282,10 +282,7 @@ impl Groups {
         bucket: &Bucket,
     ) -> Result<Option<Directory>, NotClaimed> {
         let (recovery, holder) = (&self.recovery.logs, found.lease.holder);
-        if holder != IncarnationId::NOBODY
-            && !recovery.has_recovered(holder)
-            && !self.members.is_gone(holder).await
-        {
+        if holder != IncarnationId::NOBODY && !self.recovery.is_dead(holder).await {
             return Err(NotClaimed::Elsewhere(holder));
         }
         let succession = Succession { bucket, recovery, peers: &*self.recovery, me: self.me };

@@ -43,6 +43,8 @@ pub struct GroupState {
     pub packs_expire: Expires,
     /// It is being handed over, or has been. No shard is opened meanwhile, and nothing is said of those that are closed.
     pub is_leaving: bool,
+    /// A handover took too long and was called off, so the next must not follow at once.
+    pub stays_until: Instant,
     /// The next lease has been made from the directory. A later revision of ours would outnumber that lease's.
     pub has_passed_on: bool,
 }
@@ -100,6 +102,7 @@ impl Group {
                 newest_pack: Weak::new(),
                 packs_expire,
                 is_leaving: false,
+                stays_until: now,
                 has_passed_on: false,
             }),
         }

@@ -1,5 +1,7 @@
 //! Giving a group to another living node: stop serving, let its shards settle, snapshot those that we have changed, and
 //! create the next lease.
+//!
+//! Nobody serves the group meanwhile, so whatever can take long is done first, and all the rest has one deadline.
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -17,7 +19,7 @@ use super::{
 };
 use crate::{
     cluster::routes::Router,
-    health::Health,
+    health::{ANSWER_DEADLINE, Health},
     proof::Prover,
     rpc::{
         message::{Notice, Request, Task},
@@ -26,11 +28,15 @@ use crate::{
         refusal::{Cause, Refusal},
     },
     shared::Context,
-    times::LONGEST_OUTAGE,
+    times::{LATELY, LONGEST_OUTAGE},
 };
 
 /// This long after a fault, those whom it stalled have had their answers.
 pub const STALLS_LAST: Duration = Duration::from_millis(1200);
+
+/// A handover that could wait is called off once it has stopped its group for this long, or for so many round trips.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_ROUND_TRIPS: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Reason {
@@ -85,6 +91,9 @@ impl Handovers {
     }
 
     pub async fn hand_over(&self, group: &Group, to: IncarnationId, reason: Reason) -> Result<(), Refusal> {
+        if self.can_wait(reason) && self.host.now() < group.state.lock().stays_until {
+            return Err(Cause::Moving.into());
+        }
         // A node that is cut off from the bucket still answers pings, and looks invitingly idle.
         self.peers.call(to, Request::Confirm).await.map_err(|_| Cause::Unreachable)?.result?;
         all(self.shards.open_in(group).iter().map(|shard| self.prepare(shard, reason))).await?;
@@ -98,7 +107,11 @@ impl Handovers {
             all(shards.iter().map(|shard| self.stop_serving(shard))).await?;
             all(shards.iter().map(|shard| self.empty_log(shard, reason))).await
         };
-        emptied.await.inspect_err(|_| {
+        let emptied = self.host.timeout(self.longest_pause(reason), emptied).await.unwrap_or_else(|| {
+            group.state.lock().stays_until = self.host.now() + LATELY;
+            Err(Cause::BucketSlow.into())
+        });
+        emptied.inspect_err(|_| {
             shards.iter().for_each(|shard| shard.state.lock().tenure = Tenure::Serving);
             group.state.lock().is_leaving = false;
         })?;
@@ -141,8 +154,26 @@ impl Handovers {
         Ok(())
     }
 
+    fn can_wait(&self, reason: Reason) -> bool {
+        !self.members.is_leaving() && reason != Reason::SlowLog
+    }
+
+    fn longest_pause(&self, reason: Reason) -> Duration {
+        match reason {
+            Reason::SlowLog => 2 * LONGEST_OUTAGE + ANSWER_DEADLINE,
+            _ if self.can_wait(reason) => LONGEST_PAUSE.max(PAUSE_ROUND_TRIPS * self.bucket.round_trip()),
+            _ => ANSWER_DEADLINE,
+        }
+    }
+
     /// Does what can be done while we still serve, and fails if we would stop serving in vain.
     async fn prepare(&self, shard: &Arc<Shard>, reason: Reason) -> Result<(), Refusal> {
+        let (can_wait, upload) =
+            (self.can_wait(reason), shard.state.lock().history.tip().deferred().cloned());
+        if let Some(upload) = upload.filter(|_| reason != Reason::SlowLog) {
+            let patience = if can_wait { self.longest_pause(reason) } else { LONGEST_OUTAGE };
+            self.host.timeout(patience, upload.logged()).await.ok_or(Cause::BucketSlow)?;
+        }
         drop(self.health.within_deadline(shard.archive.lock()).await?);
         let (began, dirty_bytes) = (self.host.now(), shard.state.lock().dirty_bytes);
         if !has_logged(shard) {
@@ -150,7 +181,6 @@ impl Handovers {
         } else if let Some(damage) = shard.state.lock().damage.clone() {
             return Err(damage);
         }
-        let can_wait = !self.members.is_leaving() && reason != Reason::SlowLog;
         if dirty_bytes > 1 << 20 || can_wait && self.snapshotter.is_link_crowded() {
             self.snapshotter.snapshot(shard).await?;
             // The next snapshot would be late too, with nobody serving the group meanwhile.

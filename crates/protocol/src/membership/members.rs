@@ -165,6 +165,7 @@ impl Members {
         members.refresh().await;
         host.duty(members.clone().renew());
         host.duty(members.clone().watch());
+        host.duty(members.clone().keep_time());
         members
     }
 
@@ -176,6 +177,10 @@ impl Members {
             self.refresh().await;
         };
         self.enlisted.get_or_init(enlist).await;
+    }
+
+    pub fn has_enlisted(&self) -> bool {
+        self.enlisted.initialized()
     }
 
     /// Lists the nodes that are not marked gone, with their addresses, for a tool that is not itself a
@@ -374,6 +379,19 @@ impl Members {
         }
     }
 
+    /// We go on committing while the bucket refuses heartbeats or their listing, so our clock needs its dates from elsewhere.
+    async fn keep_time(self: Arc<Self>) {
+        let (clock, usual_age) = (self.log.clock(), BEAT_EVERY + WATCH_EVERY * 3 / 2);
+        loop {
+            self.host.sleep(usual_age.saturating_sub(clock.age_of_bucket_time()).max(WATCH_EVERY / 2)).await;
+            if clock.age_of_bucket_time() >= usual_age
+                && let Some(date) = self.bucket.date_beside(&keys::log(self.log.writer())).await
+            {
+                clock.see_bucket_time(Timestamp::from_micros(date));
+            }
+        }
+    }
+
     /// Brings the roster up to date with a listing that began after this call.
     pub async fn refresh(&self) {
         let asked_after = self.state.lock().listings_begun;
@@ -394,8 +412,11 @@ impl Members {
         self.state.lock().bar = bar;
         // A time mark is never rewritten, so a date that was wrong would stay wrong.
         let of_nodes = listed.iter().filter(|mark| keys::parse_mark(&mark.key).is_some());
-        if let Some(newest) = of_nodes.filter_map(|mark| mark.modified).max() {
-            self.log.clock().see_bucket_time(Timestamp::from_micros(newest));
+        let newest = of_nodes.filter_map(|mark| mark.modified).max().map(Timestamp::from_micros);
+        // The bucket's clock may be set back, but old heartbeats do not show that.
+        let is_beating = self.host.now() - self.state.lock().renewed_at < BEAT_EVERY;
+        if let Some(newest) = newest.filter(|&it| is_beating || it > self.log.clock().bucket_time()) {
+            self.log.clock().see_bucket_time(newest);
         }
         self.observe(number, marks::read(listed));
         self.state.lock().listed_as_of = Some(began);

@@ -87,6 +87,11 @@ impl LogRecovery {
         self.known.lock().get(&writer).is_some_and(|(slot, _)| matches!(slot.get(), Some(Ok(_))))
     }
 
+    /// Whether the bucket shows that someone has recovered `writer`'s log. It writes nothing, so a living writer is safe.
+    pub async fn finds_sealed(&self, writer: IncarnationId) -> bool {
+        truncation::newest(&self.bucket, writer, 0).await.is_ok_and(|point| point.sealed_index.is_some())
+    }
+
     /// Seals and indexes `writer`'s log, unless that has been done already. Once this returns, none of that
     /// writer's leases is current.
     pub async fn recover(

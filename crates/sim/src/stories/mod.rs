@@ -7,6 +7,7 @@
 mod audits;
 pub mod backups;
 mod births;
+mod bystanders;
 mod carrying;
 mod chains;
 mod closings;
@@ -161,6 +162,12 @@ pub const STORIES: &[Story] = &stories![
     gray::the_owner_of_the_roles_is_paused in gray::prepare,
     gray::a_revoke_reaches_a_node_that_is_cut_off in gray::prepare,
     gray::a_revoke_reaches_nodes_that_are_all_cut_apart in gray::prepare,
+    bystanders::time_goes_on_while_the_heartbeats_are_throttled in watched_trio,
+    bystanders::idle_databases_open_while_the_heartbeats_are_throttled in |setup| {
+        watched_trio(setup);
+        (setup.node.snapshot_after, setup.node.clean_up_after) = (millis(500), millis(150));
+    },
+    bystanders::a_handover_does_not_wait_for_a_neighbours_upload in gray::with_room_for_megabytes,
     losses::the_bucket_loses_one_object in losses::prepare,
     markers::every_node_restarts_among_delete_markers in markers::prepare,
     markers::the_time_is_told_among_delete_markers in watched_trio,

@@ -16,7 +16,7 @@ fn limp(cluster: &Cluster) -> [Duration; 2] {
     cluster.dice.pick(&[[90, 10], [180, 20], [360, 40]]).map(millis)
 }
 
-async fn expect_within(
+pub(super) async fn expect_within(
     cluster: &Cluster,
     limit: Duration,
     what: &str,

@@ -1,0 +1,85 @@
+//! Trouble in one place that lasts, and work elsewhere that has no need to wait for it.
+
+use futures::future::{join_all, try_join_all};
+use lab::bucket::Capacity;
+use node::NodeId;
+
+use super::{Step, chains::within, gray::create_blobs, observers::expect_within, staging::insert};
+use crate::{Cluster, Effect, Halt, Impaired, Requests, millis, run::tidy, secs};
+
+fn throttle_heartbeats(cluster: &Cluster) -> Impaired {
+    let reads = cluster.dice.pick(&[None, Some(true), Some(false)]);
+    cluster.bucket.impairments.add(Requests { about: "nodes/", reads, ..Requests::default() }, Effect::Fail)
+}
+
+async fn succeeds(cluster: &Cluster, node: usize, sql: &str) -> bool {
+    let query = async { cluster.log_in(node).await?.query(sql).await };
+    matches!(cluster.world.timeout(secs(5), query).await, Some(Ok(_)))
+}
+
+/// Nodes go on committing, so they must learn the bucket's time from something else.
+pub async fn time_goes_on_while_the_heartbeats_are_throttled(cluster: &Cluster) -> Step {
+    let create = "CREATE TABLE d0.stamps (at timestamptz DEFAULT now())";
+    succeeds(cluster, 0, create).await.then_some(()).ok_or(Halt::Astray)?;
+    let _throttle = throttle_heartbeats(cluster);
+    for turn in 0..12 {
+        cluster.sleep(secs(3)).await;
+        let insert = "INSERT INTO d0.stamps DEFAULT VALUES RETURNING extract(epoch FROM at)::bigint";
+        let sent_at = cluster.world.wall_micros() / 1_000_000;
+        let answers = async { cluster.log_in(turn % 3).await?.query(insert).await }.await;
+        let stored = answers.ok().and_then(|it| it[0].rows[0].integer(0)).ok_or(Halt::Astray)?;
+        if stored < sent_at - 2 {
+            return Err(Halt::Wrong(format!("now() was {} s behind", sent_at - stored)));
+        }
+    }
+    Ok(())
+}
+
+/// Their leases name nodes that went before any of these had joined, and so might pass for newcomers.
+pub async fn idle_databases_open_while_the_heartbeats_are_throttled(cluster: &Cluster) -> Step {
+    cluster.sleep(secs(3)).await;
+    for _ in 0..2 {
+        cluster.machines().for_each(|node| cluster.kill(node));
+        join_all(cluster.machines().map(|node| cluster.join(node))).await;
+        tidy(cluster).await.map_err(|_| Halt::Astray)?;
+        cluster.sleep(secs(2)).await;
+    }
+    let closed = Vec::from_iter(cluster.databases().filter(|&it| cluster.owner(it).is_none()));
+    closed.first().ok_or(Halt::Astray)?;
+    let _throttle = throttle_heartbeats(cluster);
+    let open = async |database| {
+        expect_within(cluster, secs(5), "a first write", async || cluster.serves(0, database).await).await
+    };
+    try_join_all(closed.into_iter().map(open)).await.map(drop)
+}
+
+/// Databases 0 and 3 are in one group, whose home comes back while a write to the second is crossing a narrow link.
+pub async fn a_handover_does_not_wait_for_a_neighbours_upload(cluster: &Cluster) -> Step {
+    create_blobs(cluster).await?;
+    let [home, other, _] = cluster.cast()?;
+    let id = cluster.status(home).and_then(|it| NodeId::parse(&it.id)).ok_or(Halt::Astray)?;
+    cluster.shut_down(home).await;
+    cluster.commit(other).await?;
+    cluster.bucket.link.resize(Capacity { bandwidth: Some(150_000), ..Capacity::default() });
+    let load = async {
+        // It may come before the handover, or in the middle of it.
+        cluster.sleep(secs(2) + cluster.dice.up_to(secs(4))).await;
+        cluster.log_in(other).await?.query(&insert(cluster, 3, 3000)).await
+    };
+    let read = async {
+        cluster.start_as(home, id);
+        loop {
+            let began = cluster.world.now();
+            cluster.await_service(other).await.ok();
+            within(millis(3500), cluster.world.now() - began)?;
+            cluster.sleep(millis(100)).await;
+        }
+    };
+    let played = tokio::select! {
+        biased;
+        failed = read => failed,
+        loaded = load => loaded.map(drop).map_err(|failure| Halt::Wrong(format!("the load ended with {failure}"))),
+    };
+    cluster.bucket.link.resize(Capacity::default());
+    played
+}
