@@ -16,6 +16,13 @@ use crate::{
 
 const FIRING: &str = "SET CONSTRAINTS ALL IMMEDIATE -- by COMMIT";
 
+impl Statement {
+    /// Whether it is the one that fires the triggers which are still deferred. Unlike a client's, it changes no mode.
+    pub(crate) fn is_by_commit(&self) -> bool {
+        *self.template == *FIRING
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Owed {
     pub notifications: Option<Notifications>,
@@ -54,7 +61,7 @@ impl Owed {
 
     /// What a statement lacks of the settings. Only one that no session has sent lacks any.
     pub(crate) fn missed_by(&self, statement: &Statement) -> Vec<Setting> {
-        if *statement.template == *FIRING { self.set_since.clone() } else { Vec::new() }
+        if statement.is_by_commit() { self.set_since.clone() } else { Vec::new() }
     }
 
     /// The statement that fires the triggers which are still deferred.

@@ -163,8 +163,17 @@ pub enum Step {
 
 /// Outputs that are worked out over each row of a query once all have been read, or just once if there is no query.
 pub struct Late {
-    pub rows: Option<(Sql, Vec<Type>)>,
+    pub rows: Option<LateRows>,
     pub outputs: Vec<Scalar>,
+}
+
+pub struct LateRows {
+    pub query: Sql,
+    pub types: Vec<Type>,
+    /// The parts of WHERE that must see what the outputs of earlier rows have written.
+    pub conditions: Vec<Scalar>,
+    /// The tables that those and the outputs read. Calls may change any other once the query has ended.
+    pub reads: Arc<[Id]>,
 }
 
 /// A SQLite statement. Its k-th parameter is bound to the k-th slot.

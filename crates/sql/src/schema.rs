@@ -35,6 +35,7 @@ pub struct Schema {
     /// Roughly what it takes in memory.
     pub bytes: usize,
     pub has_deferrable_keys: bool,
+    pub has_deferrable_triggers: bool,
     pub has_unvalidated_keys: bool,
     pub has_partial_indexes: bool,
     pub has_functions: bool,
@@ -60,6 +61,8 @@ impl Drop for Weight {
 impl Schema {
     pub fn new(catalog: Catalog, digest: blake3::Hash, bytes: usize, writer_bytes: Arc<AtomicUsize>) -> Self {
         let has_deferrable_keys = catalog.deferrable().next().is_some();
+        let has_deferrable_triggers =
+            catalog.triggers().any(|(_, it)| it.constraint.is_some_and(|it| it.deferrable));
         let has_unvalidated_keys = catalog.foreign_keys().any(|(_, key)| !key.validated);
         let has_partial_indexes =
             catalog.tables.iter().flat_map(|table| &table.indexes).any(|index| index.predicate.is_some());
@@ -70,6 +73,7 @@ impl Schema {
                 .iter()
                 .flat_map(|object| object.as_function())
                 .any(|it| it.is_interpreted()),
+            has_deferrable_triggers,
             has_row_security: catalog.tables.iter().any(|table| table.has_row_security),
             programs: Programs::default(),
             catalog: Arc::new(catalog),

@@ -11,8 +11,8 @@ use values::{Result, quote_identifier as quote};
 
 use crate::{
     Arguments, Naming, Privileges, Settings, Statement,
-    advisory::{self, Change},
-    catalog::Catalog,
+    advisory::{self, Change, Hold},
+    catalog::{Catalog, Namespace},
     sqlite::Connection,
 };
 
@@ -28,47 +28,61 @@ pub fn check_not_lost(connection: &Connection, catalog: &Catalog, statement: &St
     }
 }
 
-/// What must run with a change of locks, which `beside` has brought. A hold is checked only as its session commits.
+/// Drops the schemas whose holds a change of locks ends. `beside` has brought it.
 pub fn clearings(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<Statement> {
+    let clear = |schema: &Namespace| {
+        let hold = schema.holder.filter(|hold| change.ends(hold))?;
+        Some(clearing(format!("DROP SCHEMA {} CASCADE", quote(&schema.name)), hold, beside))
+    };
+    catalog.schemas.iter().filter_map(clear).collect()
+}
+
+/// Carries out ON COMMIT. A hold is checked only as its session commits.
+pub fn on_commit(catalog: &Catalog, change: &Change, beside: &Statement) -> Vec<Statement> {
     let mut all = Vec::new();
     for schema in &catalog.schemas {
-        let Some(hold) = schema.holder else { continue };
-        let mut add = |template: String| {
-            all.push(Statement {
-                template: template.into(),
-                arguments: Arguments::default(),
-                settings: Some(Arc::new(Settings { temporary: Some(hold), ..Settings::default() })),
-                naming: Naming { sees_schemas: true, ..Naming::default() },
-                // The session that clears them away need not be one that could have made them.
-                privileges: Privileges::all(),
-                role: None,
-                ..beside.clone()
-            });
+        let Some(hold) = schema.holder.filter(|hold| change.check.contains(hold) && !change.ends(hold))
+        else {
+            continue;
         };
-        if change.remove.contains(&hold) || change.discard == Some(hold) {
-            add(format!("DROP SCHEMA {} CASCADE", quote(&schema.name)));
-        } else if change.check.contains(&hold) {
-            for (action, verb) in [(OnCommit::DeleteRows, "TRUNCATE"), (OnCommit::Drop, "DROP TABLE")] {
-                let tables =
-                    catalog.tables.iter().filter(|it| it.schema == schema.id && it.on_commit == Some(action));
-                let names =
-                    Vec::from_iter(tables.map(|table| catalog.stored_name(schema.id, &table.name).quoted()));
-                if !names.is_empty() {
-                    add(format!("{verb} {} CASCADE", names.join(", ")));
-                }
+        for (action, verb) in [(OnCommit::DeleteRows, "TRUNCATE"), (OnCommit::Drop, "DROP TABLE")] {
+            let tables =
+                catalog.tables.iter().filter(|it| it.schema == schema.id && it.on_commit == Some(action));
+            let names =
+                Vec::from_iter(tables.map(|table| catalog.stored_name(schema.id, &table.name).quoted()));
+            if !names.is_empty() {
+                all.push(clearing(format!("{verb} {} CASCADE", names.join(", ")), hold, beside));
             }
         }
     }
     all
 }
 
+impl Change {
+    fn ends(&self, hold: &Hold) -> bool {
+        self.remove.contains(hold) || self.discard == Some(*hold)
+    }
+}
+
+fn clearing(template: String, hold: Hold, beside: &Statement) -> Statement {
+    // As a replica's, so that it fires no trigger.
+    let settings = Settings { temporary: Some(hold), ignores_foreign_keys: true, ..Settings::default() };
+    Statement {
+        template: template.into(),
+        arguments: Arguments::default(),
+        settings: Some(Arc::new(settings)),
+        naming: Naming { sees_schemas: true, ..Naming::default() },
+        // The session that clears them away need not be one that could have made them.
+        privileges: Privileges::all(),
+        role: None,
+        ..beside.clone()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        advisory::{Hold, Key, Lock},
-        catalog::Namespace,
-    };
+    use crate::advisory::{Key, Lock};
 
     /// An earlier release let a session give its schema any name.
     #[test]

@@ -26,6 +26,8 @@ pub struct Transaction<'a> {
     /// Set before anything changes SQLite's schema.
     defined: &'a mut bool,
     has_changed_locks: bool,
+    /// What ON COMMIT asks of temporary tables, which deferred triggers and keys must still see whole.
+    on_commit: Vec<Statement>,
     carried: run::Carried,
     moves_table: bool,
     has_moved_table: bool,
@@ -39,7 +41,17 @@ impl<'a> Transaction<'a> {
         defined: &'a mut bool,
     ) -> Self {
         let (has_changed_locks, carried, moves_table, has_moved_table) = Default::default();
-        Self { connection, caches, schema, defined, has_changed_locks, carried, moves_table, has_moved_table }
+        Self {
+            connection,
+            caches,
+            schema,
+            defined,
+            on_commit: Vec::new(),
+            has_changed_locks,
+            carried,
+            moves_table,
+            has_moved_table,
+        }
     }
 
     fn plan(&mut self, statement: &Statement) -> Result<Arc<Cached>> {
@@ -172,6 +184,9 @@ impl<'a> Transaction<'a> {
                 .map_err(|error| permit::censor(error, &self.schema.catalog, authority));
             self.connection.check_order().and(checked)?;
         }
+        for clearing in std::mem::take(&mut self.on_commit) {
+            self.statement(&clearing)?;
+        }
         if last && !self.schema.catalog.new_labels.is_empty() {
             self.begin_defining()?;
             let mut catalog = (*self.schema.catalog).clone();
@@ -214,6 +229,7 @@ impl<'a> Transaction<'a> {
         for clearing in crate::temporary::clearings(&self.schema.catalog, &change, statement) {
             self.statement(&clearing)?;
         }
+        self.on_commit = crate::temporary::on_commit(&self.schema.catalog, &change, statement);
         if change.removes_all && !self.schema.catalog.sequences.is_empty() {
             Counters::renew_all(self.connection, statement)?;
         }
@@ -348,6 +364,10 @@ impl<'a> Transaction<'a> {
             }
             Work::Do(body) => {
                 stored::run_block(self.connection, body).map(|()| Answer::counted(plan.command, 0))?
+            }
+            Work::SetConstraints(..) if statement.is_by_commit() => {
+                run::fire_deferred(self.connection, &self.schema, |_| true)?;
+                Answer::counted(plan.command, 0)
             }
             Work::SetConstraints(keys, deferred) => {
                 run::set_constraints(self.connection, &self.schema, keys, *deferred)?;

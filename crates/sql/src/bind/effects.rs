@@ -5,10 +5,16 @@
 
 use sqlparser::ast::{self, Expr};
 use syntax::walk::{Met, Walk};
-use values::Result;
+use values::{Result, Volatility};
 
-use super::{Binder, clauses::Clauses, volatile::unrepeatable, write::writing};
-use crate::{notify::notifies, plan::Calls};
+use super::{
+    Binder,
+    clauses::Clauses,
+    scope::Clause,
+    volatile::{FENCE, conjuncts, unrepeatable},
+    write::writing,
+};
+use crate::{notify::notifies, plan::Calls, sqlite::names};
 
 impl Binder<'_> {
     /// SQLite makes all rows of a volatile member of a WITH. PostgreSQL makes only those that are read.
@@ -41,6 +47,38 @@ impl Binder<'_> {
         } else if query.is_some_and(|query| self.may_have_effects(query)) {
             self.calls = self.calls.max(Calls::FirstRowOnly);
         }
+    }
+
+    /// PostgreSQL tests a condition that reads no row of its query first, and if that fails it runs no member of a WITH. SQLite
+    /// would fetch a row first if the condition has a subquery, so that is also put before the entries of FROM.
+    pub(super) fn test_before_members(
+        &mut self,
+        from: &mut Vec<String>,
+        filter: Option<&Expr>,
+    ) -> Result<()> {
+        let is_member =
+            |entry: &String| entry.contains(names::MEMBER) || entry.contains(super::unread::MEMBER);
+        if !self.interpreted.contains(&Volatility::Effectful) || !from.iter().any(is_member) {
+            return Ok(());
+        }
+        let (mut tests, has_subquery) = (Vec::new(), |part: Met| matches!(part, Met::Query(_)));
+        for written in filter.into_iter().flat_map(conjuncts).filter(|it| it.has(has_subquery)) {
+            let references = self.scope().references;
+            let (test, volatility) = self.tracking(|binder| {
+                binder.in_clause(Clause::WHERE, |binder| binder.condition(written, "WHERE"))
+            })?;
+            tests.extend(
+                (self.scope().references == references && !volatility.is_volatile()).then_some(test.sql),
+            );
+        }
+        if !tests.is_empty() {
+            *from = vec![format!(
+                "(SELECT 1 WHERE {}{FENCE}) CROSS JOIN {}",
+                tests.join(" AND "),
+                from.join(" CROSS JOIN ")
+            )];
+        }
+        Ok(())
     }
 
     fn may_have_effects(&self, tree: &impl Walk) -> bool {

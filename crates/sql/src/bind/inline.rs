@@ -5,6 +5,7 @@
 use std::borrow::Cow;
 
 use sqlparser::ast::{self, SelectItem, SetExpr};
+use syntax::walk::{Met, Walk};
 use values::{Coercion, Result, SqlError, SqlState, Type, Value, Volatility, fail};
 
 use super::{
@@ -40,6 +41,14 @@ fn only_expression(query: &ast::Query) -> Option<&ast::Expr> {
 /// PostgreSQL too looks into a function that is one expression, and goes by what it finds there.
 fn is_opaque(function: &Function, query: &ast::Query) -> bool {
     only_expression(query).is_none() || function.is_security_definer || search_path::has_own_path(function)
+}
+
+/// Whether a function of one query sees what its caller's statement has written.
+pub(super) fn reads_afresh(function: &Function) -> bool {
+    let has_source = |part: Met| matches!(part, Met::Factor(_));
+    function.volatility == 'v'
+        && matches!(function.returns, Returns::One(_))
+        && syntax::query(&function.query).is_ok_and(|query| query.has(has_source))
 }
 
 /// Its body as one query, if it is that or only returns an expression.
@@ -183,7 +192,8 @@ impl<'a> Binder<'a> {
         given: Vec<Typed>,
         earlier: usize,
     ) -> Result<Typed> {
-        if self.must_interpret(object, function, &given) {
+        if self.must_interpret(object, function, &given) || self.writes_between_rows && reads_afresh(function)
+        {
             return self.interpreted_value(object, function, given);
         }
         let (outlines, reads) =

@@ -23,13 +23,14 @@ use super::{
     coerce::{call, directs},
     expression::column_name,
     finish,
+    inline::reads_afresh,
     scope::{Clause, Kind, Namespace, Scope},
-    volatile::most_volatile,
+    volatile::{conjuncts, most_volatile},
 };
 use crate::{
     catalog::{Name, Part},
     objects::Defined,
-    plan::{Direct, Late, Member, Slot, Step},
+    plan::{Direct, Late, LateRows, Member, Slot, Step},
     sqlite::names,
     syntax::refuse,
     system::{self, Alias, row_types},
@@ -245,7 +246,14 @@ impl<'a> Binder<'a> {
             (clauses.members.is_empty() && clauses.limit.is_none() && select.filter.is_none())
                 && !super::sets::has_sets(select.group_by)
                 && matches!(select.from, [only] if only.joins.is_empty() && is_function(&only.relation));
-        let is_volatile = |part: Met| matches!(part, Met::Expr(Expr::Function(call)) if self.may_mean(&call.name, |it| it.volatility == 'v' || it.returns.is_row()));
+        let may_write = |part: Met| matches!(part, Met::Expr(Expr::Function(call)) if self.may_mean(&call.name, |it| it.volatility == 'v' || it.returns.is_row()));
+        if !select.outputs.iter().any(|item| item.has(may_write)) {
+            return Ok(None);
+        }
+        let is_volatile = |part: Met| {
+            may_write(part)
+                || matches!(part, Met::Expr(Expr::Function(call)) if self.functions_named(&call.name).any(reads_afresh))
+        };
         let late = Vec::from_iter(select.outputs.iter().map(|item| item.has(is_volatile)));
         let items = || {
             select
@@ -266,16 +274,34 @@ impl<'a> Binder<'a> {
                     .has(|part| keeps_operands(part) && matches!(part, Met::Expr(it) if it.has(is_volatile)))
                 || expr.has(is_in_subquery)
         };
-        if !late.contains(&true)
-            || clauses.members.iter().any(|member| super::write::writing(&member.query.body).is_some())
+        if clauses.members.iter().any(|member| super::write::writing(&member.query.body).is_some())
             || (select.distinct || !select.distinct_on.is_empty() || clauses.offset.is_some())
             || clauses.order.iter().map(|key| &key.expr).chain(select.group_by).any(is_key)
             || items().any(|(_, expr)| must_stay(expr))
         {
             return Ok(None);
         }
+        // Each row then goes through its tests and its outputs before the next.
+        let streams = matches!(select.from, [only] if only.joins.is_empty())
+            && (clauses.order.is_empty() && clauses.limit.is_none() && clauses.locks.is_empty())
+            && (select.group_by.is_empty() && select.having.is_none())
+            && !select.outputs.iter().any(|item| system::spans_rows(self.catalog, item));
+        let (mut conditions, early): (Vec<_>, Vec<_>) =
+            (select.filter.into_iter().flat_map(conjuncts).cloned())
+                .partition(|it| streams && it.has(is_volatile) && !must_stay(it));
         let (mut inner, mut outputs, mut operands) = (query.clone(), Vec::new(), Vec::new());
         let SetExpr::Select(select) = &mut *inner.body else { unreachable!("it was matched above") };
+        if !conditions.is_empty() {
+            let both = |left, right| Expr::BinaryOp {
+                left: Box::new(left),
+                op: BinaryOperator::And,
+                right: Box::new(right),
+            };
+            select.selection = early.into_iter().reduce(both);
+            conditions
+                .iter_mut()
+                .for_each(|it| take_operands(it, &mut operands, |expr| expr.has(is_volatile)));
+        }
         for (item, _) in select.projection.iter_mut().zip(late).filter(|(_, is_late)| *is_late) {
             let Some((name, mut expr)) = named(item).map(|(name, expr)| (name, expr.clone())) else {
                 return Ok(None);
@@ -288,7 +314,7 @@ impl<'a> Binder<'a> {
         select
             .projection
             .extend(operands.into_iter().enumerate().map(|(at, expr)| aliased(expr, operand(at))));
-        self.late(&inner, count, &outputs).map(Some)
+        self.late(&inner, count, &conditions, &outputs).map(Some)
     }
 
     /// `SELECT * FROM f(...)`, or `SELECT f(...)` where that means the same.
@@ -336,15 +362,23 @@ impl<'a> Binder<'a> {
         Ok(Some((step, fields)))
     }
 
-    /// The last `operands` outputs of `inner` are for the late ones, whose places it holds with NULLs.
-    fn late(&mut self, inner: &ast::Query, operands: usize, late: &[(String, Expr)]) -> Result<Bound> {
+    /// The last `operands` outputs of `inner` are for the `conditions` and the late outputs, whose places it holds with NULLs.
+    fn late(
+        &mut self,
+        inner: &ast::Query,
+        operands: usize,
+        conditions: &[Expr],
+        late: &[(String, Expr)],
+    ) -> Result<Bound> {
+        self.writes_between_rows = true;
         let mut query = self.query(inner)?;
         if query.outputs.iter().any(|field| field.value.alias.is_some()) {
             query = self.open(query);
         }
         let (width, is_direct) = (query.outputs.len() - operands, query.is_direct());
         self.presented(&mut query.outputs[..width])?;
-        self.finished_reads = if self.interpreted.is_empty() { self.reads.len() } else { 0 };
+        let early_reads = self.reads.len();
+        self.finished_reads = if self.interpreted.is_empty() { early_reads } else { 0 };
         let seen = |(at, field): (usize, &Field)| match field.value.ty {
             ty if is_direct || ty == Type::Unknown => field.clone(),
             ty => {
@@ -361,18 +395,29 @@ impl<'a> Binder<'a> {
             Namespace::of(String::new(), Kind::Computed, fields.split_off(width)),
             Clause::Plain("this place"),
         );
-        self.within(scope, |binder| {
+        let (conditions, _) = self.within(scope, |binder| {
             let mut late = late.iter().enumerate().peekable();
             for field in &mut fields {
                 if let Some((_, (name, expr))) = late.next_if(|(at, _)| field.name == format!("late {at}")) {
                     *field = binder.late_output(name, expr)?;
                 }
             }
-            Ok(())
+            conditions.iter().map(|it| binder.condition(it, "WHERE").map(Typed::into_scalar)).collect()
         })?;
         let types = query.outputs.iter().map(|field| field.value.ty).collect();
         let outputs = fields.iter().map(|field| field.value.clone().into_scalar()).collect();
-        Ok((Step::Late(Late { rows: (!is_direct).then(|| (finish(&query.sql()), types)), outputs }), fields))
+        Ok((
+            Step::Late(Late {
+                rows: (!is_direct).then(|| LateRows {
+                    query: finish(&query.sql()),
+                    types,
+                    conditions,
+                    reads: self.reads[early_reads..].into(),
+                }),
+                outputs,
+            }),
+            fields,
+        ))
     }
 
     /// Only as a whole output may a call give a row, which is then its text.

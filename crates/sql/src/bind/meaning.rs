@@ -40,6 +40,13 @@ impl Meanings {
         for table in catalog.tables.iter().filter(|_| reach == Reach::Names) {
             all.add_table(catalog, table);
         }
+        for (table, trigger) in catalog.triggers().filter(|_| reach == Reach::Names) {
+            let Some(text) = &trigger.condition else { continue };
+            let bound = super::trigger_condition(catalog, table, text, &Default::default()).ok();
+            let meaning =
+                bound.map(|it| Meaning { shape: without_names(&it.sql), used: it.used, types: Vec::new() });
+            all.0.insert((trigger.id, 0), (trigger.name.clone(), meaning));
+        }
         for view in catalog.all_queries().filter(|view| reach.takes_in(catalog, view)) {
             all.add(catalog, (view.id, usize::MAX), &view.name, |binder| {
                 binder.view_sources = &view.sources;

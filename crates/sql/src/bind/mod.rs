@@ -320,6 +320,8 @@ pub struct Binder<'a> {
     calls: Calls,
     /// How many of `reads` are over before the first of those calls.
     finished_reads: usize,
+    /// Whether stored code may write between one row's calls and the next's, so that each call's reads must be seen.
+    writes_between_rows: bool,
     /// Set while the next function in FROM is all that the statement selects from, and then its call, which comes first.
     may_call_first: bool,
     first_call: Option<crate::plan::Member>,
@@ -437,6 +439,7 @@ impl<'a> Binder<'a> {
             interpreted: Vec::new(),
             calls: Calls::Exact,
             finished_reads: 0,
+            writes_between_rows: false,
             may_call_first: false,
             first_call: None,
             gathering: Vec::new(),

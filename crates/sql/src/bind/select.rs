@@ -185,6 +185,7 @@ impl Binder<'_> {
                 None => format!(" WHERE NOT {skip}"),
             };
         }
+        self.test_before_members(&mut from, select.filter)?;
         let has_keys = !grouping.is_empty();
         let (order, distinct_on) = self.inlining(matched, |binder| {
             if let Some(having) = having {

@@ -1,12 +1,12 @@
 //! What is planned for a table's triggers.
 
-use catalog::{Catalog, Id, STORED_PATH, Table, trigger::Moment};
+use catalog::{Catalog, Part, STORED_PATH, Table, trigger::Moment};
 use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 use syntax::{
     plpgsql::Conflict,
     walk::{Met, Walk},
 };
-use values::{Result, fail};
+use values::{Env, Result, Zone, fail};
 
 use super::{Binder, Taking, writer::assignment};
 use crate::{
@@ -15,16 +15,17 @@ use crate::{
 };
 
 impl Binder<'_> {
+    /// Whether it, or a partition of it, has a BEFORE ROW trigger.
+    pub(super) fn has_row_editors(&self, table: &Table) -> bool {
+        let mut triggers = self.catalog.downwards(table).into_iter().flat_map(|it| &it.triggers);
+        triggers.any(|trigger| trigger.moment == Moment::BEFORE_ROW)
+    }
+
     pub(super) fn triggered(&mut self, table: &Table) -> Result<Triggered> {
         let live = || table.live_columns().map(|(at, _)| at);
         Ok(Triggered {
             shape: Shape::of(&table.columns, None),
-            edits_rows: self
-                .catalog
-                .downwards(table)
-                .into_iter()
-                .flat_map(|it| &it.triggers)
-                .any(|trigger| trigger.moment == Moment::BEFORE_ROW),
+            edits_rows: self.has_row_editors(table),
             is_view: matches!(self.catalog.find_id(table.id), Some(catalog::Relation::View(_))),
             captures: table
                 .triggers
@@ -44,8 +45,16 @@ impl Binder<'_> {
 /// Whether it is of NEW and not OLD, and its column unless it is the whole row.
 type Mention = (bool, Option<usize>);
 
-/// Checks a WHEN. Returns what it reads, and the types and functions that it names.
-pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result<(Vec<Mention>, Vec<Id>)> {
+/// A trigger's WHEN, once it has been bound.
+pub struct Condition {
+    pub mentions: Vec<Mention>,
+    /// The types and functions that it names.
+    pub used: Vec<Part>,
+    pub sql: String,
+}
+
+/// `env` is that of the session which defines it, or the default for one that is stored.
+pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str, env: &Env) -> Result<Condition> {
     let find = |parts: &[String]| Some((["new", "old"].iter().position(|it| *it == parts[0])?, 1));
     let (mut query, mut mentions) =
         (ast::Statement::Query(syntax::query(&format!("SELECT {text}"))?), Vec::new());
@@ -74,18 +83,23 @@ pub fn trigger_condition(catalog: &Catalog, table: &Table, text: &str) -> Result
             data,
             conflict: Conflict::Error,
             transitions: &[],
-            is_of_definition: true,
+            defined_in_utc: Some(env.zone == Zone::UTC),
         },
         uses: Default::default(),
         takes_row: false,
     };
     taking.spell_out_rows(&mut query);
-    let mut binder = Binder { variables: Some(&taking), ..Binder::new(catalog, STORED_PATH, &[])? };
+    let mut binder = Binder {
+        variables: Some(&taking),
+        date_order: env.date_order,
+        ..Binder::new(catalog, STORED_PATH, &[])?
+    };
+    let mut sql = String::new();
     if let ast::Statement::Query(query) = &query
         && let SetExpr::Select(select) = &*query.body
         && let [SelectItem::UnnamedExpr(condition)] = &select.projection[..]
     {
-        binder.condition(condition, "WHEN")?;
+        sql = binder.condition(condition, "WHEN")?.sql;
     }
-    Ok((mentions, binder.used.iter().map(|part| part.relation).collect()))
+    Ok(Condition { mentions, used: binder.used, sql })
 }

@@ -29,11 +29,17 @@ impl Definer<'_> {
     /// Those that are cast, or are compared with a column of `table`.
     pub(super) fn respell_moments(&self, tree: &mut impl Walk, table: Option<&Table>) {
         let of_type = |written: &_| syntax::data_type(written).map_or(Type::Unknown, |(ty, _)| ty);
-        let of_column = |expr: &Expr| match (expr, table) {
-            (Expr::Identifier(name), Some(table)) => {
-                table.position(&syntax::name(name)).map_or(Type::Unknown, |at| table.columns[at].ty)
-            }
-            _ => Type::Unknown,
+        let named = |name: &ast::Ident| Some(table?.columns[table?.position(&syntax::name(name)).ok()?].ty);
+        let of_column = |expr: &Expr| {
+            let ty = match expr {
+                Expr::Identifier(name) => named(name),
+                // As in `OLD.day`.
+                Expr::CompoundIdentifier(parts) if let [row, name] = &parts[..] => {
+                    named(name).filter(|_| ["old", "new"].contains(&&*syntax::name(row)))
+                }
+                _ => None,
+            };
+            ty.unwrap_or(Type::Unknown)
         };
         tree.edit(|part| match part {
             Edit::ExprEnd(Expr::Cast { expr, data_type, kind: _, format: _ }) => {

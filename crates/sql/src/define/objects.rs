@@ -448,6 +448,11 @@ impl Definer<'_> {
                 self.binder().over_row(&syntax::expression(text)?, table, STORED, "a definition")?;
             }
         }
+        for (table, trigger) in self.catalog.triggers() {
+            if let Some(text) = &trigger.condition {
+                crate::bind::trigger_condition(&self.catalog, table, text, &Default::default())?;
+            }
+        }
         for view in self.catalog.all_queries() {
             self.bind_view(&view.query, &view.sources)?;
         }

@@ -178,7 +178,7 @@ impl Definer<'_> {
         }
         self.check_all_texts().map_err(|error| match error.state {
             SqlState::INVALID_TEXT => SqlError::unsupported(
-                "renaming a label that a check, an index or a view spells out",
+                "renaming a label that a check, an index, a trigger or a view spells out",
                 "Drop that first, and create it again afterwards.",
             ),
             _ => error,

@@ -130,7 +130,7 @@ impl Explainer<'_> {
     fn step(&mut self, step: &Step, depth: usize) -> Result<()> {
         let (title, query) = match step {
             Step::Query(sql) => ("Select".into(), Some(sql)),
-            Step::Late(late) => ("Select".into(), late.rows.as_ref().map(|(sql, _)| sql)),
+            Step::Late(late) => ("Select".into(), late.rows.as_ref().map(|rows| &rows.query)),
             Step::Call(..) => ("Function Scan".into(), None),
             Step::Write(write) => {
                 let (verb, query) = match &write.kind {

@@ -203,14 +203,21 @@ impl Changer<'_> {
         Ok(was_written)
     }
 
-    /// In PostgreSQL an action is itself a trigger, and code tells a cascade by `pg_trigger_depth()`.
-    fn as_action<T>(&mut self, fire: impl FnOnce(&mut Self) -> T) -> T {
+    /// In PostgreSQL an action is itself a trigger, and code tells a cascade by `pg_trigger_depth()`. It runs as the owner
+    /// of the referring table, and so do that table's conditions and BEFORE triggers.
+    fn as_action(&mut self, child: &Writer, act: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let triggers = &self.schema.catalog.table(child.id).triggers;
+        if child.router.is_none() && !triggers.iter().any(|it| it.moment.is_before || it.condition.is_some())
+            || child.triggered.is_none()
+        {
+            return act(self);
+        }
         let connection = self.runner.connection;
         let deepen = |by| connection.context().running.iter_mut().for_each(|it| it.trigger_depth += by);
         deepen(1);
-        let fired = fire(self);
+        let done = crate::permit::as_owner(connection, child.id, || act(self));
         deepen(-1);
-        fired
+        done
     }
 
     pub(super) fn keep_foreign_keys(&mut self) -> Result<()> {
@@ -286,7 +293,8 @@ impl Changer<'_> {
         let values = postcard::to_stdvec(values).expect("plain data serializes");
         self.runner
             .connection
-            .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, values))
+            .execute(&format!("INSERT OR IGNORE INTO {DEFERRED} VALUES (?, ?)"), (key, &values))?;
+        self.queue_check(key, values)
     }
 
     /// Deals with the rows that referred to `old`.
@@ -312,7 +320,7 @@ impl Changer<'_> {
                 self.watch(&child);
                 let event =
                     if action == Action::Cascade && new.is_none() { Event::Delete } else { Event::Update };
-                self.as_action(|it| it.begin_events(&child, &[(event, assignment.stored.clone())]))?;
+                self.as_action(&child, |it| it.begin_events(&child, &[(event, assignment.stored.clone())]))?;
             }
             let mut found = Vec::new();
             runner.each(rows, Inputs::of(old), &child.types, |row| {
@@ -346,8 +354,9 @@ impl Changer<'_> {
                 changes.push(change);
             }
             for change in changes {
-                self.as_action(|it| it.before_row(&child, change))?
-                    .map_or(Ok(()), |change| self.apply(&child, change))?;
+                self.as_action(&child, |it| {
+                    it.before_row(&child, change)?.map_or(Ok(()), |change| it.apply(&child, change))
+                })?;
             }
             self.unsettled.extend(self.ending.drain(..));
         }
@@ -394,43 +403,52 @@ impl Changer<'_> {
     }
 }
 
-/// Checks again the values for which one key, or any, has been broken, and forgets its notes.
+/// Checks again the values for which one key, or any, has been broken, and forgets its notes. One key keeps its mode.
 pub fn check_deferred(connection: &Connection, schema: &Schema, only: Option<Id>) -> Result<()> {
-    let changer = Changer::new(Runner { connection, arguments: &[], types: &[] }, schema);
-    let notes = format!("FROM {DEFERRED} WHERE foreign_key = coalesce(?, foreign_key)");
+    let [deferred, immediate] =
+        [Mark::Deferred, Mark::Immediate].map(|mode| format!("x'{:02x}'", mode as u8));
+    let notes = format!(
+        "FROM {DEFERRED} WHERE ?1 IS NULL OR foreign_key = ?1 AND value NOT IN ({deferred}, {immediate})"
+    );
     let read = |note: &rusqlite::Row| Ok((note.get::<_, Id>(0)?, note.get::<_, Vec<u8>>(1)?));
     let mut any = false;
     for note in connection.prepare(&format!("SELECT * {notes}"))?.query_map([only], read).map_err(failure)? {
         let (id, values) = note.map_err(failure)?;
         any = true;
         // Any value takes two bytes or more.
-        if values.len() < 2 || id == NO_KEY {
-            continue;
-        }
-        if let (Some(Relation::Index(table, _)), Ok(row)) =
-            (schema.catalog.find_id(id), postcard::from_bytes(&values))
-        {
-            let writer = changer.writer(table.id)?;
-            let unique =
-                writer.uniques.iter().find(|unique| unique.index == id).expect("the table has the index");
-            changer.still_duplicate(&writer, unique, &row)?.map_or(Ok(()), Err)?;
-            continue;
-        }
-        // DROP TYPE ... CASCADE takes a column's constraints away although they have checks to come.
-        let Some((table, key)) = schema.catalog.foreign_keys().find(|(_, key)| key.id == id) else {
-            continue;
-        };
-        let Ok(values) = postcard::from_bytes::<Row>(&values) else {
-            fail!(CORRUPT, "a note of a deferred foreign key is damaged");
-        };
-        let writer = changer.writer(table.id)?;
-        let mut row = vec![Value::Null; writer.types.len()];
-        key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
-        if changer.is_broken(writer.link(id), &row)? {
-            return Err(changer.no_parent(table.id, key, &row));
+        if values.len() >= 2 && id != NO_KEY {
+            check_note(connection, schema, id, &values)?;
         }
     }
     if any { connection.execute(&format!("DELETE {notes}"), [only]) } else { Ok(()) }
+}
+
+/// Fails if a key is still broken for these values.
+pub(super) fn check_note(connection: &Connection, schema: &Schema, id: Id, values: &[u8]) -> Result<()> {
+    let changer = Changer::new(Runner { connection, arguments: &[], types: &[] }, schema);
+    if let (Some(Relation::Index(table, _)), Ok(row)) =
+        (schema.catalog.find_id(id), postcard::from_bytes(values))
+    {
+        let writer = changer.writer(table.id)?;
+        let unique =
+            writer.uniques.iter().find(|unique| unique.index == id).expect("the table has the index");
+        return changer.still_duplicate(&writer, unique, &row)?.map_or(Ok(()), Err);
+    }
+    // DROP TYPE ... CASCADE takes a column's constraints away although they have checks to come.
+    let Some((table, key)) = schema.catalog.foreign_keys().find(|(_, key)| key.id == id) else {
+        return Ok(());
+    };
+    let Ok(values) = postcard::from_bytes::<Row>(values) else {
+        fail!(CORRUPT, "a note of a deferred foreign key is damaged");
+    };
+    let writer = changer.writer(table.id)?;
+    let mut row = vec![Value::Null; writer.types.len()];
+    key.columns.iter().zip(values).for_each(|(&position, value)| row[position] = value);
+    if changer.is_broken(writer.link(id), &row)? {
+        Err(changer.no_parent(table.id, key, &row))
+    } else {
+        Ok(())
+    }
 }
 
 /// Whether a change to this table has a deferred check still to come.
@@ -460,15 +478,13 @@ pub fn has_pending_checks(connection: &Connection, catalog: &Catalog, table: Id)
     Ok(false)
 }
 
-/// SET CONSTRAINTS, for one deferrable key.
-pub fn set_deferred(connection: &Connection, schema: &Schema, id: Id, deferred: bool) -> Result<()> {
-    if !deferred {
-        check_deferred(connection, schema, Some(id))?;
-        return Mark::Immediate.put_on(connection, id);
-    }
-    let unmark = format!("DELETE FROM {DEFERRED} WHERE foreign_key = ? AND value = ?");
-    connection.execute(&unmark, (id, [Mark::Immediate as u8]))?;
-    Mark::Deferred.put_on(connection, id)
+/// Gives a deferrable key or trigger its mode.
+pub fn set_deferred(connection: &Connection, id: Id, deferred: bool) -> Result<()> {
+    let [old, new] =
+        if deferred { [Mark::Immediate, Mark::Deferred] } else { [Mark::Deferred, Mark::Immediate] };
+    connection
+        .execute(&format!("DELETE FROM {DEFERRED} WHERE foreign_key = ? AND value = ?"), (id, [old as u8]))?;
+    new.put_on(connection, id)
 }
 
 impl Writer {

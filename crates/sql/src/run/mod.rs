@@ -11,6 +11,7 @@ mod explain;
 mod foreign;
 mod in_place;
 mod load;
+mod member;
 mod policies;
 mod route;
 mod table;
@@ -25,10 +26,11 @@ use pages::heap::may_refuse;
 use rusqlite::types::ValueRef;
 use values::{Result, SqlError, Type, Value};
 
-pub use deferred::set_constraints;
+pub use deferred::{fire_deferred, set_constraints};
 pub use explain::explain;
 pub use foreign::{check_deferred, forget_unvalidated, has_pending_checks, note_unvalidated, orphan};
 pub use load::may_build_indexes_last;
+pub use member::MemberRows;
 pub use trigger::fire_truncation;
 
 use self::{foreign::Unsettled, table::Changer};
@@ -243,25 +245,30 @@ enum Output<'a> {
 #[derive(Clone, Default)]
 pub struct Collected {
     pub rows: Vec<Row>,
-    /// A query stops at so many, unless that is none. A write never stops.
     most: usize,
+    /// Whether a query stops once it has so many. A write never stops.
+    stops: bool,
 }
 
 impl Collected {
     pub fn none() -> Self {
-        Self::first(0)
+        Self::first_of_all(0)
     }
 
     pub fn first(most: usize) -> Self {
-        Self { rows: Vec::new(), most }
+        Self { stops: true, ..Self::first_of_all(most) }
+    }
+
+    pub fn first_of_all(most: usize) -> Self {
+        Self { rows: Vec::new(), most, stops: false }
     }
 
     pub fn all() -> Self {
-        Self::first(usize::MAX)
+        Self::first_of_all(usize::MAX)
     }
 
     pub fn stops_early(&self) -> bool {
-        (1..usize::MAX).contains(&self.most)
+        self.stops
     }
 }
 
@@ -272,7 +279,7 @@ impl<'a> Output<'a> {
     }
 
     fn is_full(&self) -> bool {
-        matches!(self, Self::Collected(_, own) if own.most > 0 && own.rows.len() == own.most)
+        matches!(self, Self::Collected(_, own) if own.stops && own.rows.len() == own.most)
     }
 
     fn push(&mut self, connection: &Connection, row: &[Value]) -> Result<()> {
@@ -451,13 +458,17 @@ pub fn steps(
         (changer.listed, changer.locked) = (Some(Vec::new()), &plan.locked);
     }
     let (mut changes, mut unread) = (Vec::new(), Vec::new());
-    for Member { step, types, needed } in members {
+    for member @ Member { step, types, needed } in members {
+        if let Some(rows) = MemberRows::put_off(runner, member) {
+            runner.connection.context().shelf.members.push(rows);
+            continue;
+        }
         let mut handles = Vec::new();
         if *needed || matches!(step, Step::Write(_)) {
             let later = if *needed { &mut changes } else { &mut unread };
             changer.step(step, &mut Output::Shelf(types, &mut handles), Some(later))?;
         }
-        runner.connection.context().shelf.members.push(context::list(handles));
+        runner.connection.context().shelf.members.push(MemberRows::Made(context::list(handles)));
     }
     let mut rows = Vec::with_capacity(if plan.columns.is_some() { 256 } else { 0 });
     let later = (!members.is_empty()).then_some(&mut changes);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use catalog::{
-    Id, Table,
+    Fill, Id, Table,
     trigger::{Event, Moment, Trigger},
 };
 use values::{Result, SqlError, SqlState, Value};
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     plan::{Assignment, Scalar, Then, Write, WriteKind, Writer},
     sqlite::Connection,
-    stored::{Firing, Overlap},
+    stored::{Firing, Overlap, Stage},
     variables::Shape,
 };
 
@@ -57,12 +57,16 @@ fn due<'t>(
     assigned: &[usize],
     is_replica: bool,
 ) -> impl Iterator<Item = (usize, &'t Trigger)> {
+    // Such a trigger may change any input of a generated column.
+    let is_edited = || {
+        table.triggers.iter().any(|it| it.moment == Moment::BEFORE_ROW && it.events.contains(&Event::Update))
+    };
+    let is_updated = move |at: &usize| {
+        assigned.contains(at) || matches!(table.columns[*at].fill, Fill::Generated(_)) && is_edited()
+    };
     table.triggers.iter().enumerate().filter(move |(_, trigger)| {
-        let is_concerned = || {
-            event != Event::Update
-                || trigger.columns.is_empty()
-                || trigger.columns.iter().any(|it| assigned.contains(it))
-        };
+        let is_concerned =
+            || event != Event::Update || trigger.columns.is_empty() || trigger.columns.iter().any(is_updated);
         trigger.fires(moment, event, is_replica) && is_concerned()
     })
 }
@@ -221,7 +225,11 @@ impl<'a> Changer<'a> {
         self.with_overlap(|overlap| overlap.is_touched(table.id, || identity(table, row))) == Some(true)
     }
 
-    fn with_overlap<T>(&self, work: impl FnOnce(&mut Overlap) -> T) -> Option<T> {
+    pub(super) fn enter_stage(&self, stage: Stage) {
+        self.with_overlap(|overlap| overlap.innermost().lead.enter(stage));
+    }
+
+    pub(super) fn with_overlap<T>(&self, work: impl FnOnce(&mut Overlap) -> T) -> Option<T> {
         let mut context = self.schema.has_stored_code.then(|| self.runner.connection.context())?;
         Some(work(&mut context.running.as_mut()?.overlap))
     }

@@ -14,9 +14,9 @@ use super::{
     table::{Change, Changer, identity},
 };
 use crate::{
-    plan::{Late, NewRows, OnConflict, Step, Then, Unique, When, Write, WriteKind, Writer},
+    plan::{Late, LateRows, NewRows, OnConflict, Scalar, Step, Then, Unique, When, Write, WriteKind, Writer},
     sqlite::{names, read},
-    stored,
+    stored::{self, Stage},
     syntax::refuse,
 };
 
@@ -74,19 +74,11 @@ impl Changer<'_> {
                 }
                 Ok(if output.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
             })?,
-            Step::Late(Late { rows: query, outputs }) => {
-                let mut rows = Vec::from_iter(query.is_none().then(Row::new));
-                if let Some((sql, types)) = query {
-                    self.runner.each(sql, Inputs::default(), types, |row| {
-                        rows.push(std::mem::take(row));
-                        Ok(ControlFlow::Continue(()))
-                    })?;
-                }
-                while let Some(row) = rows.get(count as usize).filter(|_| !output.is_full()) {
-                    output.push(connection, &self.runner.values(outputs, Inputs::of(row))?)?;
-                    count += 1;
-                }
+            Step::Late(Late { rows: None, outputs }) => {
+                output.push(connection, &self.runner.values(outputs, Inputs::default())?)?;
+                count = 1;
             }
+            Step::Late(Late { rows: Some(rows), outputs }) => count = self.late(rows, outputs, output)?,
             Step::Call(function, arguments) => {
                 let rows =
                     stored::rows(connection, *function, self.runner.values(arguments, Inputs::default())?)?;
@@ -147,6 +139,32 @@ impl Changer<'_> {
                 }
             }
         }
+        Ok(count)
+    }
+
+    fn late(&self, from: &LateRows, outputs: &[Scalar], output: &mut Output) -> Result<u64> {
+        let (runner, mut rows, mut count) = (self.runner, Vec::new(), 0);
+        self.enter_stage(Stage::Gathering(0));
+        runner.each(&from.query, Inputs::default(), &from.types, |row| {
+            rows.push(std::mem::take(row));
+            self.enter_stage(Stage::Gathering(rows.len()));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        self.with_overlap(|overlap| overlap.innermost().reading = from.reads.clone());
+        'rows: for (at, row) in rows.iter().enumerate() {
+            if output.is_full() {
+                break;
+            }
+            self.enter_stage(Stage::Acting { row: at, of: rows.len() });
+            for condition in &from.conditions {
+                if runner.value(condition, Inputs::of(row))? != Value::Bool(true) {
+                    continue 'rows;
+                }
+            }
+            output.push(runner.connection, &runner.values(outputs, Inputs::of(row))?)?;
+            count += 1;
+        }
+        self.enter_stage(Stage::InTurn);
         Ok(count)
     }
 
@@ -227,12 +245,17 @@ impl Changer<'_> {
         let (mut waiting, mut joined) = (Vec::new(), VecDeque::new());
         let has_no_query =
             matches!(write.kind, WriteKind::Insert(NewRows::Values(..) | NewRows::Copy(..), _));
+        let gathers = write.table.is_edited() && !(write.streams && has_no_query);
+        if gathers {
+            self.enter_stage(Stage::Gathering(0));
+        }
         self.candidates(write, |changer, change, others| {
-            if write.table.is_edited() && write.streams && has_no_query {
+            if write.table.is_edited() && !gathers {
                 return changer.edit_and_make(&mut progress, change, others);
-            } else if write.table.is_edited() {
+            } else if gathers {
                 changer.put_off(&write.table);
                 waiting.push(change);
+                changer.enter_stage(Stage::Gathering(waiting.len()));
                 joined.push_back(others.to_vec());
                 return Ok(());
             }
@@ -267,8 +290,11 @@ impl Changer<'_> {
         let has_deleted = rivals.iter().any(|change| matches!(change, Change::Delete(_)));
         let updates = rivals.iter().filter(|change| matches!(change, Change::Update { .. }));
         let updated = Vec::from_iter(updates.map(|change| identity(&write.table, change.row())));
-        let mut waiting = waiting.into_iter();
+        let (of, mut waiting) = (waiting.len(), waiting.into_iter());
         while let Some(change) = waiting.next() {
+            if gathers {
+                self.enter_stage(Stage::Acting { row: of - waiting.len() - 1, of });
+            }
             let is_merge = matches!(write.kind, WriteKind::Merge(..));
             let is_followed = is_merge || matches!(waiting.as_slice(), [Change::Update { .. }, ..]);
             let row = is_followed.then(|| change.row().clone());
@@ -288,6 +314,9 @@ impl Changer<'_> {
                 }
                 (made, _) => made?,
             }
+        }
+        if gathers {
+            self.enter_stage(Stage::InTurn);
         }
         if (has_deleted || !updated.is_empty()) && self.has_met(&write.table, &updated, has_deleted) {
             return Err(super::trigger::decided_by_order());

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     locks::{self, IfLocked, Listing, Mode, Target, Wanted},
+    run::MemberRows,
     stored, system,
     variables::Datum,
 };
@@ -268,9 +269,16 @@ pub fn register(sqlite: &mut rusqlite::Connection, context: &Arc<Mutex<Context>>
 
     let generators = Resolved::new(SetFunction::from_symbol);
     scalar!(names::GENERATE, volatile, |call, context| generate(&generators, call, context));
-    scalar!(names::MEMBER, steady, |call, context| {
-        Ok(context.shelf.members[call.get_raw(0).as_i64().unwrap_or_default() as usize].clone())
-    });
+    let for_members = shared();
+    sqlite.create_scalar_function(names::MEMBER, -1, steady, move |call| {
+        let at = call.get_raw(0).as_i64().unwrap_or_default() as usize;
+        if let Some(list) = for_members.with(|context| Ok(context.shelf.members[at].made()))? {
+            return Ok(list);
+        }
+        let made =
+            heap::may_refuse(false, || stored::from_sqlite(|connection| MemberRows::make(connection, at)));
+        for_members.with(|_| made)
+    })?;
     scalar!(names::SYSTEM, steady, |call, context| system::shelve(text(call, 0), context).map(context::list));
     scalar!(names::CELL, steady, |call, context| match (call.get_raw(0), call.get_raw(1)) {
         (ValueRef::Integer(row), ValueRef::Integer(at)) =>

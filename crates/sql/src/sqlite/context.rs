@@ -276,9 +276,8 @@ pub struct Shelf {
     pub cells: Vec<Held>,
     /// The first row of each table of the system's, in order. The others leave out the last cells that are the same as its.
     pub patterns: Vec<usize>,
-    /// The handles of each WITH member's rows.
-    pub members: Vec<String>,
-    /// Likewise, of each transition table in sight, once it has been read.
+    pub members: Vec<crate::run::MemberRows>,
+    /// The handles of the rows of each transition table in sight, once it has been read.
     pub transitions: Vec<(crate::variables::Transition, Option<String>)>,
     /// Likewise, of each system table that has been read.
     pub system: Vec<(&'static str, Range<usize>)>,

@@ -256,7 +256,7 @@ pub fn check_body(
             data: nulls,
             conflict: program.conflict,
             transitions: &[],
-            is_of_definition: false,
+            defined_in_utc: None,
         };
         if fragment.text.get(..4).is_some_and(|verb| verb.eq_ignore_ascii_case("set ")) {
             last = None;

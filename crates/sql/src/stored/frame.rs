@@ -103,7 +103,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &self.data,
             conflict: program.conflict,
-            is_of_definition: self.compiled.is_condition,
+            defined_in_utc: self.compiled.is_condition.then_some(true),
             transitions: &self.transitions,
         };
         let prepared = Prepared::new(
@@ -162,7 +162,7 @@ impl<'a> Frame<'a> {
             find: &find,
             data: &data,
             conflict: Conflict::UseVariable,
-            is_of_definition: false,
+            defined_in_utc: None,
             transitions: &self.transitions,
         };
         let (mut lexer, mut tokens, mut last) =

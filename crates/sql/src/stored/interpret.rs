@@ -153,8 +153,10 @@ impl<'a> Frame<'a> {
 
     #[inline(never)]
     fn run_statement(&mut self, query: &Rows, into: Option<&Into>) -> Result<()> {
-        let wanted = into.map_or(Collected::none(), |into| Collected::first(1 + usize::from(into.is_strict)));
         let is_written = matches!(query, Rows::Written(_));
+        // EXECUTE runs its whole query, whatever is kept of it.
+        let first = if is_written { Collected::first } else { Collected::first_of_all };
+        let wanted = into.map_or(Collected::none(), |into| first(1 + usize::from(into.is_strict)));
         if let Rows::Written(sql) = *query
             && into.is_none()
             && self.call_procedure(sql)?

@@ -13,7 +13,7 @@
 //! | `settings` | Carries out SET, and leaves statements about roles to the session |
 //! | `search_path` | Keeps a function's own path, and looks it up at each call |
 //! | `nested` | Runs one statement of SQL inside another |
-//! | `running`, `overlap` | What the calls of one statement share, and what they may not do to each other's tables |
+//! | `running`, `overlap`, `lead` | What the calls of one statement share, and what they may not do to each other's tables |
 
 mod aggregate;
 mod assign;
@@ -23,6 +23,7 @@ mod cursor;
 mod exception;
 mod frame;
 mod interpret;
+mod lead;
 mod loops;
 mod nested;
 mod overlap;
@@ -36,6 +37,7 @@ mod trigger;
 
 pub use call::{check_body, from_sqlite, rows, run_block, value, within};
 pub use compile::Programs;
+pub use lead::Stage;
 pub use overlap::Overlap;
 pub use running::Running;
 pub use settings::{checked_setting, is_applications_own};

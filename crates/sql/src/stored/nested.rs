@@ -46,7 +46,9 @@ pub fn open(plan: &Plan, schema: &Schema, is_read_to_the_end: bool) -> Open {
             };
             let (reading, calls_volatile) =
                 (plan.reads_among_calls.clone(), plan.call_sites > 0 && plan.reads_afresh);
-            Open { reading, is_writing, sure_calls, calls_volatile, ..Open::default() }
+            let mut open = Open { reading, is_writing, sure_calls, calls_volatile, ..Open::default() };
+            open.lead.has_members = plan.calls != Calls::Exact || !members.is_empty();
+            open
         }
         _ => Open::default(),
     }

@@ -45,6 +45,20 @@ pub struct Open {
     pub depth: usize,
     pub calls_volatile: bool,
     pub settings: Vec<super::steady::Seen>,
+    pub lead: super::lead::Lead,
+}
+
+/// For the statements whose calls have come to read or change a table.
+fn visit(callers: &mut [Open], table: Id, changes: bool, catalog: &Catalog) -> Result<()> {
+    if callers.iter_mut().all(|open| open.lead.visit(table, changes, open.calls)) {
+        return Ok(());
+    }
+    refuse(
+        "using \"{}\" both in a function that chooses or makes rows, and in what is then done for each of them,",
+        table,
+        catalog,
+        "Declare the function STABLE if it need not see the changes for earlier rows, or use a FOR loop.",
+    )
 }
 
 fn add(tables: &mut Vec<Id>, table: Id) {
@@ -89,9 +103,11 @@ impl Overlap {
     }
 
     /// Comes before the statement that reads them begins.
-    pub fn check_reads(&self, tables: &[Id], catalog: &Catalog) -> Result<()> {
+    pub fn check_reads(&mut self, tables: &[Id], catalog: &Catalog) -> Result<()> {
         account::spend(tables.len() * self.open.len())?;
         for &table in tables {
+            let callers = self.snapshot.unwrap_or(self.open.len());
+            visit(&mut self.open[..callers], table, false, catalog)?;
             match self.snapshot {
                 Some(at) if self.open[at..].iter().any(|open| open.changed.contains(&table)) => {
                     let what = "a STABLE function that reads \"{}\" after its caller has changed that";
@@ -171,6 +187,7 @@ impl Overlap {
         account::spend(outer.len())?;
         own.behind.retain(|other| *other != table);
         add(&mut own.changed, table);
+        visit(outer, table, true, catalog)?;
         if outer
             .iter()
             .any(|open| [&open.reading[..], &open.behind, &open.targets].iter().any(|it| it.contains(&table)))

@@ -1,0 +1,138 @@
+## A check sees what was taken for earlier rows (connected to it)
+CREATE TABLE purse (id int PRIMARY KEY, coins int); INSERT INTO purse VALUES (1, 10)
+CREATE TABLE wishes (n int PRIMARY KEY, purse int, price int, is_granted boolean); INSERT INTO wishes SELECT n, 1, 4 FROM generate_series(1, 4) n
+CREATE FUNCTION spend(own int, amount int) RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE purse SET coins = coins - amount WHERE id = own; RETURN amount; END'
+CREATE FUNCTION in_sql(own int) RETURNS int LANGUAGE sql AS 'SELECT coins FROM purse WHERE id = own'
+CREATE FUNCTION in_code(own int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN in_sql(own); END'
+CREATE FUNCTION at_first(own int) RETURNS int LANGUAGE sql STABLE AS 'SELECT coins FROM purse WHERE id = own'
+BEGIN; SELECT spend(purse, price) FROM wishes WHERE in_sql(purse) >= price; TABLE purse; ROLLBACK
+BEGIN; SELECT spend(purse, price) FROM wishes WHERE n > 0 AND in_code(purse) >= price AND price = 4; TABLE purse; ROLLBACK
+BEGIN; SELECT spend(purse, price) FROM wishes WHERE at_first(purse) >= price; TABLE purse; ROLLBACK
+BEGIN; SELECT spend(purse, least(price, in_sql(purse))) FROM wishes ORDER BY n; TABLE purse; ROLLBACK
+BEGIN; SELECT in_sql(1), spend(1, 3), in_sql(1), at_first(1); ROLLBACK
+BEGIN; DO 'BEGIN PERFORM spend(purse, price) FROM wishes WHERE in_sql(purse) >= price; END'; TABLE purse; ROLLBACK
+? SELECT spend(purse, price) FROM wishes WHERE in_sql(purse) >= price LIMIT 3
+? WITH able AS (SELECT * FROM wishes WHERE in_code(purse) >= price) SELECT spend(purse, price) FROM able
+? SELECT spend(w.purse, price) FROM wishes w JOIN (VALUES (1)) v (id) ON v.id = w.purse WHERE in_code(w.purse) >= price
+CREATE TABLE bought (purse int, price int)
+CREATE FUNCTION buy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM spend(NEW.purse, NEW.price); RETURN NEW; END'
+CREATE TRIGGER buy BEFORE INSERT ON bought FOR EACH ROW EXECUTE FUNCTION buy()
+CREATE TRIGGER buy BEFORE UPDATE ON wishes FOR EACH ROW EXECUTE FUNCTION buy()
+? INSERT INTO bought SELECT purse, price FROM wishes WHERE in_sql(purse) >= price
+? UPDATE wishes SET is_granted = true WHERE in_code(purse) >= price
+? MERGE INTO bought USING wishes ON false WHEN NOT MATCHED AND in_sql(1) >= 4 THEN INSERT VALUES (1, 4)
+INSERT INTO bought SELECT purse, price FROM wishes WHERE n = 1 AND in_sql(purse) >= price
+UPDATE wishes SET is_granted = true WHERE n = 2 AND in_code(purse) >= price
+INSERT INTO bought VALUES (1, in_sql(1) / 2), (1, in_sql(1))
+TABLE purse
+
+## What is chosen once may be changed for each row (connected to it)
+CREATE TABLE bills (id int PRIMARY KEY, is_paid boolean); INSERT INTO bills SELECT n, false FROM generate_series(1, 3) n
+CREATE FUNCTION unpaid() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id FROM bills WHERE NOT is_paid ORDER BY 1; END'
+CREATE FUNCTION is_large(n int) RETURNS boolean LANGUAGE sql AS 'SELECT n > min(id) FROM bills'
+CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql AS 'UPDATE bills SET is_paid = true WHERE id = n RETURNING id'
+BEGIN; SELECT pay(n) FROM unpaid() n; ROLLBACK
+BEGIN; WITH batch AS (SELECT n FROM unpaid() n) SELECT pay(n) FROM batch; ROLLBACK
+BEGIN; SELECT pay(id) FROM bills WHERE is_large(id) ORDER BY -id; ROLLBACK
+
+## A function that writes is called as often as in PostgreSQL (connected to it)
+CREATE TABLE tally (n int); INSERT INTO tally VALUES (0); CREATE TABLE tickets (id int PRIMARY KEY, number int)
+CREATE FUNCTION draw() RETURNS int LANGUAGE sql AS 'UPDATE tally SET n = n + 1 RETURNING n'
+DO $$ DECLARE first int; count int; BEGIN EXECUTE 'SELECT draw() FROM generate_series(1, 3)' INTO first;
+  GET DIAGNOSTICS count = ROW_COUNT; INSERT INTO tickets VALUES (10 * count, first); END $$
+WITH next AS (SELECT draw() AS n) INSERT INTO tickets SELECT 1, n FROM next WHERE NOT EXISTS (SELECT FROM tickets WHERE id = 1)
+WITH next AS (SELECT draw() AS n) INSERT INTO tickets SELECT 1, n FROM next WHERE NOT EXISTS (SELECT FROM tickets WHERE id = 1)
+WITH next AS (SELECT draw() AS n) UPDATE tickets SET number = (SELECT n FROM next) WHERE number IS NULL
+WITH next AS (SELECT draw() AS n) UPDATE tickets SET number = number + (SELECT n FROM next) + (SELECT n FROM next)
+WITH next AS (SELECT draw() AS n) SELECT n, id FROM next, tickets WHERE id > 0 AND NOT EXISTS (SELECT FROM tickets WHERE id = 1)
+WITH next AS (SELECT draw() / 0 AS n) UPDATE tickets SET number = (SELECT n FROM next)
+SELECT * FROM tally, tickets ORDER BY id
+
+## What a deferred trigger defers waits for its end (connected to it)
+CREATE TABLE orders (n int); CREATE TABLE halves (n int); CREATE TABLE log (id serial, what text)
+CREATE FUNCTION halve() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.n = 7 THEN SET CONSTRAINTS ALL DEFERRED; END IF;
+  INSERT INTO halves VALUES (NEW.n); INSERT INTO halves VALUES (-NEW.n); INSERT INTO log (what) VALUES ('halved'); RETURN NULL; END $$
+CREATE FUNCTION weigh() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO log (what) SELECT NEW.n || ' of ' || sum(n) FROM halves; RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER halve AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION halve()
+CREATE CONSTRAINT TRIGGER weigh AFTER INSERT ON halves INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION weigh()
+INSERT INTO orders VALUES (1), (2)
+INSERT INTO orders VALUES (7)
+BEGIN; INSERT INTO orders VALUES (3); SET CONSTRAINTS halve IMMEDIATE; INSERT INTO log (what) VALUES ('between')
+COMMIT
+BEGIN; INSERT INTO orders VALUES (4); SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO orders VALUES (5); COMMIT
+SELECT what FROM log ORDER BY id
+
+## Deferred keys and triggers take turns (connected to it)
+CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE wanted (id int); CREATE TABLE children (parent int REFERENCES parents INITIALLY DEFERRED)
+CREATE FUNCTION supply() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO children VALUES (NEW.id); INSERT INTO parents VALUES (NEW.id); RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER supply AFTER INSERT ON wanted INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION supply()
+INSERT INTO wanted VALUES (1); INSERT INTO children VALUES (1)
+INSERT INTO children VALUES (2); INSERT INTO wanted VALUES (2)
+BEGIN; INSERT INTO children VALUES (3); SET CONSTRAINTS ALL IMMEDIATE
+ROLLBACK
+BEGIN; INSERT INTO children VALUES (4); INSERT INTO parents VALUES (4); SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO children VALUES (5)
+ROLLBACK
+TABLE children
+
+## ON COMMIT comes after deferred triggers (connected to it)
+CREATE TABLE runs (id int); CREATE TABLE posted (n int)
+CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO posted SELECT n FROM draft; INSERT INTO draft VALUES (0); RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER post AFTER INSERT ON runs INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post()
+BEGIN; CREATE TEMP TABLE draft (n int) ON COMMIT DROP; INSERT INTO draft VALUES (1); INSERT INTO runs VALUES (1); COMMIT
+CREATE TEMP TABLE draft (n int UNIQUE INITIALLY DEFERRED) ON COMMIT DELETE ROWS
+CREATE TRIGGER post AFTER TRUNCATE ON draft EXECUTE FUNCTION post()
+INSERT INTO draft VALUES (2); INSERT INTO runs VALUES (2)
+BEGIN; INSERT INTO draft VALUES (3); SAVEPOINT s; INSERT INTO runs VALUES (3)
+ROLLBACK TO s; INSERT INTO runs VALUES (3)
+COMMIT
+INSERT INTO draft VALUES (4), (4)
+TABLE draft
+SELECT n FROM posted ORDER BY n
+
+## Triggers under a cascade, and on generated columns (connected to it)
+CREATE TABLE heads (id int PRIMARY KEY); CREATE TABLE seen (what text)
+CREATE TABLE items (head int REFERENCES heads ON DELETE CASCADE, kind text, price int, twice int GENERATED ALWAYS AS (2 * price) STORED)
+CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO seen VALUES (TG_NAME || pg_trigger_depth()); RETURN NULL; END $$
+CREATE FUNCTION reprice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := length(NEW.kind); RETURN NEW; END'
+CREATE TRIGGER direct AFTER DELETE ON items FOR EACH ROW WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION see()
+CREATE TRIGGER always AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION see()
+CREATE TRIGGER doubled AFTER UPDATE OF twice ON items FOR EACH ROW EXECUTE FUNCTION see()
+INSERT INTO heads VALUES (1), (2); INSERT INTO items VALUES (1, 'a', 1), (2, 'b', 1)
+UPDATE items SET kind = 'aa' WHERE head = 1
+CREATE TRIGGER reprice BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION reprice()
+UPDATE items SET kind = 'aaa' WHERE head = 1
+DELETE FROM heads WHERE id = 1
+DELETE FROM items
+SELECT what FROM seen ORDER BY 1
+
+## A trigger's condition keeps its meaning (connected to it)
+CREATE TYPE stage AS ENUM ('open', 'shut')
+CREATE TABLE books (day date, at timestamptz, stage stage, n int); INSERT INTO books VALUES ('2026-03-20', '2026-06-30 18:00+00', 'open', 1)
+CREATE FUNCTION object() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE '%', TG_NAME; END $$
+SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Australia/Sydney'
+CREATE TRIGGER by_day BEFORE UPDATE OF day ON books FOR EACH ROW WHEN (OLD.day < '03/04/2026') EXECUTE FUNCTION object()
+CREATE TRIGGER by_time BEFORE UPDATE OF at ON books FOR EACH ROW WHEN (OLD.at >= '2026-07-01') EXECUTE FUNCTION object()
+SET DateStyle = 'ISO, MDY'; SET TimeZone = 'UTC'
+CREATE TRIGGER in_utc BEFORE UPDATE OF n ON books FOR EACH ROW WHEN (OLD.at < '2026-07-01') EXECUTE FUNCTION object()
+CREATE TRIGGER by_stage BEFORE UPDATE ON books FOR EACH ROW WHEN (OLD.stage = 'shut') EXECUTE FUNCTION object()
+UPDATE books SET day = day
+UPDATE books SET at = at
+SET TimeZone = 'Australia/Sydney'
+UPDATE books SET n = 2
+? ALTER TYPE stage RENAME VALUE 'shut' TO 'closed'
+ALTER TYPE stage RENAME TO phase; ALTER TABLE books RENAME stage TO phase
+UPDATE books SET phase = phase
+
+## A cascade runs as the owner of the referring table (connected to it)
+CREATE ROLE turns_clerk
+CREATE TABLE heads (id int PRIMARY KEY); CREATE TABLE items (head int REFERENCES heads ON DELETE CASCADE)
+CREATE TABLE secret (what text); CREATE TABLE open (what text)
+CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  EXECUTE format('INSERT INTO %I VALUES ($1)', TG_ARGV[0]) USING TG_WHEN || (current_user = 'turns_clerk'); RETURN OLD; END $$
+CREATE TRIGGER early BEFORE DELETE ON items FOR EACH ROW EXECUTE FUNCTION note('secret')
+CREATE TRIGGER late AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION note('open')
+INSERT INTO heads VALUES (1); INSERT INTO items VALUES (1); GRANT ALL ON heads, open TO turns_clerk
+SET ROLE turns_clerk
+DELETE FROM heads
+RESET ROLE
+SELECT * FROM secret, open

@@ -1,0 +1,58 @@
+//! The rows of a writing statement's WITH members.
+//!
+//! They are made before the statement's own, but for a query that calls stored code. PostgreSQL never runs such a member
+//! if nothing comes to read it, which shows if the code writes.
+
+use std::ops::ControlFlow;
+
+use values::{Result, Type, Value};
+
+use super::{Inputs, Runner};
+use crate::{
+    plan::{Member, Sql, Step},
+    sqlite::{Connection, context, names},
+};
+
+pub enum MemberRows {
+    /// As a list of handles.
+    Made(String),
+    Due(Box<Query>),
+}
+
+pub struct Query {
+    sql: Sql,
+    types: Vec<Type>,
+    arguments: Vec<Value>,
+    parameters: Vec<Type>,
+}
+
+impl MemberRows {
+    /// `None` unless this member waits for its reader.
+    pub(super) fn put_off(runner: Runner, Member { step, types, .. }: &Member) -> Option<Self> {
+        let Step::Query(sql) = step else { return None };
+        [names::STORED_VOLATILE, names::STORED_ROWS].iter().any(|name| sql.text.contains(name)).then(|| {
+            let (arguments, parameters) = (runner.arguments.to_vec(), runner.types.to_vec());
+            Self::Due(Query { sql: sql.clone(), types: types.clone(), arguments, parameters }.into())
+        })
+    }
+
+    pub fn made(&self) -> Option<String> {
+        if let Self::Made(list) = self { Some(list.clone()) } else { None }
+    }
+
+    /// Runs the statement's member at this position, which is due.
+    pub fn make(connection: &Connection, at: usize) -> Result<String> {
+        let own =
+            std::mem::replace(&mut connection.context().shelf.members[at], Self::Made(context::list([])));
+        let Self::Due(query) = own else { unreachable!("it is made only once") };
+        let (runner, mut handles) =
+            (Runner { connection, arguments: &query.arguments, types: &query.parameters }, Vec::new());
+        runner.each(&query.sql, Inputs::default(), &query.types, |row| {
+            handles.push(connection.context().shelve_values(&query.types, row)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        let list = context::list(handles);
+        connection.context().shelf.members[at] = Self::Made(list.clone());
+        Ok(list)
+    }
+}
