@@ -124,3 +124,38 @@ fn a_query_that_also_asks_about_its_session_notifies() {
         }
     });
 }
+
+#[test]
+fn a_merchants_listeners_take_turns_and_its_neighbours_do_not_wait_for_them() {
+    on_one_node(60 * SECOND, async |cluster| {
+        let roles = "CREATE ROLE crowd LOGIN PASSWORD 'secret'; GRANT SELECT ON DATABASE shop TO crowd; \
+            CREATE ROLE miller LOGIN PASSWORD 'secret'; GRANT SELECT ON DATABASE mill TO miller";
+        assert_eq!(ask(cluster, roles).await, "");
+        let mut clients = vec![listener(cluster, "miller", "mill", "outbox").await];
+        for _ in 0..100 {
+            clients.push(listener(cluster, "crowd", "shop", "outbox").await);
+        }
+        let flood =
+            "SELECT count(pg_notify('outbox', n || repeat('x', 7900))) FROM generate_series(1, 250) n";
+        assert_eq!(
+            ask(cluster, &format!("SET search_path = shop; {flood}; SET search_path = mill; {flood}")).await,
+            "250"
+        );
+        let began = cluster.world.now();
+        let times = futures::future::join_all(clients.iter_mut().map(async |client| {
+            for _ in 0..250 {
+                if client.notifications.is_empty() {
+                    client.await_notification().await.unwrap();
+                }
+                client.notifications.pop();
+            }
+            cluster.world.now() - began
+        }))
+        .await;
+        // A share is about 50 MB a second, and the crowd is sent 200.
+        assert!(
+            times[0] < SECOND && times[1..].iter().all(|time| (2 * SECOND..20 * SECOND).contains(time)),
+            "{times:?}"
+        );
+    });
+}

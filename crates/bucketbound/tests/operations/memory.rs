@@ -1,6 +1,9 @@
 //! The limits that a node sets on its own, as a client meets them.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    os::unix::fs::MetadataExt,
+};
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -265,4 +268,27 @@ async fn known_bug_a_tiny_node_outgrows_its_memory() {
     let _ = insist(client, "CREATE DATABASE m; CREATE TABLE m.t (pad text)").await;
     let _ = client.query(&insert(20)).await;
     assert_within_a_quarter_more(&cluster, 32).unwrap();
+}
+
+/// Each sort writes 40 MB, to a file that has no name.
+#[tokio::test]
+async fn the_sorts_of_waiting_cursors_do_not_add_up_on_disk() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let cluster = Cluster::start(options(dir.path(), 1, &["--memory=512MiB", "--cache-size=32MiB"])).await?;
+    let (client, node) = (&mut connect(&cluster, 0).await?, cluster.node(0));
+    let megabytes_held = || -> Result<u64> {
+        let folder = node.cache_dir.canonicalize()?;
+        let files = std::fs::read_dir(format!("/proc/{}/fd", node.pid()))?.flatten().map(|it| it.path());
+        let in_cache = files.filter(|it| it.read_link().is_ok_and(|it| it.starts_with(&folder)));
+        Ok(in_cache.filter_map(|it| it.metadata().ok()).map(|it| it.blocks() * 512).sum::<u64>() >> 20)
+    };
+    insist(client, "CREATE DATABASE m; CREATE TABLE m.t AS SELECT generate_series(1, 10000) n").await?;
+    client.query("BEGIN").await?;
+    for name in ["a", "b", "c", "d", "e"] {
+        let sort = "SELECT n, lpad(n::text, 4000, '0') FROM m.t ORDER BY 2";
+        client.query(&format!("DECLARE {name} CURSOR FOR {sort}; FETCH 1 FROM {name}")).await?;
+    }
+    eventually("only one sort is kept", async || Ok((30..120).contains(&megabytes_held()?))).await?;
+    assert_eq!(client.query("MOVE 998 IN a; FETCH 1 FROM a").await?[1].rows[0].text(0), Some("1000"));
+    Ok(())
 }

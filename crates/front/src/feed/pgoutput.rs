@@ -92,9 +92,9 @@ impl Encoder {
         self.wanted.scope()
     }
 
+    /// Without its commits, which are [counted](super::Window::is_counted) already.
     pub fn size_in_bytes(&self) -> usize {
-        let commits = self.commits.iter().map(|(_, commit)| commit.rows.len() + size_of::<(Lsn, Commit)>());
-        self.relations.len() * RELATION_BYTES + commits.sum::<usize>()
+        self.relations.len() * RELATION_BYTES
     }
 
     /// Takes all the commits of a window, and keeps the transactions that commit at `from` or later.

@@ -31,6 +31,15 @@ pub struct Window {
     pub is_current: bool,
     /// If it is of one name and is current, the database that then had the name.
     pub identity: Option<DatabaseId>,
+    /// Whether its rows count against a share of this node's memory. Those that a [`Feed`] gives do.
+    #[serde(skip)]
+    pub is_counted: bool,
+}
+
+impl Window {
+    pub fn size_in_bytes(&self) -> usize {
+        self.commits.iter().map(|commit| size_of::<Commit>() + commit.rows.len()).sum()
+    }
 }
 
 #[derive(Clone)]

@@ -34,6 +34,9 @@ const COMPACT_BYTES: usize = 2 * size_of::<Scanned>() + 200;
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A client may send its last request and close its end at once. Brief work is still done for it.
 const AFTER_HANG_UP: Duration = Duration::from_millis(50);
+/// Of fetching notifications or changes, and of writing them to a socket. A merchant is so sent 4,000 batches or 50 MB a second.
+const WAKING_COST: Duration = Duration::from_micros(50);
+const COST_OF_A_KIBIBYTE: Duration = Duration::from_micros(4);
 pub const CLIENT_HAS_GONE: &str = "terminating connection because its client has gone";
 
 thread_local! {
@@ -123,6 +126,14 @@ impl<B: Backend> Session<'_, B> {
             used
         })
         .await
+    }
+
+    /// Charges a merchant for what its client is sent without having asked. That is done by several tasks, and so is not timed.
+    pub(super) fn charge_for_sending(&self, bytes: usize) {
+        if let Some(tenant) = self.access.tenant() {
+            let cost = WAKING_COST + COST_OF_A_KIBIBYTE * (bytes >> 10) as u32;
+            self.front.debts.charge(&tenant, cost, self.front.host.now());
+        }
     }
 
     pub(super) fn begin_turn(&mut self) {

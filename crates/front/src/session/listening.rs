@@ -2,6 +2,8 @@
 //!
 //! The channels are kept among the settings, so they commit and roll back as those do. The [`Listener`] is in its place before
 //! LISTEN is answered, so whatever commits after that is heard. If anything may have been missed, the connection ends.
+//!
+//! One commit may wake thousands of a merchant's listeners. Each waits for its role's turn, and pays, as it would for a request.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -29,6 +31,8 @@ pub struct Listening {
     heard: Vec<Heard>,
     /// The session has committed a write since it last caught up.
     pub may_have_notified: bool,
+    /// It has been woken, and not by its client.
+    was_woken: bool,
 }
 
 impl Listening {
@@ -45,10 +49,14 @@ impl Listening {
 
     /// Waits until there is something for [`Session::pass_on_notifications`] to do. Loses nothing if it is dropped.
     pub async fn wait(listening: Option<&mut Self>, access: &Access<'_>) -> Result<()> {
-        let Some(Self { listener, heard, .. }) = listening else { return std::future::pending().await };
+        let Some(Self { listener, heard, was_woken, .. }) = listening else {
+            return std::future::pending().await;
+        };
         while heard.is_empty() {
             *heard = listener.next().await?;
-            if !access.is_fresh() {
+            *was_woken = true;
+            // A merchant pays for what it has passed over too.
+            if !access.is_fresh() || access.tenant().is_some() {
                 break;
             }
         }
@@ -85,7 +93,13 @@ impl<B: Backend> Session<'_, B> {
         let (interest, limit) = (self.interest(), self.time_limit());
         let begin = async {
             let listener = self.backend.listen(database).await?;
-            let mut listening = Listening { listener, interest, heard: Vec::new(), may_have_notified: false };
+            let mut listening = Listening {
+                listener,
+                interest,
+                heard: Vec::new(),
+                may_have_notified: false,
+                was_woken: false,
+            };
             listening.catch_up().await.map_err(|_| unanswered(&self.own)).map(|()| Box::new(listening))
         };
         let begin = pin!(async {
@@ -137,10 +151,17 @@ impl<B: Backend> Session<'_, B> {
     }
 
     async fn pass_on(&mut self, listening: &mut Listening) -> Result<()> {
+        let was_woken = std::mem::take(&mut listening.was_woken);
+        if was_woken {
+            self.await_turn().await;
+        }
         if std::mem::take(&mut listening.may_have_notified) {
             self.front.host.timeout(PATIENCE_FOR_OWN, listening.catch_up()).await.transpose()?;
         } else if let Some(heard) = listening.listener.next().now_or_never() {
             listening.heard.extend(heard?);
+        }
+        if was_woken || !listening.heard.is_empty() {
+            self.charge_for_sending(listening.heard.iter().map(Heard::size_in_bytes).sum());
         }
         self.keep_rights_fresh().await;
         let interest = self.interest();

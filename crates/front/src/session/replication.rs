@@ -274,6 +274,7 @@ impl<B: Backend> Session<'_, B> {
                 continue;
             }
             while stream.encoder.next_commit().is_some() {
+                self.await_turn().await;
                 self.spell_turn(stream)?;
                 self.attend(stream, link).await?;
                 give_way().await;
@@ -300,6 +301,7 @@ impl<B: Backend> Session<'_, B> {
             stream.encoder.spell(&mut budget, stream.bypasses_row_security, &mut sink)?;
         }
         stream.sent = stream.sent.max(stream.last_end);
+        self.charge_for_sending(TURN_BYTES - budget);
         Ok(())
     }
 

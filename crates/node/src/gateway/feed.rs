@@ -9,6 +9,7 @@ use front::{Cancel, Feed, Scope, Window, slot_is_lost};
 use futures::future::{BoxFuture, join_all};
 use host::{Instant, TICK};
 use protocol::{Following, GroupId, IncarnationId, ShardId, Timestamp};
+use sql::ALWAYS_THERE;
 use values::{SqlError, SqlState};
 
 use crate::{
@@ -67,7 +68,12 @@ impl Reader {
         }
         let patterns = match scope {
             Scope::Database(name) => {
-                return of_shard(&node, name, ShardWindow { after: Some(after), waits }).await;
+                let mut window = of_shard(&node, name, ShardWindow { after: Some(after), waits }).await?;
+                // It has come from a peer. A crowd that waited for room with theirs in hand would hold any amount.
+                if !window.is_counted {
+                    node.feeder.rooms.take(name, window.size_in_bytes())?.tie(&mut window);
+                }
+                return Ok(window);
             }
             Scope::Fleet(patterns) => patterns.clone(),
         };
@@ -89,6 +95,7 @@ impl Reader {
             / node.members.roster().live.len().max(1);
         let asked = GroupsWindow { groups: Vec::new(), after, through, patterns, most_bytes };
         let mut window = of_groups(&node, following.roll.groups(), asked).await?;
+        node.feeder.rooms.insist(ALWAYS_THERE, window.size_in_bytes()).tie(&mut window);
         self.span = match window.through < through.0 {
             true => Timestamp(window.through).since(after),
             false => self.span.saturating_mul(2),

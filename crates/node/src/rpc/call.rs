@@ -97,7 +97,11 @@ impl Caller {
             Way::Here(caller) => drop(caller.send(Returned::Whole(response))),
             Way::Peer { connection, call, tenant } => {
                 let Accepted { host, outbox, incoming } = &*connection;
-                outbox.send_for(host, call, tenant, Haste::Urgent, Frame::Return(call, response));
+                if matches!(response.result, Ok(Reply::Changes(_))) {
+                    outbox.send_and_keep(Frame::Return(call, response));
+                } else {
+                    outbox.send_for(host, call, tenant, Haste::Urgent, Frame::Return(call, response));
+                }
                 incoming.close(call);
             }
         }

@@ -102,6 +102,7 @@ struct Gathered {
     haste: Haste,
     has_piece: bool,
     next_number: u64,
+    kept: Vec<Frame>,
 }
 
 pub struct Outbox {
@@ -119,6 +120,7 @@ impl Outbox {
             bytes: [&MAGIC[..], &[peer_format(format::active())]].concat(),
             haste: Haste::Urgent,
             has_piece: false,
+            kept: Vec::new(),
             next_number: 0,
         });
         let outbox = Self {
@@ -139,6 +141,14 @@ impl Outbox {
 
     pub fn send_with(&self, haste: Haste, frame: &Frame) {
         self.send_within(usize::MAX, haste, frame);
+    }
+
+    /// Sends it whole, and keeps it until it has been written. Any reservation that it carries stands for the encoded copy too.
+    pub fn send_and_keep(&self, frame: Frame) {
+        self.send(&frame);
+        self.gathered.lock().kept.push(frame);
+        // The pump may have taken its bytes already.
+        self.filled.notify_one();
     }
 
     /// Returns whether it did. If not, the frame should go [in pieces](super::large).
@@ -194,13 +204,14 @@ impl Outbox {
                 now = host.now();
             }
             host::give_way().await;
-            let had_piece = {
+            let (had_piece, kept) = {
                 let mut gathered = self.gathered.lock();
                 std::mem::swap(&mut writing, &mut gathered.bytes);
-                std::mem::take(&mut gathered.has_piece)
+                (std::mem::take(&mut gathered.has_piece), std::mem::take(&mut gathered.kept))
             };
             stream.write_all(&writing).await?;
             stream.flush().await?;
+            drop(kept);
             if had_piece {
                 self.room_for_piece.add_permits(1);
             }

@@ -38,6 +38,11 @@ const WAIT_FOR_ONE: Duration = Duration::from_secs(10);
 const WAIT_FOR_ALL: Duration = Duration::from_secs(1);
 /// One poll holds the lock for about a tenth of a millisecond.
 const MOST_LOOKED_AT: usize = 2000;
+/// A waiting poll is woken by commits that it does not want. After one, it rests so long for each other poll that is waiting too,
+/// so that thousands of them take a small part of a thread.
+const REST_FOR_EACH: Duration = Duration::from_micros(50);
+/// With fewer, the rest would be shorter than a timer's tick.
+const CROWD: usize = 20;
 
 /// One transaction's notifications in one database.
 struct Commit {
@@ -251,7 +256,7 @@ impl Notifier {
             None => (self.changed.clone(), WAIT_FOR_ALL),
         };
         let own = poll.database.as_ref().map_or_else(|| ShardId(ALWAYS_THERE.into()), |(id, _)| id.clone());
-        let ends = self.host.now() + wait;
+        let (ends, mut was_woken) = (self.host.now() + wait, false);
         loop {
             let change = changed.notified();
             let news = {
@@ -264,6 +269,12 @@ impl Notifier {
                 return news;
             }
             poll.after = Some(news.through);
+            if let crowd @ CROWD.. = Arc::strong_count(&changed)
+                && was_woken
+            {
+                self.host.sleep(REST_FOR_EACH * crowd as u32).await;
+            }
+            was_woken = true;
             poll.waits =
                 self.host.timeout(ends - self.host.now(), change).await.is_some() && self.host.now() < ends;
         }

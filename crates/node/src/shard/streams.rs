@@ -1,7 +1,7 @@
 //! Queries that have given one [window](sql::window) of their rows, and wait to be asked for the next.
 //!
 //! A *stream* only saves time. Without it the query runs again, and passes over the rows that it has given. So one may be
-//! dropped whenever its memory is wanted, and a cursor can follow its database to another owner.
+//! dropped whenever its memory or its disk is wanted, and a cursor can follow its database to another owner.
 //!
 //! SQLite, stored code and a statement's account all keep their state on a thread, so each stream has one. That runs only
 //! while one of the tenants' threads waits for it. So tenants get no more processor time than before, and a seed replays.
@@ -17,7 +17,7 @@ use std::{
 };
 
 use host::{Instant, POLL_EVERY};
-use pages::Image;
+use pages::{Image, Spill};
 use parking_lot::Mutex;
 use protocol::Timestamp;
 use sql::{Answer, Engine, FREE_BYTES, Reservation, Run, RunOptions, Statement, Stop};
@@ -32,6 +32,8 @@ const MOST_FOR_A_TENANT: usize = 32;
 const KEEP_FOR: Duration = Duration::from_secs(60);
 /// Unless `temp_file_limit` says otherwise, its sorts may write so much to disk, beyond twice the size of its database.
 const SORTED_BYTES: u64 = 1 << 30;
+/// A tenant's sorts may take one part in so many of the room on disk, beside that of its latest stream.
+const SHARES_OF_DISK: u64 = 4;
 
 /// What a stream's image stands for. It serves only those who ask about the same.
 #[derive(Clone)]
@@ -68,11 +70,14 @@ struct Stream {
     used_at: Instant,
     /// For what any run may hold without the pool.
     reservation: Reservation,
+    /// What its sorts have written.
+    disk_bytes: u64,
     producer: Producer,
 }
 
 enum Produced {
-    Window(Answer),
+    /// With what its sorts have written so far.
+    Window(Answer, u64),
     End(Result<Run, Stop>),
 }
 
@@ -118,6 +123,7 @@ impl Streams {
                 image: image.clone(),
                 next_window,
                 used_at: Instant::default(),
+                disk_bytes: 0,
                 reservation: shared.engine.pool().reservation(options.payer.unwrap_or(options.database)),
                 producer: Producer::start(shared.clone(), image.clone(), statement.clone(), options)?,
             },
@@ -125,7 +131,9 @@ impl Streams {
         loop {
             match stream.producer.produced.recv_timeout(POLL_EVERY) {
                 Ok(Produced::End(run)) => return run,
-                Ok(Produced::Window(answer)) => {
+                Ok(Produced::Window(answer, disk_bytes)) => {
+                    stream.disk_bytes = disk_bytes;
+                    self.make_room_on_disk(&stream, shared.pages.room_for_waiting_sorts());
                     (stream.next_window, stream.used_at) = (next_window.saturating_add(1), shared.host.now());
                     self.keep(stream);
                     return Ok(Run { answers: vec![answer], result: Ok(image.clone()), drawn: Vec::new() });
@@ -158,6 +166,26 @@ impl Streams {
         let oldest = all.iter().position(|it| if is_greedy { is_own(it) } else { all.len() >= MOST_STREAMS });
         oldest.map(|at| all.remove(at));
         all.push(stream);
+    }
+
+    /// Drops other streams until their sorts fit: its own tenant's oldest, and then anyone's largest. A cursor that has been
+    /// closed is not heard of until its transaction ends, so this is also what frees its sort.
+    fn make_room_on_disk(&self, latest: &Stream, room: u64) {
+        let is_own = |it: &Stream| it.disk_bytes > 0 && it.reservation.payer() == latest.reservation.payer();
+        let next_to_drop = || {
+            let mut all = self.0.lock();
+            let at = if all.iter().filter(|it| is_own(it)).map(|it| it.disk_bytes).sum::<u64>()
+                > room / SHARES_OF_DISK
+            {
+                all.iter().position(is_own)
+            } else if all.iter().map(|it| it.disk_bytes).sum::<u64>() > room {
+                (0..all.len()).max_by_key(|&at| all[at].disk_bytes)
+            } else {
+                None
+            };
+            at.map(|at| all.remove(at))
+        };
+        while latest.disk_bytes > 0 && next_to_drop().is_some() {}
     }
 
     fn take(&self, is_wanted: impl Fn(&Stream) -> bool) -> Option<Stream> {
@@ -224,8 +252,9 @@ impl Producer {
             // Which of an engine's workers a new thread is given depends on the threads that the process has had.
             let own = is_simulated.then(|| Engine::new(shared.engine.pool().clone()));
             let run = || own.as_ref().unwrap_or(&shared.engine).run(&image, &[&statement], &options);
-            let taker = |answer| give(Produced::Window(answer)) && ordered.recv() == Ok(true);
             let disk_bytes = limits.temp_file_limit.unwrap_or(SORTED_BYTES + 2 * image.bytes_in_use());
+            let written = || Spill::disk_bytes_left().map_or(0, |left| disk_bytes - left);
+            let taker = |answer| give(Produced::Window(answer, written())) && ordered.recv() == Ok(true);
             let sorting_on_disk = shared.pages.spill(&image, disk_bytes, |_, _| None);
             give(Produced::End(match sorting_on_disk.during(|| sql::window::handing_over(&taker, run)) {
                 Ok((run, _)) => run,

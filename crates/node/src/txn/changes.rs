@@ -16,7 +16,7 @@ use protocol::{GroupId, Log, ShardId, Ticket, Timestamp, keys};
 use sql::{DatabaseId, feed::Patterns};
 use values::SqlState;
 
-use super::past::Past;
+use super::{feed_room::FeedRooms, past::Past};
 use crate::{
     health::Health,
     proof::{Proof, Prover},
@@ -120,6 +120,7 @@ pub struct Feeder {
     shards: Arc<Shards>,
     past: Arc<Past>,
     kept: Mutex<Kept>,
+    pub rooms: FeedRooms,
 }
 
 impl Feeder {
@@ -140,6 +141,7 @@ impl Feeder {
             shards: shards.clone(),
             past: past.clone(),
             kept: Mutex::default(),
+            rooms: FeedRooms::new(&cx.shared.front.transit),
         }
     }
 
@@ -156,7 +158,12 @@ impl Feeder {
         let through = self.shared.clock.now();
         let gathering = Gathering::new(after.unwrap_or(through), through, MOST_BYTES_OF_ONE);
         let (proof, identity) = self.gather(shard, &gathering, true).await?;
-        let mut window = self.finish(gathering.into_inner(), through).await?;
+        let mut gathering = gathering.into_inner();
+        gathering.cut();
+        let bytes = gathering.found.iter().map(|(_, rows)| COMMIT_BYTES + rows.size_in_bytes()).sum();
+        let room = self.rooms.wait_for(&self.host, &shard.id.0, bytes).await?;
+        let mut window = self.finish(gathering, through).await?;
+        room.tie(&mut window);
         window.identity = identity.filter(|_| window.is_current);
         Ok(Reply::Changes(proof.covers(Box::new(Changes { window, missed: Vec::new() }))))
     }
@@ -311,7 +318,7 @@ impl Feeder {
             Ok(Commit { stamp, transaction, database: shard.0, identity: DatabaseId(identity), rows })
         };
         let commits = stream::iter(found).map(fetch).buffered(STAGED_AT_ONCE).try_collect().await?;
-        Ok(Window { commits, through, is_current: through == asked_through.0, identity: None })
+        Ok(Window { commits, through, is_current: through == asked_through.0, ..Window::default() })
     }
 
     pub fn lapse(&self, now: Instant) {

@@ -13,6 +13,7 @@ pub mod catalog;
 pub mod changes;
 pub mod coordinator;
 pub mod copy;
+pub mod feed_room;
 pub mod holds;
 pub mod joint_snapshot;
 pub mod lending;

@@ -43,6 +43,11 @@ struct FreeLeaves {
 }
 
 impl PageStore {
+    /// What the sorts of queries that are waiting for their clients may keep on disk together: as much as the cache does.
+    pub fn room_for_waiting_sorts(&self) -> u64 {
+        self.disk_capacity().unwrap_or(0)
+    }
+
     /// For a run on `image`. `commit` is given a descendant and its delta, blocks until that is the shard's tip, and returns
     /// it as the shard has it. With `None` it fails the run.
     pub fn spill(
@@ -71,6 +76,11 @@ impl Spill {
         let done = work();
         let spill = SPILL.take().expect("it was just set");
         spill.disk_error.map_or(Ok((done, spill.committed)), Err)
+    }
+
+    /// How much more this thread's sorts may write to disk.
+    pub fn disk_bytes_left() -> Option<u64> {
+        Self::with(|spill| spill.disk_bytes)
     }
 
     /// This thread's, if it has one.

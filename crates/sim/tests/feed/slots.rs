@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeMap};
 
 use futures::future::join_all;
-use lab::client::{Consumer, Login};
+use lab::client::{Consumer, Event, Login};
 use sql::feed::Lsn;
 
 use super::{
@@ -156,5 +156,45 @@ fn a_lost_slot_stays_lost_for_a_consumer_that_is_ahead_of_it() {
             Consumer::start(cluster.connect(0).unwrap(), &login, "slot", "feed", now.0).await.unwrap();
         assert_eq!(consumer.next().await.unwrap_err().code(), Some("55000"));
         assert_eq!(shop(&format!("SELECT pg_replication_slot_advance('slot', '{now}')")).await, "55000");
+    });
+}
+
+/// The transaction is larger than any share of a node's pool.
+#[test]
+fn consumers_that_do_not_read_hold_one_large_window_and_the_rest_are_refused() {
+    on_the_first_of(2, 100 * SECOND, async |cluster| {
+        cluster.join(1).await;
+        let shop = async |sql: &str| ask_as(cluster, "postgres", "shop", sql).await;
+        assert_eq!(shop("CREATE TABLE notes (note text); CREATE PUBLICATION feed FOR TABLE notes").await, "");
+        let slots = ["a", "b", "c", "d", "e", "f"];
+        for slot in slots {
+            assert_eq!(shop(&CREATE.replace("'slot'", &format!("'{slot}'"))).await, slot);
+        }
+        assert_eq!(
+            shop("INSERT INTO notes SELECT repeat('x', 10000) FROM generate_series(1, 1500)").await,
+            ""
+        );
+        let login = Login { user: "postgres".into(), database: "shop".into(), password: None };
+        for node in 0..2 {
+            let start = async |slot| {
+                Consumer::start(cluster.connect(node).unwrap(), &login, slot, "feed", 0).await.unwrap()
+            };
+            let mut consumers = join_all(slots.map(start)).await;
+            cluster.sleep(10 * SECOND).await;
+            let mut refused = Vec::new();
+            for (slot, consumer) in slots.into_iter().zip(&mut consumers) {
+                if let Err(failure) = consumer.next().await {
+                    assert_eq!(failure.code(), Some("53200"));
+                    refused.push(slot);
+                }
+            }
+            assert!((4..6).contains(&refused.len()), "node {node} refused {refused:?}");
+            let Ok(Event::Transaction { changes, .. }) = start(refused[0]).await.next().await else {
+                panic!("it is stuck")
+            };
+            assert_eq!(changes.len(), 1500);
+            drop(consumers);
+            cluster.sleep(SECOND).await;
+        }
     });
 }
